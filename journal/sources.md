@@ -26,6 +26,18 @@ Chosen: each table has an offset, and takes the transactions that commit at or a
 offset, and the reader then starts again from the least. So the handover *is* the recovery path. It costs a reconnection,
 and a copy that is interrupted starts over. While 8M rows were copied, another table of that database stayed within 2.8 s.
 
+## An offset counts in one history
+
+A database or a broker that is restored from a snapshot issues the same offsets again. So each offset is committed with a *witness*: the last transaction
+before it, or a digest of the message at it. A session reads that again before it goes on.
+
+| option | why not |
+| --- | --- |
+| system identifier and timeline; cluster id and topic id | a snapshot of a disk keeps them all |
+| the log is shorter than the offset | only until it has grown again |
+| copy again whenever upstream has restarted | a slot's position isn't saved with each confirmation, so every restart would cost all tables |
+| write markers into upstream's log | a write for each commit, also while upstream is idle, and only from PostgreSQL 14 on |
+
 ## A transaction is in one commit, not one epoch
 
 Only commits can be read. So a large transaction goes to a file as it arrives, and is then applied over many epochs while the

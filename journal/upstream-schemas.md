@@ -67,8 +67,9 @@ A check is one prepared query for a digest, at most every 50 ms or 2 MiB, and th
 
 So 100 tables cost a busy upstream up to a tenth of a core. The tests' server has JIT off, which hid the last column; our connections now turn it off.
 
-What can still pass unseen, all between two checks: two *new* enum labels that swap names, and a column that borrows the name of its unfollowed
-neighbour of the same type and gives it back.
+A name in the log is the one of its time, and between two checks it may have been lent: two new labels swap, or a column takes its neighbour's name
+and gives it back. So a link keeps the names of earlier checks until the slot has passed them, and a row's use of a name must be unambiguous between
+then and now (`postgres/names.rs`). Copying again whenever two labels appear would be simpler, but most such migrations write no row with them at once.
 
 ## A second copy
 
@@ -87,8 +88,9 @@ the old copy's or the new one's. Since a state can now go back, a connector's co
 have declared a half-copied table ready.
 
 A copy that starts by itself does so in the middle of somebody's migration, and its lock would stall the next `ALTER`, with the application queued
-behind that. So a copy watches for anyone that it blocks, and starts over. The price: it never ends on a table that is truncated more often than it
-takes to read.
+behind that. So a copy watches for anyone that it blocks, and gives way. One connection keeps the snapshot and another reads, so the next reader goes on behind
+the last `ctid`. After a `TRUNCATE` the rest is gone, but also needless: the table takes its offset, and is ready once the log has brought that truncation.
+Keeping the lock after a few tries would be simpler, and would stall the application for the length of a copy.
 
 ## Partitions
 
@@ -98,6 +100,10 @@ So rows are routed by the partition's OID, and one that no link knows makes the 
 A partition that is *created* has all its rows in the log, and one that is *attached* doesn't; yet `pg_inherits` looks the same for both. The
 difference is that `ATTACH` updates the rows of all its columns in `pg_attribute`, but not that of `ctid`. Dropping last month's partition costs a
 second copy, since nothing here says which rows were its. Evaluating the partition's bound on the stored rows would avoid reading upstream; not built.
+
+A partition, unlike a published table, can be made unlogged for a while. That leaves a new file and nothing else, just as `VACUUM FULL` does, so any
+rewritten partition costs a second copy. Publishing each partition would make PostgreSQL refuse `SET UNLOGGED`, and so break upstream's bulk loads. A `TRUNCATE`
+can be told apart, by the numbers of its files.
 
 ## A wider integer
 

@@ -317,6 +317,78 @@ def test_a_lost_slot_stops_its_tables(cluster, upstream):
     assert cluster.sql("SELECT * FROM t") == [(1,)]
 
 
+@pytest.mark.parametrize("filler", [None, 0, 20000], ids=["watched", "same-length", "longer"])
+def test_a_table_notices_that_upstream_has_gone_back_in_time(cluster, upstream, filler):
+    """Upstream is restored from a snapshot of its disk, slot and all. While the cluster is down, its new log may pass the
+    old offset, with a transaction of the same size in the place of the one that was undone."""
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY", "INSERT INTO t VALUES (1)")
+    mirror(cluster, upstream, "other", "id int PRIMARY KEY")
+    with upstream.undone():
+        upstream.sql("INSERT INTO t VALUES (2)", *["CREATE TABLE filler AS SELECT generate_series(1, 20000)"] * (filler is None))
+        agree(cluster, upstream, "SELECT * FROM t")
+        if filler is not None:
+            cluster.kill()
+    upstream.sql("INSERT INTO t VALUES (3)")
+    if filler is not None:
+        upstream.sql(f"CREATE TABLE filler AS SELECT generate_series(1, {filler})")
+        cluster.start()
+    until(lambda: cluster.logged("no longer the one that was read"), "it has noticed")
+    upstream.sql("INSERT INTO t VALUES (4); INSERT INTO other VALUES (4)")
+    until(lambda: len(cluster.logged("has been copied again")) == 2, "both have been copied again")
+    agree(cluster, upstream, "SELECT * FROM t", "SELECT * FROM other")
+
+
+def test_a_restart_of_upstream_has_no_table_copied_again(cluster, upstream):
+    """After a crash the slot is back where it was last saved, before transactions that the table has taken."""
+    mirror(cluster, upstream, "t", "n int")
+    for statement in ["SELECT 1", "INSERT INTO t VALUES (1)", "CREATE TABLE other (n int)", "CHECKPOINT", "TRUNCATE t"]:
+        (upstream.administer if statement == "CHECKPOINT" else upstream.sql)(statement)
+        catch_up(cluster, upstream)
+        upstream.crash()
+        upstream.start()
+        upstream.sql("CREATE TEMPORARY TABLE moves_the_log ()")
+        agree(cluster, upstream, "SELECT * FROM t")
+    assert not cluster.logged("copied again")
+
+
+@pytest.mark.parametrize("encoding", ["SQL_ASCII", "WIN1252"])
+def test_a_byte_that_has_no_utf8_form_does_not_hold_up_the_whole_database_for_good(cluster, upstream, encoding):
+    """Its own table stops, if it still has the byte."""
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app ENCODING '{encoding}' TEMPLATE template0")
+    for name in ["t", "other"]:
+        mirror(cluster, upstream, name, "id int PRIMARY KEY, note text")
+    upstream.sql(r"INSERT INTO t VALUES (1, E'\x81'); DELETE FROM t", "INSERT INTO other VALUES (1)")
+    agree(cluster, upstream, "SELECT id FROM t", "SELECT id FROM other")
+    upstream.sql(r"INSERT INTO t VALUES (1, E'\x81')", "INSERT INTO other VALUES (2)")
+    assert "0x81" in await_error(cluster, "t", "stopped")
+    upstream.sql(r"INSERT INTO t VALUES (2, E'\x81')", "INSERT INTO other VALUES (3)")
+    agree(cluster, upstream, "SELECT id FROM other")
+
+
+def test_a_lock_on_a_table_that_has_stopped_holds_up_no_other(cluster, upstream):
+    """It leaves the publication once the lock is gone."""
+    for name in ["t", "other"]:
+        mirror(cluster, upstream, name, "id int PRIMARY KEY, n int")
+    with upstream.connect() as migration:
+        with cluster.paused(*cluster.workers):
+            migration.execute("ALTER TABLE t RENAME n TO m")
+            migration.execute("BEGIN; CREATE INDEX ON t (m)")
+        patiently(await_error, cluster, "t", "stopped")
+        upstream.sql("INSERT INTO other VALUES (1)")
+        until(lambda: patiently(cluster.sql, "SELECT * FROM other"), "the other table has moved on")
+    until(lambda: upstream.sql("SELECT tablename FROM pg_publication_tables") == [("other",)], "it is no longer published")
+
+
+def test_a_table_that_cannot_be_copied_yet_holds_up_no_other_copy(cluster, upstream):
+    upstream.sql("CREATE TABLE locked (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    with upstream.connect() as vacuum:
+        vacuum.execute("BEGIN; LOCK locked IN SHARE UPDATE EXCLUSIVE MODE")
+        cluster.sql("SET background_ddl = true", *(f"CREATE TABLE {name} {upstream.source(name)}" for name in ["locked", "t"]))
+        await_error(cluster, "t", "running")
+        assert cluster.sql("SELECT * FROM t") == [(1,)]
+    agree(cluster, upstream, "SELECT * FROM locked")
+
+
 def test_what_is_refused_and_that_the_password_shows_nowhere(launch, upstream, tmp_path):
     cluster = launch(environment={"SEAMLINE_LOG": "info,seamline=trace"})
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY, f float8)", "CREATE VIEW v AS SELECT * FROM t")

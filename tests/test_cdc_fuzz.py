@@ -19,8 +19,11 @@ from harness.following import catch_up
 
 TABLES, ROUNDS, QUERIES_A_ROUND = 16, 8, 8
 UNREADABLE, REJECTED = "55000", "22000"
-#: PostgreSQL refuses to compare columns of two collations even if they agree, as `C` and `POSIX` do. Seamline compares them.
+#: PostgreSQL refuses to compare columns of two collations even if they agree, as `C` and `POSIX` do. Seamline compares them,
+#: and must then give PostgreSQL's answer for columns that are all in `C`.
 MIXED_COLLATIONS = ["42P21", "42P22"]
+#: The database's default collation. Seeds in a row take each in turn.
+LOCALES = ["LOCALE 'C'", "LOCALE_PROVIDER icu ICU_LOCALE en", "LOCALE 'C.utf8'"]
 
 
 def seeds(wanted):
@@ -47,11 +50,13 @@ def printed(connection, query):
 class Run:
     def __init__(self, cluster, upstream, seed):
         self.cluster, self.upstream, self.random = cluster, upstream, Random(seed)
+        locale = LOCALES[seed % len(LOCALES)]
+        upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app TEMPLATE template0 {locale}")
         self.theirs = cluster.clients.enter_context(upstream.connect())
         # A prepared statement fails once its result's type has changed, on either side.
         self.theirs.prepare_threshold = None
         self.connect()
-        self.tables = [Table(self.random, f"t{number}") for number in range(TABLES)]
+        self.tables = [Table(self.random, f"t{number}", "icu" in locale) for number in range(TABLES)]
         #: For each table, its rows after each transaction since the last check, with the log's end at that time.
         self.states = {}
         #: For each table, how often it has been copied again.
@@ -77,6 +82,11 @@ class Run:
 
     def everything(self, table, suffix=""):
         return f"SELECT {', '.join(table.followed)} FROM {table.name}{suffix}"
+
+    def all_in_c(self, table):
+        columns = f"""SELECT string_agg(attname || CASE attcollation WHEN 0 THEN '' ELSE ' COLLATE "C"' END, ', ') FROM pg_attribute
+            WHERE attrelid = '{table.name}'::regclass AND attnum > 0 AND NOT attisdropped"""
+        return f"SELECT {self.theirs.execute(columns).fetchone()[0]} FROM {table.name}"
 
     def follow(self):
         self.theirs.execute(SHARED_TYPES)
@@ -145,7 +155,9 @@ class Run:
             assert printed(self.ours, f"VERIFY MATERIALIZED VIEW {table.name}_view") == Counter(), table.name
         for query in (table.query() for _ in range(QUERIES_A_ROUND if ours == theirs else 0)):
             ours, theirs = printed(self.ours, query), printed(self.theirs, query)
-            if isinstance(ours, Counter) and theirs not in MIXED_COLLATIONS:
+            if theirs in MIXED_COLLATIONS:
+                theirs = printed(self.theirs, f"WITH {table.name} AS ({self.all_in_c(table)}) {query}")
+            if isinstance(ours, Counter):
                 assert ours == theirs, query
                 self.tally["queries"] += 1
         self.states[table.name] = self.states[table.name][-1:]
@@ -182,7 +194,7 @@ class Run:
             self.refresh_stopped()
 
 
-@pytest.mark.parametrize("seed", seeds(os.environ.get("CDC_FUZZ", "0..2")))
+@pytest.mark.parametrize("seed", seeds(os.environ.get("CDC_FUZZ", "0..3")))
 def test_a_followed_table_gives_postgresqls_answer_or_an_error(launch, seed):
     with Upstream() as upstream:
         run = Run(launch(workers=2), upstream, seed)

@@ -1,13 +1,15 @@
 """A followed table gives PostgreSQL's answer or an error, whatever its types are and whatever DDL it meets."""
 
 import itertools
+import time
 from contextlib import closing, suppress
 
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, Upstream, patiently, refused, until
+from harness import PATIENCE_S, Upstream, in_background, patiently, refused, until
 from harness.following import agree, await_error, catch_up
+from harness.relay import Bandwidth, Relay
 from test_subscribe import Subscriber
 
 #: Too large and too random to be stored inline, so the log omits it from an update that keeps it.
@@ -268,6 +270,52 @@ def test_a_partitioned_table_is_followed_as_its_partitions_come_and_go(cluster, 
         assert len(cluster.logged("has been copied again")) == copies, change
 
 
+@pytest.mark.parametrize(
+    "load",
+    [
+        "ALTER TABLE low SET UNLOGGED; INSERT INTO t VALUES (2); ALTER TABLE low SET LOGGED",
+        "CREATE UNLOGGED TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (200); ALTER TABLE high SET LOGGED",
+        "TRUNCATE t; ALTER TABLE low SET UNLOGGED; INSERT INTO t VALUES (2); ALTER TABLE low SET LOGGED",
+        "ALTER TABLE low SET UNLOGGED; TRUNCATE t; ALTER TABLE low SET LOGGED; CLUSTER low USING low_pkey",
+    ],
+    ids=["existing", "new", "truncated", "emptied"],
+)
+def test_rows_loaded_into_a_partition_while_it_was_unlogged_arrive(cluster, upstream, load):
+    upstream.sql(
+        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100); INSERT INTO t VALUES (1)",
+    )
+    follow(cluster, upstream, "t")
+    upstream.sql(load)
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+SWAP_LABELS = "; ".join(f"ALTER TYPE mood RENAME VALUE '{old}' TO '{new}'" for old, new in ["xz", "yx", "zy"])
+SWAP_COLUMNS = "ALTER TABLE t RENAME n TO spare; ALTER TABLE t RENAME {0} TO n; ALTER TABLE t RENAME spare TO {0}".format
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        ["ALTER TYPE mood ADD VALUE 'x'; ALTER TYPE mood ADD VALUE 'y'", "UPDATE t SET m = 'x'", SWAP_LABELS],
+        [SWAP_COLUMNS("earlier"), "UPDATE t SET m = 'b'", SWAP_COLUMNS("earlier")],
+        [SWAP_COLUMNS("earlier"), "UPDATE t SET m = 'b'", SWAP_COLUMNS("earlier"), "ALTER TABLE t DROP earlier"],
+        ["ALTER TABLE t DROP earlier", SWAP_COLUMNS("later"), "UPDATE t SET m = 'b'", SWAP_COLUMNS("later")],
+    ],
+    ids=["labels", "columns", "columns-then-drop", "drop-then-columns"],
+)
+def test_names_that_are_swapped_between_two_checks_mislead_no_row(cluster, upstream, changes):
+    upstream.sql(
+        "CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE t (id int PRIMARY KEY, earlier int, n int, later int, m mood)",
+        "INSERT INTO t VALUES (1, 10, 20, 30, 'a')",
+    )
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, m text) {upstream.source('t')}")
+    cluster.kill()
+    upstream.sql(*changes)
+    cluster.start()
+    agree(cluster, upstream, "SELECT id, n, m FROM t")
+
+
 def test_ddl_that_changes_no_value_stops_nothing(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, unused int, v varchar(5), m mood)",
@@ -298,6 +346,76 @@ def test_a_copy_gives_way_to_ddl_upstream(cluster, upstream):
     upstream.sql(f"SET lock_timeout = '{PATIENCE_S}s'; ALTER TABLE t ALTER id TYPE int USING id + 1")
     cluster.sql("ALTER SYSTEM SET hold_commits = off")
     agree(cluster, upstream, "SELECT * FROM t")
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+@pytest.mark.parametrize("ddl", ["TRUNCATE t; {fill}", "ALTER TABLE t ADD extra int; ALTER TABLE t DROP extra"], ids=["truncate", "alter"])
+def test_a_copy_ends_though_ddl_comes_more_often_than_the_table_takes_to_read(cluster, upstream, ddl, is_partitioned):
+    """The table takes five seconds to send. The DDL comes every second, and is never held up for the copy's length."""
+    fill = "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, {}) i".format
+    partitions = "; ".join(["PARTITION BY HASH (id)", *(f"CREATE TABLE p{n} PARTITION OF t FOR VALUES WITH (MODULUS 3, REMAINDER {n})" for n in range(3))])
+    shape = f"(id int PRIMARY KEY, note text) {partitions}" if is_partitioned else "(id int, note text); ALTER TABLE t REPLICA IDENTITY FULL"
+    upstream.sql(f"CREATE TABLE t {shape}", fill(40_000))
+    is_wanted = [True]
+
+    def disturb():
+        while is_wanted:
+            upstream.sql(ddl.format(fill=fill(40_000)))
+            time.sleep(1)
+
+    def slow_copies(connection, data, is_request):
+        connection.is_log = getattr(connection, "is_log", False) or b"START_REPLICATION" in data
+        return not connection.is_log and bandwidth(connection, data, is_request)
+
+    with Relay(upstream.port) as relay:
+        bandwidth, relay.drops = Bandwidth(8_000_000, of_requests=False), slow_copies
+        url = upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
+        disturbing = in_background(disturb)
+        cluster.sql("SET background_ddl = true", f"CREATE TABLE t (id int{' PRIMARY KEY' * is_partitioned}, note text) {upstream.source('t', url=url)}")
+        try:
+            await_error(cluster, "t", "running")
+        finally:
+            is_wanted.clear()
+            disturbing.result()
+        agree(cluster, upstream, "SELECT count(*), sum(id), min(length(note)) FROM t")
+
+
+def test_text_that_is_made_of_other_types_sorts_as_upstream_does_or_not_at_all(cluster, upstream):
+    """It has the database's default collation. Text that derives from a column in `C`, or is collated so, can be sorted."""
+    upstream.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE en")
+    upstream.sql(
+        """CREATE TYPE mood AS ENUM ('a', 'B'); CREATE TABLE t (id int PRIMARY KEY, doc jsonb, m mood, c text COLLATE "C", w text)""",
+        """INSERT INTO t VALUES (1, '{"n": "a"}', 'a', 'a', 'a'), (2, '{"n": "B"}', 'B', 'B', 'B')""",
+    )
+    follow(cluster, upstream, "t")
+    for view in ["MATERIALIZED VIEW v", "VIEW plain"]:
+        for side in [cluster, upstream]:
+            side.sql(f"""CREATE {view} AS SELECT doc ->> 'n' AS made, c || '.' AS kept, (m::text) COLLATE "C" AS asked FROM t""")
+    uses = [
+        "SELECT min({x}) FROM {t}",
+        "SELECT {x} FROM {t} WHERE {x} < 'a'",
+        "SELECT {x} FROM {t} ORDER BY 1 LIMIT 1",
+        "SELECT greatest({x}, 'a'), ({x}, 1) > ('a', 0) FROM {t}",
+        "SELECT {x}, rank() OVER (ORDER BY {x}) FROM {t}",
+        "SELECT string_agg(DISTINCT {x}, ',') FROM {t}",
+        "SELECT percentile_disc(0) WITHIN GROUP (ORDER BY {x}) FROM {t}",
+        "SELECT {x}, {x} < ANY('{{a}}'::text[]) AS less FROM {t}",
+        "SELECT {x}, ARRAY[{x}] < ARRAY['a'] AS less FROM {t}",
+        "SELECT 'a' > ANY(SELECT {x} FROM {t})",
+        "SELECT (SELECT {x} FROM {t} WHERE {x} = 'B' LIMIT 1) < 'a'",
+        "WITH w AS (SELECT {x} AS x FROM {t} GROUP BY 1) SELECT min(x) FROM w",
+        "SELECT {x} FROM {t} UNION SELECT 'b' ORDER BY 1 LIMIT 1",
+        "SELECT min(x) FROM {t}, unnest(ARRAY[{x}]) x",
+    ]
+    sortable = {"t": ["c", "c || m::text", '(m::text) COLLATE "C"', 'w COLLATE "C"'], "v": ["kept", "asked"], "plain": ["kept", "asked"]}
+    agree(cluster, upstream, *(use.format(t=t, x=x) for use in uses for t in sortable for x in sortable[t]))
+    agree(cluster, upstream, "SELECT m::text, count(DISTINCT doc ->> 'n') FROM t WHERE doc ->> 'n' LIKE '_' GROUP BY 1")
+    unsortable = [("t", "(doc ->> 'n')"), ("t", "m::text"), ("t", '(c COLLATE "default")'), ("v", "made"), ("plain", "made")]
+    for query in ["SELECT id FROM t ORDER BY doc", *(use.format(t=t, x=x) for use in uses for t, x in unsortable)]:
+        with refused("0A000", "default collation"):
+            cluster.sql(query)
+    cluster.sql(f"CREATE TABLE in_c {upstream.source('t', collation='C')}")
+    assert cluster.value("SELECT min(doc ->> 'n') FROM in_c") == "B"
 
 
 def test_the_databases_own_collation_counts_for_its_columns(cluster, upstream):

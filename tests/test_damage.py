@@ -16,7 +16,7 @@ from pyarrow import flight
 
 from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
 from harness import refused, seamline, seconds_until, until
-from harness.following import catch_up
+from harness.following import agree, catch_up
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 
 REGIONS = {"regions": "SELECT region, count(*) FROM customers GROUP BY region"}
@@ -335,6 +335,24 @@ def test_a_full_store_stalls_commits_says_so_and_loses_nothing(small_disk, launc
         (small_disk / "ballast").unlink()
         recover(feed)
         oracle.check_at_rest()
+
+
+def test_a_large_transaction_and_a_second_copy_need_no_room_in_a_workers_folder(small_disk, launch):
+    """What they set aside in the store instead is deleted afterwards."""
+    cluster = launch(workers=2)
+    for worker in cluster.workers:
+        cluster.restart(worker.name, dir=small_disk / worker.name)
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int, note text)")
+        patiently(cluster.sql, f"CREATE TABLE t {upstream.source('t')}")
+        for change in [
+            "INSERT INTO t SELECT i, i, repeat(md5(i::text), 10) FROM generate_series(1, 150000) i",
+            "ALTER TABLE t ALTER n TYPE int USING n % 1000",
+        ]:
+            upstream.sql(change)
+            agree(cluster, upstream, "SELECT count(*), sum(n), min(length(note)) FROM t")
+            fill(small_disk)
+    until(lambda: not list(cluster.folder.glob(f"**/*-{2**32 - 2}-*")), "nothing is left of them")
 
 
 def test_a_drop_gets_through_on_a_full_store_and_makes_room(small_disk, launch, postgres):

@@ -2,6 +2,8 @@
 
 import datetime
 import json
+import os
+import re
 import signal
 import ssl
 from decimal import Decimal
@@ -9,9 +11,10 @@ from decimal import Decimal
 import pytest
 from confluent_kafka import Producer
 
-from harness import patiently, refused, until
+from harness import in_background, patiently, refused, until
 from harness.kafka import Front, Mock, Tansu
 from harness.keys import Keys
+from harness.relay import Relay
 
 
 @pytest.fixture
@@ -153,6 +156,63 @@ def test_upserts_and_change_events(cluster, mock):
     assert [cluster.value(f"SELECT source_offset FROM {table}_rejected") for table in "ud"] == [7, 5]
 
 
+UNAVAILABLE = "__debezium_unavailable_value"
+
+
+@pytest.mark.parametrize(
+    "before, after, expected",
+    [
+        (None, {"note": UNAVAILABLE}, None),
+        (None, {"list": [UNAVAILABLE]}, None),
+        (None, {"bytes": "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="}, None),
+        (None, {"numbers": list(UNAVAILABLE.encode())}, None),
+        ({"id": 1, "note": "long"}, {"note": UNAVAILABLE}, (1, "long", 2)),
+        ({"id": 1, "note": "long"}, {"id": 2, "note": "long"}, (2, "long", 2)),
+        ({"id": 1}, {"id": 2, "n": "no number"}, None),
+    ],
+    ids=["text", "array", "bytes", "numbers", "known-value", "changed-key", "changed-key-rejected"],
+)
+def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, expected):
+    """Whole, either way. The placeholder for a value that the log omits is never stored."""
+    columns = "id int PRIMARY KEY, note text, n int, list text[], bytes bytea, numbers int[]"
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
+    update = {"op": "u", "before": before, "after": {"id": 1, "n": 2} | after}
+    mock.send("t", [{"op": "c", "after": {"id": 1, "note": "long", "n": 1}}, update])
+    await_offsets(cluster, {"t/0": 1})
+    assert cluster.sql("SELECT id, note, n FROM t") == [expected or (1, "long", 1)]
+    assert cluster.sql("SELECT source_offset FROM t_rejected") == ([] if expected else [(1,)])
+
+
+def test_a_number_means_the_same_date_in_a_key_as_in_a_value(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (day date PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
+    mock.send("t", [(19723, {"day": 19723, "n": 1}), (b"2024-01-02", {"n": 2}), (200101, {"n": 3}), ("2020-01-01", None)])
+    await_offsets(cluster, {"t/0": 3})
+    assert cluster.sql("SELECT day - '1970-01-01', n FROM t ORDER BY n") == [(19723, 1), (19724, 2), (200101, 3)]
+
+
+def test_a_message_that_cannot_be_held_holds_nothing_up(cluster, mock):
+    """Each of its numbers stands for 100,000 digits. To expand them all would take minutes."""
+    cluster.sql(f"CREATE TABLE t (id int, amounts numeric[]) {mock.source('t')}")
+    mock.send("t", [b'{"id": 1, "amounts": [%s]}' % b",".join([b"1e100000"] * 100_000), {"id": 2}])
+    await_offsets(cluster, {"t/0": 1})
+    assert (cluster.value("SELECT id FROM t"), cluster.value("SELECT source_offset FROM t_rejected")) == (2, 0)
+    assert "value" in cluster.value("SELECT reason FROM t_rejected")
+
+
+def test_every_kafka_table_is_read_or_refused_however_many_there_are(launch, mock):
+    """There are more than a pool has blocking threads."""
+    cluster = launch(workers=1)
+    mock.create("t", 4)
+    mock.send("t", [{"n": 1}])
+
+    def create(first):
+        cluster.sql(*(f"CREATE TABLE t{n} (n int) {mock.source('t')}" for n in range(first, 520, 20)))
+
+    for part in [in_background(create, first) for first in range(20)]:
+        part.result()
+    until(lambda: cluster.value("SELECT count(*) FROM seamline.source_offsets") == 520, "all have the message")
+
+
 def test_a_source_that_is_down_says_so_and_resumes(cluster, tansu):
     cluster.sql(f"CREATE TABLE t (n int) {tansu.source('late')}")
     assert "Unknown topic" in await_state(cluster, "down")
@@ -214,6 +274,53 @@ def test_a_topic_that_is_deleted_and_made_anew_stops_its_table(cluster, tansu, u
     until(lambda: cluster.value("SELECT sum(n) FROM t") == 150, "a new table has the new topic")
 
 
+@pytest.mark.parametrize("unseen", [False, True])
+def test_a_topic_that_is_made_anew_stops_its_table_though_the_broker_has_no_ids(cluster, tmp_path, unseen):
+    """The relay has the broker offer no version of `Metadata` that has them, as before Kafka 2.8."""
+    with Relay() as relay:
+        relay.change = lambda data: re.sub(rb"(\0\x03\0[\0\x01]\0)[\x0a-\x0d](\0\0)", b"\\1\x09\\2", data)
+        with Tansu(tmp_path, relay) as tansu:
+            tansu.create("t", 1)
+            assert tansu.id("t") == bytes(16)
+            cluster.sql(f"CREATE TABLE t (n int) {tansu.source('t')}")
+            for last in range(3):
+                tansu.send("t", [{"n": 1}])
+                await_offsets(cluster, {"t/0": last})
+            if unseen:
+                cluster.kill()
+            with cluster.paused(*[] if unseen else cluster.workers):
+                tansu.delete("t")
+                tansu.create("t", 1)
+                tansu.send("t", [{"n": 10}] * 5)
+            if unseen:
+                cluster.start()
+            patiently(await_state, cluster, "stopped")
+            assert offsets(cluster) == {"t/0": 2}
+
+
+@pytest.mark.parametrize("unseen", [False, True])
+def test_a_table_notices_that_its_broker_has_gone_back_in_time(cluster, tmp_path, unseen):
+    """Another broker plays the restored one: the relay gives its topic the same id. Its log has passed the old offset."""
+    with Relay() as relay, Tansu(tmp_path, relay) as restored:
+        restored.create("t", 1)
+        restored.send("t", [{"n": 1}] + [{"n": 10}] * 5)
+        restored_id = restored.id("t")
+        with Tansu(tmp_path, relay) as first:
+            first.create("t", 1)
+            first.send("t", [{"n": 1}] * 3)
+            first_id = first.id("t")
+            cluster.sql(f"CREATE TABLE t (n int) {first.source('t')}")
+            await_offsets(cluster, {"t/0": 2})
+            if unseen:
+                cluster.kill()
+        relay.change = lambda data: data.replace(restored_id, first_id) if restored_id in data else data.replace(first_id, restored_id)
+        relay.port = restored.port
+        if unseen:
+            cluster.start()
+        assert "no longer has the message" in patiently(await_state, cluster, "stopped")
+        assert offsets(cluster) == {"t/0": 2}
+
+
 def test_partitions_are_followed_to_new_leaders(cluster, mock):
     mock.create("t", 4)
     cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
@@ -239,6 +346,23 @@ def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock
     first = cluster.value("SELECT min(n) FROM t WHERE n > 0")
     assert cluster.value("SELECT count(*) FROM t") == 42 - first
     assert f"deleted the offsets 1 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
+
+
+def test_messages_deleted_before_any_of_their_partition_was_read_are_accounted_for(cluster, mock):
+    """But a table misses nothing that was deleted before it was created."""
+    mock.create("t", 4)
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    cluster.kill()
+    for n in range(40):
+        mock.send("t", [{"n": n, "padding": os.urandom(300_000).hex()}])
+    cluster.start()
+
+    await_offsets(cluster, {"t/0": 39})
+    first = cluster.value("SELECT min(n) FROM t")
+    assert f"deleted the offsets 0 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
+    cluster.sql(f"CREATE TABLE later (n int) {mock.source('t')}")
+    until(lambda: cluster.value("SELECT count(*) FROM later") == 40 - first, "it has what is left")
+    assert cluster.sql("SELECT * FROM later_rejected") == []
 
 
 @pytest.mark.parametrize("mechanism", ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"])

@@ -76,6 +76,9 @@ KINDS = [
     Kind("{table}_pair", [f"jsonb_populate_record(NULL::{{table}}_pair, jsonb_build_object('m', {LABEL}))"]),
 ]
 
+#: The kinds that can be followed only in a collation that sorts as `C` does.
+ONLY_IN_C = ["char(4)", "char(6)", "text[]", "varchar(3)[]", "char(3)[]", "code"]
+
 #: What the kinds need in the database.
 SHARED_TYPES = """CREATE DOMAIN amount AS int; CREATE DOMAIN cents AS amount CHECK (VALUE >= 0);
     CREATE DOMAIN code AS char(3); CREATE DOMAIN deadline AS date;
@@ -90,6 +93,7 @@ QUERIES = [
     *(f"SELECT {call} FROM {{t}}" for call in ["coalesce({a}, {x})", "{a} IN ({x}, NULL)", "nullif({a}, {x})"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["count(DISTINCT {a})", "max({a}::text)", "ARRAY[{a}]", "{a}[1]"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["{a} ILIKE {x}", "{a} ~* {x}", r"{a} ~ '\w'", "initcap({a} || {b})"]),
+    *(f"SELECT {call} FROM {{t}}" for call in ["{a}::text < 'Z'", "concat({a}, {b}) < 'Z'", "({a}::text) COLLATE \"C\" < 'Z'"]),
     # PostgreSQL's sum of floats depends on the order of the rows.
     "SELECT sum({a}) / 7 FROM {t} WHERE pg_typeof({a})::text NOT IN ('real', 'double precision')",
     "SELECT {a} = (SELECT max({a}) FROM {t}) FROM {t}",
@@ -130,8 +134,8 @@ def bounds(partition):
 class Table:
     """A table upstream. It knows which errors its history would excuse in a table that follows it."""
 
-    def __init__(self, random, name):
-        self.random, self.name, self.count = random, name, 0
+    def __init__(self, random, name, has_linguistic_default):
+        self.random, self.name, self.count, self.has_linguistic_default = random, name, 0, has_linguistic_default
         self.columns = {f"c{number}": random.choice(KINDS) for number in range(random.randint(1, 5))}
         usable = [column for column, kind in self.columns.items() if kind.can_be_key]
         self.key = random.choice([["id"], ["id"], ["id", *usable[:1]], usable[:1], []])
@@ -150,6 +154,7 @@ class Table:
         self.takes_odd = random.random() < 0.4
 
     def fill(self, template):
+        template += ' COLLATE "C"' * (self.has_linguistic_default and template in ONLY_IN_C)
         return template.replace("{table}", self.name).replace("{pick}", str(self.random.randrange(100)))
 
     def fresh(self, prefix):
@@ -219,7 +224,10 @@ class Table:
         if short and self.random.random() < 0.5:
             self.columns[short[0]] = wider = Kind(self.random.choice(["varchar(50)", "text"]), [*WORDS, "'no longer short'"])
             return f"ALTER TABLE {name} ALTER {short[0]} TYPE {wider.name}"
-        return self.random.choice(choices)
+        ddl = self.random.choice(choices)
+        # A partition that has been rewritten can't be told from one that has been unlogged.
+        self.may_recopy |= self.is_partitioned and any(word in ddl for word in ["random()", "STORED", "unused TYPE", "VACUUM"])
+        return ddl
 
     def harmful_ddl(self):
         """Transactions that may change what queries give without a row in the log."""
@@ -273,6 +281,11 @@ class Table:
         of_enums = [
             lambda: [rename("sad", label), self.write(), *random.choice([[], [rename(label, "sad")]])],
             lambda: [f"ALTER TYPE {name}_mood ADD VALUE '{label}'", *moods, rename(label, f"{label}x")],
+            lambda: [
+                f"ALTER TYPE {name}_mood ADD VALUE '{label}'; ALTER TYPE {name}_mood ADD VALUE '{label}x'",
+                *moods,
+                "; ".join([rename(label, "spare"), rename(f"{label}x", label), rename("spare", f"{label}x")]),
+            ],
         ]
         own_types = {self.columns[it].name for it in self.followed if "{table}" in self.columns[it].name}
         mended_by_a_copy = [

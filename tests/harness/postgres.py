@@ -1,5 +1,6 @@
 """A private PostgreSQL server: the authority on what every query should return."""
 
+import contextlib
 import glob
 import itertools
 import os
@@ -113,6 +114,20 @@ class Upstream(Postgres):
             os.chown(data / name, data.stat().st_uid, -1)
         self.administer(f"ALTER SYSTEM SET ssl = {bool(keys)}")
         self.crash()
+        self.start()
+
+    @contextlib.contextmanager
+    def undone(self):
+        """Takes a snapshot of the disk, and after the block starts from that."""
+        data, snapshot = self.folder / "data", self.folder / "snapshot"
+        self.administer("CHECKPOINT")
+        self.crash()
+        subprocess.run(["cp", "-a", data, snapshot], check=True)
+        self.start()
+        yield
+        self.crash()
+        shutil.rmtree(data)
+        snapshot.rename(data)
         self.start()
 
     def guest(self):

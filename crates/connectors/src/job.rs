@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cluster::{Acknowledgement, Command, Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
-use seamline_core::inlet::{Batch, Inlet};
+use seamline_core::inlet::{Batch, Inlet, Offset};
 use seamline_core::ipc::batch_of;
 use seamline_core::source::{Secret, SourceState, UpstreamTypes};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
@@ -123,16 +123,18 @@ pub fn panicked() -> Error {
 }
 
 /// A table's last offsets, by producer.
-pub async fn offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, u64>> {
+pub async fn offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, Offset>> {
     let pin = Pin { column: 0, values: batch_of(vec![Arc::new(Int64Array::from(vec![i64::from(table.0)]))], 1) };
     let selection = Selection { pins: vec![pin], ..Selection::default() };
-    let streams = snapshot.read(Read { relation: RelationId::OFFSETS, selection, columns: vec![0, 1, 2] }).await?;
+    let streams = snapshot.read(Read { relation: RelationId::OFFSETS, selection, columns: vec![0, 1, 2, 3] }).await?;
     let batches: Vec<RecordBatch> = stream::iter(streams).flatten().try_collect().await?;
     let mut offsets = BTreeMap::new();
     for batch in batches {
         let [tables, lasts] = [0, 2].map(|column| batch.column(column).as_primitive::<Int64Type>());
         for row in (0..batch.num_rows()).filter(|&row| tables.value(row) == i64::from(table.0)) {
-            offsets.insert(batch.column(1).as_string::<i32>().value(row).to_owned(), lasts.value(row) as u64);
+            let witness = batch.column(3).as_binary::<i32>().value(row).to_vec();
+            let offset = Offset { last: lasts.value(row) as u64, witness };
+            offsets.insert(batch.column(1).as_string::<i32>().value(row).to_owned(), offset);
         }
     }
     Ok(offsets)

@@ -40,6 +40,10 @@ impl Vault {
         Self { store: Some(store), ..self }
     }
 
+    pub(crate) fn store(&self) -> &Bucket {
+        self.store.as_ref().expect("a worker's vault is for its store")
+    }
+
     /// What this cluster's sources have as their owner.
     pub(crate) async fn owner(&self) -> Result<String> {
         match &self.store {

@@ -27,6 +27,8 @@ pub struct ObjectName {
 impl ObjectName {
     /// The writer of catalogs.
     pub const COORDINATOR: u32 = u32::MAX;
+    /// The writer of what connectors set aside. No worker accounts for it, so it is garbage only in a later generation.
+    pub const CONNECTOR: u32 = u32::MAX - 1;
 }
 
 impl fmt::Display for ObjectName {

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 
 use crate::cluster::{Acknowledgement, Command, Snapshot};
 use crate::write::{RowSizes, Write};
-use crate::{Epoch, RelationId, Result};
+use crate::{Epoch, ObjectName, RelationId, Result};
 
 /// Writes to any number of tables, which go into one epoch together with the offsets that they reach.
 #[derive(Debug, Default)]
@@ -19,7 +19,23 @@ pub struct Batch {
     /// In order. Those to tables that have been dropped are skipped.
     pub writes: Vec<Write>,
     /// By table and producer.
-    pub offsets: Vec<(RelationId, String, u64)>,
+    pub offsets: Vec<(RelationId, String, Offset)>,
+}
+
+/// How far a table has read one producer.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Offset {
+    /// As the producer counts.
+    pub last: u64,
+    /// What the connector found there. An upstream that has been restored or made anew issues the same numbers again, and
+    /// this tells its history from the one that was read.
+    pub witness: Vec<u8>,
+}
+
+impl From<u64> for Offset {
+    fn from(last: u64) -> Self {
+        Self { last, witness: Vec::new() }
+    }
 }
 
 /// One worker in one generation, as its connectors see it. Once that has ended, every call fails with `UNAVAILABLE`.
@@ -47,6 +63,9 @@ pub trait Inlet: Send + Sync {
     /// After one more commit, lets epochs pass but none commit, until the future that this returns is awaited. So a commit
     /// has all that is admitted in between, or none of it. Dropping that future, or this call, may end the generation.
     async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>>;
+
+    /// A new name for an object in the bucket that no commit will name. It is kept until the generation has ended.
+    fn scratch_object(&self) -> ObjectName;
 
     /// Asks for an early commit of what has been admitted, as a waiting statement does.
     fn hasten(&self);

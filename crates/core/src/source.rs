@@ -44,6 +44,8 @@ pub struct UpstreamTypes {
     pub enums: BTreeMap<u32, BTreeSet<String>>,
     /// Whether upstream gives a case and a class to characters outside ASCII, which the `C` collation doesn't.
     pub has_unicode_ctype: bool,
+    /// Whether upstream sorts text that has no collation of its own otherwise than `C` does.
+    pub has_linguistic_default: bool,
 }
 
 /// A label of an upstream enum that a query names.

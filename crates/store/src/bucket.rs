@@ -263,7 +263,8 @@ impl Bucket {
         self.delete_file(FOLDER, &object.to_string()).await
     }
 
-    pub(crate) async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
+    /// Stores an object.
+    pub async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
         self.put_file(FOLDER, &object.to_string(), bytes).await
     }
 
@@ -318,7 +319,8 @@ impl Bucket {
         self.hedged(0, || async { self.objects.get(&path).await?.bytes().await }).await.map_err(unavailable)
     }
 
-    pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {
+    /// Reads part of an object, and verifies it.
+    pub async fn get(&self, extent: Extent) -> Result<Bytes> {
         let (path, range) = (path(extent.object), extent.offset..extent.offset.saturating_add(extent.len));
         let mut wrong_checksums = Vec::new();
         let error = loop {

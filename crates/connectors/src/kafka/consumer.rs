@@ -3,9 +3,12 @@
 //!
 //! If a topic is deleted and made anew, librdkafka goes on in the new one from the old one's offsets, without a word. So
 //! a consumer is for one topic id, and what it has read is passed on only once the brokers have named that id again.
+//! Where there are no ids, the witnesses of the offsets before it are checked instead. They are always checked before a
+//! partition is read, and a consumer ends when it loses a connection, behind which the broker may have been restored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::once;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, TryRecvError, channel, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -13,14 +16,15 @@ use parking_lot::Mutex;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer as _, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
-use rdkafka::{ClientContext, Message as _, Offset, TopicPartitionList};
+use rdkafka::{ClientConfig, ClientContext, Message as _, Offset, TopicPartitionList};
 use seamline_core::inlet::Batch;
 use seamline_core::{Error, Result};
 use tokio::sync::mpsc;
 
-use super::decode::{Decoder, Message, Offsets};
+use super::decode::{Decoder, Message};
 use super::native::topic_id;
 use super::settings::Settings;
+use super::witness::{self, Position, Positions};
 use crate::job::{DOWN, panicked};
 
 const BATCH_BYTES: usize = 2 << 20;
@@ -38,7 +42,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub enum News {
     /// The topic's id, if it has one. It comes before any batch.
     Found(Option<String>),
-    Batch(Batch, Offsets),
+    Batch(Batch, Positions),
     /// Why the topic can't be read, or that it can.
     Trouble(Option<Error>),
     /// The topic is not the one that the offsets were taken from.
@@ -47,7 +51,8 @@ pub enum News {
 
 /// What the brokers say of the topic.
 struct Survey {
-    partitions: i32,
+    /// Those that have a leader.
+    partitions: Vec<i32>,
     /// That of any partition.
     leader: i32,
     trouble: Option<Error>,
@@ -55,24 +60,43 @@ struct Survey {
 
 /// Keeps librdkafka's last complaint, which says more than its error codes.
 #[derive(Default)]
-struct Complaints(Mutex<Option<String>>);
+struct Complaints {
+    last: Mutex<Option<String>>,
+    has_lost_broker: AtomicBool,
+}
 
 impl ClientContext for Complaints {
-    fn log(&self, _: RDKafkaLogLevel, _: &str, message: &str) {
+    fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
         tracing::debug!("librdkafka: {message}");
+        // Only its log tells of a connection that it has quietly made anew.
+        if facility == "FAIL" && message.contains("in state UP") && !message.contains("GroupCoordinator") {
+            self.has_lost_broker.store(true, Ordering::Relaxed);
+        }
     }
 
     fn error(&self, error: KafkaError, reason: &str) {
         if error.rdkafka_error_code() != Some(Code::AllBrokersDown) {
-            *self.0.lock() = Some(reason.to_owned());
+            *self.last.lock() = Some(reason.to_owned());
         }
     }
 }
 
 impl ConsumerContext for Complaints {}
 
+type Client = BaseConsumer<Complaints>;
+
+fn connect(config: &mut ClientConfig) -> Result<Client> {
+    config.set_log_level(RDKafkaLogLevel::Info).create_with_context(Complaints::default()).map_err(
+        |error| match error {
+            // Printed whole, it would quote the value.
+            KafkaError::ClientConfig(_, _, property, _) => DOWN.error(format!("librdkafka refuses the {property}")),
+            error => DOWN.error(error),
+        },
+    )
+}
+
 pub struct Consumer {
-    client: BaseConsumer<Complaints>,
+    client: Client,
     settings: Settings,
 }
 
@@ -80,13 +104,7 @@ impl Consumer {
     /// `epoch_bytes` is the size of an epoch's writes on this worker, which follows its memory.
     pub fn new(settings: Settings, epoch_bytes: usize) -> Result<Self> {
         let fetch_bytes = (epoch_bytes / FETCHES_PER_EPOCH).max(MIN_FETCH_BYTES);
-        let client =
-            settings.client(fetch_bytes).create_with_context(Complaints::default()).map_err(|error| match error {
-                // Printed whole, it would quote the value.
-                KafkaError::ClientConfig(_, _, property, _) => DOWN.error(format!("librdkafka refuses the {property}")),
-                error => DOWN.error(error),
-            })?;
-        Ok(Self { client, settings })
+        Ok(Self { client: connect(&mut settings.client(fetch_bytes))?, settings })
     }
 
     fn survey(&self) -> Result<Survey> {
@@ -97,7 +115,7 @@ impl Consumer {
         found.error().map_or(Ok(()), |code| Err(trouble(code.into())))?;
         let leaders = || found.partitions().iter().map(|partition| partition.leader());
         Ok(Survey {
-            partitions: found.partitions().len() as i32,
+            partitions: found.partitions().iter().filter(|it| it.leader() >= 0).map(|it| it.id()).collect(),
             leader: leaders().find(|&leader| leader >= 0).ok_or_else(|| trouble(Code::LeaderNotAvailable))?,
             trouble: leaders().any(|leader| leader < 0).then(|| trouble(Code::LeaderNotAvailable)),
         })
@@ -111,15 +129,44 @@ impl Consumer {
         topic_id(self.client.client(), &self.settings.topic, broker, PATIENCE).map_err(|code| self.trouble(code))
     }
 
-    /// Why the topic can't be read now, if it can't.
-    pub fn probe(&self) -> Option<Error> {
-        let error = self.survey().err()?;
-        while self.client.poll(BATCH_TIME).is_some() && self.client.context().0.lock().is_none() {}
-        Some(self.client.context().0.lock().take().map_or(error, |complaint| DOWN.error(complaint)))
+    /// Where the partitions begin now, or why the topic can't be read.
+    pub fn probe(&self) -> Result<BTreeMap<i32, u64>> {
+        let start = |partition| Some((partition, self.watermarks(partition).ok()?.0));
+        let error = match self.survey() {
+            Ok(survey) => return Ok(survey.partitions.into_iter().map_while(start).filter(|it| it.1 > 0).collect()),
+            Err(error) => error,
+        };
+        while self.client.poll(BATCH_TIME).is_some() && self.client.context().last.lock().is_none() {}
+        Err(self.client.context().last.lock().take().map_or(error, |complaint| DOWN.error(complaint)))
+    }
+
+    /// A partition's first offset, and the one behind its last.
+    fn watermarks(&self, partition: i32) -> Result<(u64, u64)> {
+        let watermarks = self.client.fetch_watermarks(&self.settings.topic, partition, PATIENCE);
+        watermarks.map(|(low, high)| (low as u64, high as u64)).map_err(|error| self.down(error))
+    }
+
+    /// See [`witness::check`]. It makes the client for that if there is none, and says why a partition has another history.
+    fn check_witnesses(&self, client: &mut Option<Client>, doubted: &mut Positions) -> Result<Option<String>> {
+        if doubted.is_empty() {
+            return Ok(None);
+        }
+        let client = match client {
+            Some(client) => client,
+            none => none.insert(connect(self.settings.client(MIN_FETCH_BYTES).set("enable.partition.eof", "true"))?),
+        };
+        let other =
+            witness::check(client, &self.settings.topic, doubted, PATIENCE).map_err(|error| self.down(error))?;
+        Ok(other.map(|(partition, Position { last, .. })| {
+            let producer = self.settings.producer(partition);
+            format!(
+                "{producer} no longer has the message that was read at offset {last}: it was cut back, or made anew"
+            )
+        }))
     }
 
     fn down(&self, error: KafkaError) -> Error {
-        match &*self.client.context().0.lock() {
+        match &*self.client.context().last.lock() {
             Some(complaint) => DOWN.error(format!("{error}: {complaint}")),
             None => DOWN.error(error),
         }
@@ -129,10 +176,10 @@ impl Consumer {
     pub fn run(
         &self,
         own: impl Fn(i32) -> bool,
-        offsets: Offsets,
+        offsets: Positions,
         decoder: Decoder,
         news: mpsc::Sender<News>,
-        committed: Receiver<Offsets>,
+        committed: Receiver<Positions>,
     ) -> Result<()> {
         let ((counted, counts), (read, unconfirmed)) = (channel(), sync_channel(UNCONFIRMED_BATCHES));
         let to_tell = offsets.clone();
@@ -145,13 +192,15 @@ impl Consumer {
 
     fn watch(
         &self,
-        mut to_tell: Offsets,
-        committed: Receiver<Offsets>,
-        counted: Sender<i32>,
+        mut to_tell: Positions,
+        committed: Receiver<Positions>,
+        counted: Sender<Vec<i32>>,
         unconfirmed: Receiver<News>,
         news: mpsc::Sender<News>,
     ) -> Result<()> {
-        let (mut known, mut broker) = (None, 0);
+        let (mut known, mut broker, mut has_id, mut checker) = (None, 0, true, None);
+        let (mut passed_on, mut doubted) = (to_tell.clone(), to_tell.clone());
+        let replaced = |reason| news.blocking_send(News::Replaced(reason)).or(Ok(()));
         let mut confirm = |id: Option<String>| match known.replace(id.clone()) {
             None => news.blocking_send(News::Found(id)).or(Ok(())),
             Some(before) if before == id => Ok(()),
@@ -160,16 +209,22 @@ impl Consumer {
         while !news.is_closed() {
             let trouble = match self.survey().and_then(|survey| Ok((self.id(survey.leader)?, survey))) {
                 Ok((id, Survey { partitions, leader, trouble })) => {
+                    (broker, has_id) = (leader, id.is_some());
                     confirm(id)?;
-                    broker = leader;
-                    let _ = counted.send(partitions);
-                    trouble
+                    let mut due = doubted.extract_if(.., |partition, _| partitions.contains(partition)).collect();
+                    if let Some(reason) = self.check_witnesses(&mut checker, &mut due)? {
+                        return replaced(reason);
+                    }
+                    doubted.extend(due);
+                    checker.take_if(|_| has_id);
+                    let _ = counted.send(partitions.into_iter().filter(|it| !doubted.contains_key(it)).collect());
+                    trouble.or_else(|| (!doubted.is_empty()).then(|| self.trouble(Code::OperationTimedOut)))
                 }
                 Err(error) => Some(error),
             };
             to_tell.extend(committed.try_iter().flatten());
             if trouble.is_none() {
-                *self.client.context().0.lock() = None;
+                *self.client.context().last.lock() = None;
                 // The group is only for those who watch it, so if this fails, the next round will do.
                 let _ = self.client.commit(&self.list(to_tell.keys().copied(), &to_tell), CommitMode::Async);
             }
@@ -182,6 +237,19 @@ impl Consumer {
                     Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 };
                 confirm(self.id(broker)?)?;
+                if !has_id {
+                    let reached =
+                        read.iter().filter_map(|it| if let News::Batch(_, at) = it { Some(at) } else { None });
+                    let mut before = Positions::new();
+                    for (&partition, &position) in reached.flatten() {
+                        before.entry(partition).or_insert(passed_on.insert(partition, position).unwrap_or(position));
+                    }
+                    match self.check_witnesses(&mut checker, &mut before)? {
+                        Some(reason) => return replaced(reason),
+                        None if before.is_empty() => {}
+                        None => return Err(self.trouble(Code::OperationTimedOut)),
+                    }
+                }
                 read.into_iter().for_each(|it| drop(news.blocking_send(it)));
             }
         }
@@ -191,24 +259,33 @@ impl Consumer {
     fn read(
         &self,
         own: impl Fn(i32) -> bool,
-        mut offsets: Offsets,
+        mut offsets: Positions,
         mut decoder: Decoder,
         news: SyncSender<News>,
-        counts: Receiver<i32>,
+        counts: Receiver<Vec<i32>>,
     ) -> Result<()> {
         let mut assigned = BTreeSet::new();
         loop {
             let count = match counts.try_recv() {
                 Err(TryRecvError::Disconnected) => return Ok(()),
-                count => count.unwrap_or(0),
+                count => count.unwrap_or_default(),
             };
-            let new: Vec<_> = (0..count).filter(|&partition| own(partition) && assigned.insert(partition)).collect();
+            let new: Vec<_> =
+                count.into_iter().filter(|&partition| own(partition) && assigned.insert(partition)).collect();
             if !new.is_empty() {
+                // Those that had lost their first messages before the table was created would only fail at offset 0.
+                let is_trimmed =
+                    |partition: &i32| self.settings.starts.contains_key(partition) && !offsets.contains_key(partition);
+                let trimmed = new.iter().copied().filter(is_trimmed).collect();
+                self.find_gaps(&trimmed, &mut offsets, &mut decoder)?;
                 self.client.incremental_assign(&self.list(new, &offsets)).map_err(|error| self.down(error))?;
             }
             let polled = self.poll(&mut decoder, &mut offsets);
+            if self.has_lost_broker() {
+                return Ok(());
+            }
             let is_out_of_range = matches!(polled, Err(KafkaError::MessageConsumption(Code::AutoOffsetReset)));
-            if is_out_of_range && let Some(reason) = self.find_gaps(&offsets, &mut decoder)? {
+            if is_out_of_range && let Some(reason) = self.find_gaps(&assigned, &mut offsets, &mut decoder)? {
                 let _ = news.send(News::Replaced(reason));
             }
             if let Some((batch, offsets)) = decoder.finish()? {
@@ -219,7 +296,11 @@ impl Consumer {
         }
     }
 
-    fn poll(&self, decoder: &mut Decoder, offsets: &mut Offsets) -> Result<(), KafkaError> {
+    fn has_lost_broker(&self) -> bool {
+        self.client.context().has_lost_broker.load(Ordering::Relaxed)
+    }
+
+    fn poll(&self, decoder: &mut Decoder, offsets: &mut Positions) -> Result<(), KafkaError> {
         let deadline = Instant::now() + BATCH_TIME;
         while decoder.bytes() < BATCH_BYTES
             && let Some(left) = deadline.checked_duration_since(Instant::now())
@@ -228,10 +309,14 @@ impl Consumer {
                 Some(Ok(message)) => {
                     let (partition, offset) = (message.partition(), message.offset() as u64);
                     // A log that was cut back, after an unclean election, has other messages under these offsets.
-                    if offsets.insert(partition, offset).is_some_and(|last| offset <= last) {
+                    if offsets
+                        .insert(partition, Position { last: offset, digest: None })
+                        .is_some_and(|it| offset <= it.last)
+                    {
                         return Err(KafkaError::MessageConsumption(Code::OffsetOutOfRange));
                     }
-                    decoder.take(Message { partition, offset, key: message.key(), value: message.payload() });
+                    let digest = witness::digest(&message);
+                    decoder.take(Message { partition, offset, digest, key: message.key(), value: message.payload() });
                 }
                 Some(Err(error)) if !mends_itself(&error) => return Err(error),
                 Some(Err(_)) | None => {}
@@ -241,25 +326,33 @@ impl Consumer {
     }
 
     /// Records what the brokers have deleted unread. Says so if a partition has never had as much as was read of it.
-    fn find_gaps(&self, offsets: &Offsets, decoder: &mut Decoder) -> Result<Option<String>> {
-        for (&partition, &last) in offsets {
-            let watermarks = self.client.fetch_watermarks(&self.settings.topic, partition, PATIENCE);
-            let (low, high) = watermarks.map(|(low, high)| (low as u64, high as u64)).map_err(|it| self.down(it))?;
-            if low > last + 1 {
-                decoder.miss(partition, last + 1..low);
-            } else if high <= last {
-                let producer = self.settings.producer(partition);
-                return Ok(Some(format!("{producer} was read up to offset {last}, but now ends before {high}")));
-            }
+    fn find_gaps(
+        &self,
+        partitions: &BTreeSet<i32>,
+        offsets: &mut Positions,
+        decoder: &mut Decoder,
+    ) -> Result<Option<String>> {
+        for &partition in partitions {
+            let (low, high) = self.watermarks(partition)?;
+            let start = self.settings.starts.get(&partition).copied().filter(|&start| start <= low);
+            let missed = match offsets.get(&partition) {
+                Some(&Position { last, .. }) if high <= last => {
+                    let producer = self.settings.producer(partition);
+                    return Ok(Some(format!("{producer} was read up to offset {last}, but now ends before {high}")));
+                }
+                Some(position) => Some(position.last + 1..low).filter(|missed| !missed.is_empty()),
+                None => (low > 0).then(|| start.unwrap_or(0)..low),
+            };
+            offsets.extend(missed.map(|missed| (partition, decoder.miss(partition, missed))));
         }
         Ok(None)
     }
 
     /// Partitions, each with the offset behind its last.
-    fn list(&self, partitions: impl IntoIterator<Item = i32>, last: &Offsets) -> TopicPartitionList {
+    fn list(&self, partitions: impl IntoIterator<Item = i32>, last: &Positions) -> TopicPartitionList {
         let mut list = TopicPartitionList::new();
         for partition in partitions {
-            let next = last.get(&partition).map_or(Offset::Beginning, |&last| Offset::Offset(last as i64 + 1));
+            let next = Offset::Offset(last.get(&partition).map_or(0, |position| position.last as i64 + 1));
             list.add_partition_offset(&self.settings.topic, partition, next).expect("an offset that isn't negative");
         }
         list

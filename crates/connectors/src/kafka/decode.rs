@@ -17,19 +17,22 @@ use seamline_sql::{Target, Type};
 
 use super::json::{self, Reason};
 use super::settings::{Format, Settings};
+use super::witness::{Position, Positions};
 use crate::rows::{Reject, Rows, write_rejects};
 
-/// The last offset taken of each partition.
-pub type Offsets = BTreeMap<i32, u64>;
+/// What Debezium sends in place of a large value that an update left alone, and so is not in PostgreSQL's log.
+const UNAVAILABLE: &str = "__debezium_unavailable_value";
 
 pub struct Message<'a> {
     pub partition: i32,
     pub offset: u64,
+    pub digest: u32,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
 }
 
-/// The message that a row came from, in case it is rejected after all.
+/// The message that a row came from, in case it is rejected after all. A change of key makes two rows of one.
+#[derive(Clone, PartialEq)]
 struct Origin {
     partition: i32,
     offset: u64,
@@ -46,7 +49,9 @@ pub struct Decoder {
     origins: Vec<Origin>,
     raw: Vec<u8>,
     rejects: Vec<Reject>,
-    offsets: Offsets,
+    offsets: Positions,
+    /// The digits that the exponents of its numbers stand for.
+    expanded_bytes: usize,
     row_sizes: RowSizes,
 }
 
@@ -56,7 +61,7 @@ impl Decoder {
         let columns: Vec<_> = names.zip(target.types()).collect();
         let exact = columns.iter().map(|(name, _)| name.clone()).zip(0..);
         let places = exact.clone().map(|(name, at)| (name.to_lowercase(), at)).chain(exact).collect();
-        let (rows, offsets) = (Rows::new(target), Offsets::new());
+        let (rows, offsets) = (Rows::new(target), Positions::new());
         Self {
             settings,
             columns,
@@ -66,26 +71,27 @@ impl Decoder {
             raw: Vec::new(),
             rejects: Vec::new(),
             offsets,
+            expanded_bytes: 0,
             row_sizes,
         }
     }
 
     /// About how many bytes it holds, or its rows will displace if that is more.
     pub fn bytes(&self) -> usize {
-        let held = self.raw.len() + self.rows.bytes() + self.rejects.len() * size_of::<Reject>();
+        let held = self.raw.len() + self.rows.bytes() + self.expanded_bytes + self.rejects.len() * size_of::<Reject>();
         held.max(self.row_sizes.displaced_by(self.rows.target().table, self.rows.len()))
     }
 
-    pub fn take(&mut self, Message { partition, offset, key, value }: Message) {
+    pub fn take(&mut self, Message { partition, offset, digest, key, value }: Message) {
         let before = self.rows.len();
         let parts = [key, value].map(|part| {
             self.raw.extend_from_slice(part?);
             Some(self.raw.len() - part?.len()..self.raw.len())
         });
         let origin = Origin { partition, offset, parts };
-        self.offsets.insert(partition, offset);
+        self.offsets.insert(partition, Position { last: offset, digest: Some(digest) });
         match self.interpret(key, value) {
-            Ok(()) => self.origins.extend((self.rows.len() > before).then_some(origin)),
+            Ok(()) => self.origins.resize(self.rows.len(), origin),
             Err(reason) => {
                 self.rows.truncate(before);
                 self.rejects.push(self.reject(&origin, reason));
@@ -93,22 +99,28 @@ impl Decoder {
         }
     }
 
-    /// Takes note of offsets that the broker no longer has.
-    pub fn miss(&mut self, partition: i32, gone: Range<u64>) {
+    /// Takes note of offsets that the broker no longer has. Even if there are none, their end is above 0 and has been reached.
+    pub fn miss(&mut self, partition: i32, gone: Range<u64>) -> Position {
         let reason = format!("the broker deleted the offsets {} to {} before they were read", gone.start, gone.end - 1);
-        self.rejects.push(self.reject(&Origin { partition, offset: gone.start, parts: [None, None] }, reason));
-        self.offsets.insert(partition, gone.end - 1);
+        if !gone.is_empty() {
+            self.rejects.push(self.reject(&Origin { partition, offset: gone.start, parts: [None, None] }, reason));
+        }
+        let position = Position { last: gone.end - 1, digest: None };
+        self.offsets.insert(partition, position);
+        position
     }
 
     /// All that has been taken since the last call, if anything has.
-    pub fn finish(&mut self) -> Result<Option<(Batch, Offsets)>> {
+    pub fn finish(&mut self) -> Result<Option<(Batch, Positions)>> {
         if self.offsets.is_empty() {
             return Ok(None);
         }
         let (table, (columns, faults)) = (self.rows.target().table, self.rows.parse());
-        // Each row's first fault is the one that stays.
-        let rejected = BTreeMap::from_iter(faults.iter().rev().map(|(&(row, column), reason)| (row, (column, reason))));
-        let replay = self.rows.replay(columns, &faults, |row| !rejected.contains_key(&row))?;
+        let first_row = |row: usize| row - usize::from(row > 0 && self.origins[row - 1] == self.origins[row]);
+        // Each message's first fault is the one that stays.
+        let rejected = faults.iter().rev().map(|(&(row, column), reason)| (first_row(row), (column, reason)));
+        let rejected = BTreeMap::from_iter(rejected);
+        let replay = self.rows.replay(columns, &faults, |row| !rejected.contains_key(&first_row(row)))?;
         for (row, (column, reason)) in rejected {
             let reason = format!("column \"{}\": {reason}", self.rows.target().relation.columns[column].name);
             self.rejects.push(self.reject(&self.origins[row], reason));
@@ -116,8 +128,10 @@ impl Decoder {
         self.rows.clear();
         self.origins.clear();
         self.raw.clear();
+        self.expanded_bytes = 0;
         let writes = [Write::Put(replay.put)].into_iter().chain(write_rejects(table, &mut self.rejects)).collect();
-        let offsets = self.offsets.iter().map(|(&it, &offset)| (table, self.settings.producer(it), offset)).collect();
+        let offsets =
+            self.offsets.iter().map(|(&it, &offset)| (table, self.settings.producer(it), offset.into())).collect();
         Ok(Some((Batch { writes, offsets }, take(&mut self.offsets))))
     }
 
@@ -144,11 +158,32 @@ impl Decoder {
 
     fn event(&mut self, event: &str, may_be_wrapped: bool) -> Result<(), Reason> {
         match json::pick(event, ["op", "before", "after", "payload"])? {
-            [Some(r#""c""# | r#""r""# | r#""u""#), _, Some(after), _] => self.row(after, false),
+            [Some(r#""c""# | r#""r""# | r#""u""#), before, Some(after), _] => self.change(before, after),
             [Some(r#""d""#), Some(before), ..] => self.row(before, true),
             [None, None, None, Some(payload)] if may_be_wrapped => self.event(payload, false),
             _ => Err(r#"expected an "op" of c, r or u with an "after", or of d with a "before""#.into()),
         }
+    }
+
+    /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits.
+    fn change(&mut self, before: Option<&str>, after: &str) -> Result<(), Reason> {
+        let (old, mut new) = (self.values(before.unwrap_or("{}"))?, self.values(after)?);
+        for (column, value) in new.iter_mut().enumerate().filter(|(_, value)| value.is_some_and(is_unavailable)) {
+            *value = Some(old[column].filter(|old| !is_unavailable(old)).ok_or_else(|| {
+                format!(
+                    "column \"{}\": Debezium has omitted its value; give the table upstream REPLICA IDENTITY FULL, \
+                     or have Debezium reselect the column",
+                    self.columns[column].0
+                )
+            })?);
+        }
+        let key = self.rows.target().key();
+        if key.iter().all(|&it| old[it].is_some()) && key.iter().any(|&it| old[it] != new[it]) {
+            self.rows.push(true);
+            self.set_all(&old, true)?;
+        }
+        self.rows.push(false);
+        self.set_all(&new, false)
     }
 
     fn row(&mut self, object: &str, delete: bool) -> Result<(), Reason> {
@@ -159,7 +194,7 @@ impl Decoder {
     /// An object with the key's columns; or, if there is only one, its value, with or without quotes.
     fn key(&mut self, key: &str) -> Result<(), Reason> {
         match *self.rows.target().key() {
-            [column] if key.starts_with('"') => self.set(column, key),
+            [column] if key.starts_with('"') || json::is_number(key) => self.set(column, key),
             [column] if !key.trim_ascii_start().starts_with('{') => {
                 self.rows.set(column, key);
                 Ok(())
@@ -170,25 +205,67 @@ impl Decoder {
     }
 
     fn fill(&mut self, object: &str, only_key: bool) -> Result<(), Reason> {
+        let values = self.values(object)?;
+        self.set_all(&values, only_key)
+    }
+
+    /// The text of each column's member in an object, unless that is missing or null.
+    fn values<'a>(&self, object: &'a str) -> Result<Vec<Option<&'a str>>, Reason> {
         // Members mostly come in the order of the columns.
-        let mut next = 0;
+        let (mut values, mut next) = (vec![None; self.columns.len()], 0);
         json::members(object, |name, value| {
             let place = match self.columns.get(next) {
                 Some((expected, _)) if expected == name => Some(&next),
                 _ => self.places.get(name).or_else(|| self.places.get(&name.to_lowercase())),
             };
-            let Some(&column) = place else { return Ok(()) };
-            next = column + 1;
-            if value == "null" || only_key && !self.rows.identifies(column) { Ok(()) } else { self.set(column, value) }
-        })
+            if let Some(&column) = place {
+                (values[column], next) = (Some(value).filter(|value| *value != "null"), column + 1);
+            }
+            Ok(())
+        })?;
+        Ok(values)
+    }
+
+    fn set_all(&mut self, values: &[Option<&str>], only_key: bool) -> Result<(), Reason> {
+        for (column, value) in values.iter().enumerate() {
+            if let Some(value) = value.filter(|_| !only_key || self.rows.identifies(column)) {
+                self.set(column, value)?;
+            }
+        }
+        Ok(())
     }
 
     fn set(&mut self, column: usize, value: &str) -> Result<(), Reason> {
         let (name, ty) = &self.columns[column];
         let text = as_sql(*ty, value, &self.settings).map_err(|reason| format!("column \"{name}\": {reason}"))?;
+        if matches!(ty.element().unwrap_or(*ty), Type::Numeric | Type::Decimal { .. }) {
+            self.expanded_bytes += exponents(&text);
+        }
         self.rows.set(column, &text);
         Ok(())
     }
+}
+
+/// Whether a JSON value is Debezium's placeholder, in any of the forms that it takes for a type: a string, its bytes in
+/// base 64 or as numbers, a UUID made from it, or any of those as the only content of an array or a map.
+fn is_unavailable(value: &str) -> bool {
+    const IN_BASE_64: &str = "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==";
+    const AS_UUID: &str = "b68a35a7-17ad-35b3-af2a-ae46edb4545a";
+    let bare = value.trim_matches(['[', ']', '{', '}', '"', '\\', ' ']);
+    let is_map = || bare.split(':').all(|part| part.trim_matches(['"', '\\', ' ']) == UNAVAILABLE);
+    let are_bytes = || bare.split(',').map(|number| number.trim().parse().ok()).eq(UNAVAILABLE.bytes().map(Some));
+    match value.as_bytes().first() {
+        Some(b'[') => [UNAVAILABLE, IN_BASE_64, AS_UUID].contains(&bare) || are_bytes(),
+        _ => bare == IN_BASE_64 || bare.starts_with(UNAVAILABLE) && is_map(),
+    }
+}
+
+/// The sum of the exponents in a number or an array of them, whatever their signs.
+fn exponents(text: &str) -> usize {
+    let exponent = |rest: &str| {
+        rest.trim_start_matches(['+', '-']).split(|c: char| !c.is_ascii_digit()).next()?.parse::<u32>().ok()
+    };
+    text.split(['e', 'E']).skip(1).filter_map(exponent).map(|digits| digits as usize).sum()
 }
 
 /// A JSON value, as SQL would write it for this type.

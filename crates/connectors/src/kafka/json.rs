@@ -34,6 +34,11 @@ pub fn pick<'a, const N: usize>(object: &'a str, names: [&str; N]) -> Result<[Op
     Ok(picked)
 }
 
+/// Whether a text is one number, and nothing else.
+pub fn is_number(mut text: &str) -> bool {
+    text.starts_with(|c: char| c == '-' || c.is_ascii_digit()) && value(&mut text).is_some() && text.is_empty()
+}
+
 /// What a string says, given its text.
 pub fn string(text: &str) -> Result<Cow<'_, str>, Reason> {
     match text.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {

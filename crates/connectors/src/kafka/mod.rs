@@ -4,7 +4,7 @@
 //! generations. Each partition is a producer in the table's offsets. The group only hears what has been committed.
 //!
 //! Offsets mean nothing in another topic of the same name. So before its first message a table is bound to the topic's
-//! id, and it stops if it finds another.
+//! id, and it stops if it finds another. It also stops if a partition no longer has the [`witness`] of its offset.
 
 mod consumer;
 mod decode;
@@ -13,8 +13,11 @@ mod native;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod witness;
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
+use std::thread;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -24,21 +27,23 @@ use seamline_core::source::SourceState;
 use seamline_core::{RelationId, Result};
 use seamline_sql::Target;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use self::consumer::{Consumer, News};
 use self::decode::Decoder;
 use self::settings::{Format, Settings};
-use crate::job::{Job, RETRY_AFTER, contained, offsets, panicked};
+use crate::job::{DOWN, Job, RETRY_AFTER, contained, offsets, panicked};
 use crate::options::{Defined, Options, invalid};
 use crate::vault::Vault;
 
 pub const CONNECTOR: &str = "kafka";
 
+/// The stack of a thread that decodes messages, whose documents may be deeply nested.
+const STACK_BYTES: usize = 32 << 20;
+
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
 pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) -> Result<Defined> {
-    let settings = Settings::new(&table.name, &mut options)?;
+    let mut settings = Settings::new(&table.name, &mut options)?;
     if table.columns.is_empty() {
         return Err(invalid("a topic has no schema, so the table needs its columns listed"));
     } else if settings.format != Format::Json && matches!(&table.kind, Kind::Table { key } if key.is_empty()) {
@@ -46,16 +51,13 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
     }
+    let probe = with_consumer(settings.clone(), 0, |consumer| Ok(consumer.probe()))?;
+    let probed = probe.await.map_err(|_| panicked())?.map_err(|error| invalid(error.message))?;
+    let trouble = probed.as_ref().err().cloned();
+    settings.starts = probed.unwrap_or_else(|_| BTreeMap::new());
     // A table without passwords needn't depend on the cluster's secret.
     let sealed = if options.has_secrets() { vault.seal(&settings) } else { Vault::default().seal(&settings) };
     table.source = Some(options.into_source(CONNECTOR, sealed, None, vault.owner().await?));
-    let (probed, probe) = oneshot::channel();
-    // It answers before it drops the consumer, which can take a while.
-    spawn_blocking(move || match Consumer::new(settings, 0) {
-        Ok(consumer) => probed.send(Ok(consumer.probe())),
-        Err(error) => probed.send(Err(invalid(error.message))),
-    });
-    let trouble = probe.await.map_err(|_| panicked())??;
     let notice =
         trouble.map(|error| format!("the source is down, and will be tried until it is up: {}", error.message));
     Ok(Defined { relation: table, slot: None, notices: Vec::from_iter(notice) })
@@ -79,15 +81,15 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
     // Tables take two ids each, with their rejects.
     let own = move |partition: i32| inlet.is_mine(u64::from(table.0 / 2) + partition as u64);
     let offsets = offsets(&*snapshot, table).await?.into_iter();
-    let offsets = offsets.filter_map(|(producer, last)| Some((producer.rsplit_once('/')?.1.parse().ok()?, last)));
+    let offsets =
+        offsets.filter_map(|(producer, last)| Some((producer.rsplit_once('/')?.1.parse().ok()?, last.into())));
     let offsets = offsets.filter(|&(partition, _)| own(partition)).collect();
     drop(snapshot);
 
     let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
     let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
-    let epoch_bytes = job.inlet.epoch_bytes();
-    let reading =
-        spawn_blocking(move || Consumer::new(settings, epoch_bytes)?.run(own, offsets, decoder, sender, to_tell));
+    let read = move |consumer: &Consumer| consumer.run(own, offsets, decoder, sender, to_tell);
+    let reading = with_consumer(settings, job.inlet.epoch_bytes(), read)?;
 
     let mut unacknowledged = FuturesOrdered::new();
     loop {
@@ -121,6 +123,22 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
             },
         }
     }
+}
+
+/// Works with a new consumer on a thread of its own, as a pool would leave some tables waiting for good. The answer comes before
+/// the consumer is dropped, which can take a while.
+fn with_consumer<T: Send + 'static>(
+    settings: Settings,
+    epoch_bytes: usize,
+    work: impl FnOnce(&Consumer) -> Result<T> + Send + 'static,
+) -> Result<oneshot::Receiver<Result<T>>> {
+    let (answer, answered) = oneshot::channel();
+    let run = move || match Consumer::new(settings, epoch_bytes) {
+        Ok(consumer) => drop(answer.send(work(&consumer))),
+        Err(error) => drop(answer.send(Err(error))),
+    };
+    let spawned = thread::Builder::new().name("kafka".into()).stack_size(STACK_BYTES).spawn(run);
+    spawned.map(|_| answered).map_err(|error| DOWN.error(format!("can't start a thread: {error}")))
 }
 
 fn bound_id(snapshot: &dyn Snapshot, table: RelationId) -> Option<String> {

@@ -1,5 +1,7 @@
 //! A Kafka table's options, and what librdkafka is told of them.
 
+use std::collections::BTreeMap;
+
 use rdkafka::ClientConfig;
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,8 @@ pub struct Settings {
     pub format: Format,
     /// What a number means as a timestamp.
     pub micros_per_tick: Option<i64>,
+    /// Where each partition began when the table was created, if that was known. What was deleted before is not missed.
+    pub starts: BTreeMap<i32, u64>,
     /// librdkafka's properties, of those few that options can set.
     properties: Vec<(String, String)>,
 }
@@ -68,7 +72,7 @@ impl Settings {
                 return Err(invalid(format!("the {part}_ options need a security_protocol that has {part}")));
             }
         }
-        Ok(Self { topic, format, micros_per_tick, properties })
+        Ok(Self { topic, format, micros_per_tick, starts: BTreeMap::new(), properties })
     }
 
     /// The name under which a partition's offset is kept.

@@ -32,6 +32,16 @@ fn an_object_is_taken_apart_exactly_if_it_is_valid() {
 }
 
 #[test]
+fn a_number_counts_for_the_digits_that_it_stands_for() {
+    let options = [("brokers", "b"), ("topic", "t")].map(|(name, value)| (name.into(), Secret(value.into())));
+    let settings = Settings::new("t", &mut Options::new(options.into()).unwrap()).unwrap();
+    let mut decoder = Decoder::new(table("n numeric, l numeric[]"), settings, Default::default());
+    let value = br#"{"n": 1e100000, "l": ["1E+50000", 1e-9000]}"#;
+    decoder.take(Message { partition: 0, offset: 0, digest: 0, key: None, value: Some(value) });
+    assert!(decoder.bytes() >= 159_000);
+}
+
+#[test]
 fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
     let columns = "id int PRIMARY KEY, n numeric(9, 2), s varchar(6), at timestamp, d date, l int[], j jsonb, b bytea, \
         i interval, f boolean";
@@ -51,7 +61,7 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
         for decoder in &mut decoders {
             for (offset, value) in values.iter().enumerate() {
                 let key = (offset % 3 == 1).then(|| &values[offset - 1][..]);
-                decoder.take(Message { partition: 0, offset: offset as u64, key, value: Some(value) });
+                decoder.take(Message { partition: 0, offset: offset as u64, digest: 0, key, value: Some(value) });
             }
             let writes = decoder.finish().unwrap().unwrap().0.writes;
             let rows =

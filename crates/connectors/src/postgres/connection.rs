@@ -31,6 +31,7 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 
 /// It is not among the [`SETTINGS`], which would replace the user's own path as the session's default.
 const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
+const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
 
 /// They make every value print exactly, and in the one way that is read here, whatever the server's defaults are.
 const SETTINGS: [(&str, &str); 15] = [
@@ -170,6 +171,14 @@ impl Connection {
     /// every function, operator and type.
     pub async fn query_on_users_path(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
         self.query(&format!("SET LOCAL search_path TO DEFAULT; {sql}")).await
+    }
+
+    /// Runs a statement outside a transaction, unless it would wait for a lock for longer than this. Returns whether it has.
+    pub async fn run_unless_locked(&mut self, sql: &str, wait: Duration) -> Result<bool> {
+        match self.query(&format!("SET LOCAL lock_timeout = {}; {sql}", wait.as_millis())).await {
+            Err(error) if error.state == LOCK_NOT_AVAILABLE => self.row().await.map(|_| false),
+            rows => rows.map(|_| true),
+        }
     }
 
     /// Sends some of the records of a `COPY ... FROM STDIN` that has been asked for.

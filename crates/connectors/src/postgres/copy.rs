@@ -3,8 +3,16 @@
 //! Only the creation of a slot yields a snapshot together with its place, so a temporary one is made for the purpose.
 //! The offset comes with the last batch, and a copy that breaks off starts over. A first copy begins by emptying the table.
 //! A later one has views on the table, and so writes only its [`Difference`] from the rows that are committed.
+//!
+//! A copy never holds up DDL upstream, and the application's queries behind that. One connection keeps the snapshot, and
+//! has no locks. Another reads, and is ended when anyone waits for it; the next goes on behind its last row. If the table
+//! has been truncated by then, the rest of it is of no use, as the log has that truncation.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::pending;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -12,14 +20,15 @@ use seamline_core::cluster::Command;
 use seamline_core::inlet::Batch;
 use seamline_core::source::SourceState;
 use seamline_core::write::Write;
-use seamline_core::{Changes, Error, Result};
+use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_sql::Target;
 use tokio::time::sleep;
 
 use super::connection::{Connection, Purpose};
 use super::difference::Difference;
 use super::link::Link;
-use super::mirror::{Mirror, PRODUCER};
+use super::mirror::Mirror;
+use super::position::{Position, Witness};
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::shape::{Reason, Shape};
@@ -32,6 +41,35 @@ use crate::vault::Vault;
 const BATCH_BYTES: usize = 4 << 20;
 /// How often a copy asks whether its lock holds anyone up, and so about the longest that it does.
 const BLOCKING_POLL: Duration = Duration::from_millis(250);
+
+const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new("42501");
+
+/// A snapshot that other connections can take up, while the one that has exported it is left alone.
+struct Exported {
+    name: String,
+    offset: Lsn,
+    server_start: u64,
+}
+
+/// What one attempt has read.
+struct Progress {
+    /// For the table as the snapshot has it.
+    link: Link,
+    /// Whether that link is committed.
+    is_linked: bool,
+    mirror: Mirror,
+    difference: Option<Difference>,
+    /// The `ctid` of the last row of each member, by its OID. A scan gives a member's rows in that order.
+    last_rows: BTreeMap<String, String>,
+}
+
+/// How one connection's reading has ended.
+enum Reading {
+    Done,
+    /// The table has new files.
+    Truncated,
+    Broken(Error),
+}
 
 /// One table's copy.
 pub struct TableCopy<'a> {
@@ -47,30 +85,30 @@ impl TableCopy<'_> {
     /// Makes one attempt. The inner error is one that no further attempt would mend.
     pub async fn run(&self) -> Result<Result<(), Reason>> {
         let Self { job, target, link, .. } = *self;
-        let mut connection = Connection::open(self.database, Purpose::Replication).await?;
-        let Some(shape) = self.shape(&mut connection).await? else {
+        let mut catalog = Connection::open(self.database, Purpose::Sql).await?;
+        let Some(shape) = self.shape(&mut catalog).await? else {
             return Ok(Err(format!("{} has been dropped", link.shape.name)));
         };
         if let Err(reason) = link.for_copy(&shape) {
             return Ok(Err(reason));
         }
-        slot::publish(&mut connection, self.slot, &shape).await?;
+        slot::publish(&mut catalog, self.slot, &shape).await?;
         let reason = target.relation.source.as_ref().and_then(|source| source.state.recopy_reason());
-        let mut difference = match reason {
-            Some(_) => Some(Difference::from_stored(target, &*job.settled().await?, self.scratch).await?),
+        let difference = match reason {
+            Some(_) => Some(Difference::from_stored(target, &*job.settled().await?, job, self.scratch).await?),
             None => None,
         };
 
-        let backend = connection.column("SELECT pg_backend_pid()").await?.pop().ok_or_else(violation)?;
-        let offset = tokio::select! {
-            offset = self.read_table(connection, &shape.name, &mut difference) => offset?,
-            blocked = self.until_blocking(&backend) => return Err(blocked?),
-        };
-        if let Some(difference) = difference {
+        let (exporter, snapshot) = self.export_snapshot().await?;
+        let (progress, truncated_by) = self.read_table(&snapshot, &mut catalog, difference).await?;
+        let witness = Witness::Copy { server_start: snapshot.server_start, truncated_by };
+        let position = Position { offset: snapshot.offset, witness };
+        drop((exporter, catalog));
+        if let Some(difference) = progress.difference.filter(|_| truncated_by.is_none()) {
             let changes = difference.apply(job).await?;
             tracing::info!(table = target.table.0, changes, "a table has been copied again");
         }
-        drop(job.admit(Batch { writes: Vec::new(), offsets: vec![(target.table, PRODUCER.into(), offset)] }).await?);
+        drop(job.admit(Batch { writes: Vec::new(), offsets: vec![position.of_table(target.table)] }).await?);
         if let Some(reason) = reason {
             job.settled().await?;
             job.set_state(target.table, SourceState::Recopying { reason: reason.into(), has_copy: true }).await?;
@@ -78,82 +116,147 @@ impl TableCopy<'_> {
         Ok(Ok(()))
     }
 
-    /// Reads the table in one transaction, and returns that transaction's place in the log.
+    async fn export_snapshot(&self) -> Result<(Connection, Exported)> {
+        let mut exporter = Connection::open(self.database, Purpose::Replication).await?;
+        let server_start = slot::server(&mut exporter).await?.start;
+        let temporary = escape_identifier(&format!("{}_{:08x}", self.slot, rand::random::<u32>()));
+        let create = format!("CREATE_REPLICATION_SLOT {temporary} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT");
+        let [_, offset, name, ..] = &exporter.query(&create).await?.concat()[..] else { return Err(violation()) };
+        Ok((exporter, Exported { name: name.clone(), offset: wire::lsn(offset)?, server_start }))
+    }
+
+    /// A connection that sees the snapshot, and scans each table from its first page to its last.
+    async fn reader(&self, snapshot: &Exported) -> Result<Connection> {
+        let mut reader = Connection::open(self.database, Purpose::Sql).await?;
+        let (name, slot) = (escape_literal(&snapshot.name), escape_literal(self.slot));
+        let begin = format!(
+            "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT {name}; SET application_name = {slot};
+            SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0"
+        );
+        reader.query(&begin).await.map_err(|error| DOWN.error(error.message)).map(|_| reader)
+    }
+
+    /// Reads the table as of the snapshot. If it is truncated first, also returns a place in the log behind that.
     async fn read_table(
         &self,
-        mut connection: Connection,
-        name: &str,
-        difference: &mut Option<Difference>,
-    ) -> Result<Lsn> {
+        snapshot: &Exported,
+        catalog: &mut Connection,
+        difference: Option<Difference>,
+    ) -> Result<(Progress, Option<Lsn>)> {
+        let mut reader = self.reader(snapshot).await?;
+        let shape = self.shape(&mut reader).await?.filter(|shape| shape.publications.contains_key(self.slot));
+        let link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
+        let mut mirror = Mirror::new(self.target.clone(), Rejects::new(self.target));
+        mirror.truncate();
+        let mut progress = Progress { link, is_linked: false, mirror, difference, last_rows: BTreeMap::new() };
+        loop {
+            let backend = reader.column("SELECT pg_backend_pid()").await?.pop().ok_or_else(violation)?;
+            let has_given_way = AtomicBool::new(false);
+            let reading = tokio::select! {
+                reading = self.read_on(reader, catalog, &mut progress) => reading?,
+                Err(error) = self.give_way(&backend, &has_given_way) => return Err(error),
+            };
+            match reading {
+                Reading::Done => return Ok((progress, None)),
+                Reading::Truncated => return Ok((progress, Some(slot::server(catalog).await?.log_end))),
+                Reading::Broken(_) if has_given_way.into_inner() => reader = self.reader(snapshot).await?,
+                Reading::Broken(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Ends the reader that has this `backend`, once its lock keeps anyone waiting.
+    async fn give_way(&self, backend: &str, has_given_way: &AtomicBool) -> Result<Infallible> {
+        let mut connection = Connection::open(self.database, Purpose::Sql).await?;
+        let blocked = format!(
+            "SELECT pid FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND {backend} = ANY(pg_blocking_pids(pid))
+                AND EXISTS (SELECT FROM pg_locks own WHERE own.pid = {backend} AND own.granted
+                    AND (own.database, own.relation) = (pg_locks.database, pg_locks.relation))"
+        );
+        while connection.query(&blocked).await?.is_empty() {
+            sleep(BLOCKING_POLL).await;
+        }
+        has_given_way.store(true, Ordering::Relaxed);
+        connection.query(&format!("SELECT pg_terminate_backend({backend})")).await?;
+        pending().await
+    }
+
+    /// Locks the table, and reads on from where the last reader has ended.
+    async fn read_on(
+        &self,
+        mut reader: Connection,
+        catalog: &mut Connection,
+        progress: &mut Progress,
+    ) -> Result<Reading> {
+        let (link, then) = (&progress.link, &progress.link.shape);
+        match reader.query(&format!("LOCK {} IN ACCESS SHARE MODE", then.name)).await {
+            Ok(_) => {}
+            Err(error) if error.state == INSUFFICIENT_PRIVILEGE => return Err(error),
+            Err(error) => return Ok(Reading::Broken(DOWN.error(error.message))),
+        }
+        if !progress.is_linked {
+            self.commit_link(link).await?;
+            progress.is_linked = true;
+        }
+        // Names are looked up in the latest catalog, and a new file looks empty to an older snapshot. Under the lock, neither changes.
+        let now = self.shape(catalog).await?.filter(|now| now.name == then.name);
+        let next = now.and_then(|now| link.for_copy(&now).ok()).filter(|next| link.check_rows_unchanged(next).is_ok());
+        let now = next.ok_or_else(|| self.altered())?.shape;
+        match then.leaves().filter(|(oid, leaf)| now.members[oid].file != leaf.file).count() {
+            0 => self.read_rows(reader, progress).await,
+            all if all == then.leaves().count() => Ok(Reading::Truncated),
+            _ => Err(self.altered()),
+        }
+    }
+
+    async fn commit_link(&self, link: &Link) -> Result<()> {
         let (job, table) = (self.job, self.target.table);
-        let (offset, link) = self.take_snapshot(&mut connection, name).await?;
-        job.set_settings(table, Vault::default().seal(&link), link.types()).await?;
+        job.set_settings(table, Vault::default().seal(link), link.types()).await?;
         // An earlier attempt may have retyped columns too.
         let latest = job.inlet.snapshot().await?.catalog().get(table).cloned();
         for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
             job.amend(table, Command::Retype(table, column, sql_type)).await?;
         }
         job.report(table, None);
-        self.read_rows(connection, &link.shape, difference).await.map(|()| offset)
+        Ok(())
     }
 
-    /// Waits until the copy's lock, which this `backend` holds, keeps DDL upstream waiting. The application's own queries
-    /// queue up behind that DDL, so the copy must then give way, for the reason that this returns.
-    async fn until_blocking(&self, backend: &str) -> Result<Error> {
-        let mut connection = Connection::open(self.database, Purpose::Sql).await?;
-        let blocked = format!(
-            "SELECT pid FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND {backend} = ANY(pg_blocking_pids(pid))"
-        );
-        while connection.query(&blocked).await?.is_empty() {
-            sleep(BLOCKING_POLL).await;
-        }
-        Ok(DOWN.error(format!("the copy of {} gave way to DDL upstream, and starts over", self.link.shape.name)))
+    fn altered(&self) -> Error {
+        DOWN.error(format!("{} was altered during its copy, which starts over", self.link.shape.name))
     }
 
     async fn shape(&self, connection: &mut Connection) -> Result<Option<Shape>> {
         Ok(slot::shapes(connection, &self.link.shape.oid.to_string()).await?.pop())
     }
 
-    /// Opens a transaction, and returns its place in the log and the link for the table as it sees it.
-    async fn take_snapshot(&self, connection: &mut Connection, name: &str) -> Result<(Lsn, Link)> {
-        connection.query("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-        let temporary = escape_identifier(&format!("{}_{:08x}", self.slot, rand::random::<u32>()));
-        let create = format!("CREATE_REPLICATION_SLOT {temporary} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT");
-        let offset =
-            wire::lsn(connection.query(&create).await?.first().and_then(|row| row.get(1)).ok_or_else(violation)?)?;
-
-        // A table that has been rewritten looks empty to an older snapshot. Under this lock, it no longer can be.
-        connection.query(&format!("LOCK {name} IN ACCESS SHARE MODE")).await?;
-        let altered = || DOWN.error(format!("{name} was altered just as its copy began"));
-        let shape =
-            self.shape(connection).await?.filter(|it| it.name == name && it.publications.contains_key(self.slot));
-        let link = self.link.for_copy(&shape.ok_or_else(altered)?).map_err(|_| altered())?;
-        let is_named = format!("SELECT to_regclass({})::oid = {}", escape_literal(name), link.shape.oid);
-        let files = link.shape.leaves().map(|(oid, leaf)| format!(" AND pg_relation_filenode({oid}) = {}", leaf.file));
-        let is_intact = connection.column(&(is_named + &String::from_iter(files))).await? == ["t"];
-        if is_intact { Ok((offset, link)) } else { Err(altered()) }
-    }
-
-    /// Admits the rows, or gives them to the `difference`. Their rejects replace the old ones either way.
-    async fn read_rows(
-        &self,
-        mut connection: Connection,
-        shape: &Shape,
-        difference: &mut Option<Difference>,
-    ) -> Result<()> {
-        let columns: Vec<_> = shape.columns.iter().map(|column| escape_identifier(&column.name)).collect();
-        let only = if shape.is_partitioned() { "" } else { "ONLY" };
-        connection.ask(&format!("SELECT {} FROM {only} {}", columns.join(", "), shape.name)).await?;
-        let mut mirror = Mirror::new(self.target.clone(), Rejects::new(self.target));
-        mirror.truncate();
-        while let Some(row) = connection.row().await? {
-            let values = Some(wire::row(&row)?).filter(|values| values.len() == columns.len()).ok_or_else(violation)?;
-            mirror.push(false, values.into_iter().map(|value| value.map_or(Value::Null, Value::Text)));
+    /// Admits the rows, or gives them to the difference. Their rejects replace the old ones either way.
+    async fn read_rows(&self, mut reader: Connection, progress: &mut Progress) -> Result<Reading> {
+        let Progress { link, mirror, difference, last_rows, .. } = progress;
+        if let Err(error) = reader.ask(&rows_after(&link.shape, last_rows)).await {
+            return Ok(Reading::Broken(error));
+        }
+        loop {
+            let row = match reader.row().await {
+                Ok(Some(row)) => row,
+                Ok(None) => break,
+                Err(error) => return Ok(Reading::Broken(error)),
+            };
+            let row = wire::row(&row)?;
+            let [Some(member), Some(ctid), values @ ..] = &row[..] else { return Err(violation()) };
+            if values.len() != link.shape.columns.len() {
+                return Err(violation());
+            }
+            match last_rows.get_mut(*member) {
+                Some(last) => (*ctid).clone_into(last),
+                None => drop(last_rows.insert((*member).into(), (*ctid).into())),
+            }
+            mirror.push(false, values.iter().map(|value| value.map_or(Value::Null, Value::Text)));
             if mirror.bytes() >= BATCH_BYTES {
                 self.write(mirror.cut()?, difference).await?;
             }
         }
-        self.write(mirror.cut()?, difference).await
+        drop(reader);
+        self.write(mirror.cut()?, difference).await.map(|()| Reading::Done)
     }
 
     async fn write(&self, all: Vec<Write>, difference: &mut Option<Difference>) -> Result<()> {
@@ -171,4 +274,20 @@ impl TableCopy<'_> {
         }
         Ok(())
     }
+}
+
+/// The query for a table's rows behind the last of each member, with their `tableoid` and `ctid` first.
+fn rows_after(shape: &Shape, last_rows: &BTreeMap<String, String>) -> String {
+    let columns = Vec::from_iter(shape.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
+    let case =
+        |(member, ctid): (&String, &String)| format!("WHEN {} THEN {} ", escape_literal(member), escape_literal(ctid));
+    let behind = match last_rows.values().next() {
+        None => String::new(),
+        Some(ctid) if !shape.is_partitioned() => format!("WHERE ctid > {}", escape_literal(ctid)),
+        Some(_) => {
+            format!("WHERE ctid > CASE tableoid {}ELSE '(0,0)'::tid END", String::from_iter(last_rows.iter().map(case)))
+        }
+    };
+    let only = if shape.is_partitioned() { "" } else { "ONLY" };
+    format!("SELECT tableoid, ctid, {columns} FROM {only} {} {behind}", shape.name)
 }

@@ -1,7 +1,7 @@
 //! The difference between a table's stored rows and a new copy of them, so that its views see only that.
 //!
-//! It is a grace hash join. Stored rows count -1 and copied ones +1. Both are hash-partitioned by key into a file, and each
-//! partition is then consolidated in memory, where equal rows cancel. So it needs disk for both copies, and memory for one
+//! It is a grace hash join. Stored rows count -1 and copied ones +1. Both are hash-partitioned by key into scratch space, and each
+//! partition is then consolidated in memory, where equal rows cancel. So it needs space for both copies, and memory for one
 //! partition of them.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ use seamline_core::{Changes, Partition, RelationId, Result};
 use seamline_sql::Target;
 use seamline_store::{Layout, Sorted};
 
-use super::scratch::{Extent, ScratchFile};
+use super::scratch::{Entry, Scratch};
 use crate::job::Job;
 
 /// The number of partitions. With this many, a table of 50 GB takes about 100 MB of memory.
@@ -27,6 +27,8 @@ const PARTITIONS: usize = 1024;
 const BUFFER_BYTES: usize = 16 << 20;
 /// The bytes of rows in one admitted batch.
 const BATCH_BYTES: usize = 2 << 20;
+/// The extents that are read at once, as each may take a request to the bucket.
+const CONCURRENT_READS: usize = 32;
 
 /// One table's difference, while it is gathered.
 pub struct Difference {
@@ -34,13 +36,13 @@ pub struct Difference {
     layout: Layout,
     buffer: Vec<Changes>,
     buffered_bytes: usize,
-    file: ScratchFile,
-    extents: BTreeMap<Partition, Vec<Extent>>,
+    file: Scratch,
+    extents: BTreeMap<Partition, Vec<Entry>>,
 }
 
 impl Difference {
     /// Starts with the removal of all rows that the table has at `snapshot`.
-    pub async fn from_stored(target: &Target, snapshot: &dyn Snapshot, folder: &Path) -> Result<Self> {
+    pub async fn from_stored(target: &Target, snapshot: &dyn Snapshot, job: &Job, folder: &Path) -> Result<Self> {
         let types = target.relation.columns.iter().map(|column| column.data_type.clone()).collect();
         let key = if target.relation.is_bag() { &target.columns } else { target.key() };
         let mut difference = Self {
@@ -48,7 +50,7 @@ impl Difference {
             layout: Layout::new(types, key, &[]),
             buffer: Vec::new(),
             buffered_bytes: 0,
-            file: ScratchFile::create(folder)?,
+            file: Scratch::new(job, folder),
             extents: BTreeMap::new(),
         };
         let read = Read { relation: target.table, selection: Selection::default(), columns: target.columns.clone() };
@@ -83,10 +85,8 @@ impl Difference {
         self.spill().await?;
         let (mut writes, mut bytes, mut count) = (Vec::new(), 0, 0);
         for extents in take(&mut self.extents).into_values() {
-            let mut parts = Vec::new();
-            for extent in &extents {
-                parts.push(self.file.read::<Changes>(extent).await?);
-            }
+            let reads = Vec::from_iter(extents.iter().map(|extent| self.file.read::<Changes>(extent)));
+            let parts: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
             let net = Sorted::new(&self.layout, &Changes::concat(&{ parts }), PARTITIONS);
             let (net, mut picks) = (net.changes(), Vec::new());
             let sizes = net.row_bytes();

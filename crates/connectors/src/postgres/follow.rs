@@ -25,6 +25,11 @@ use crate::job::Job;
 const BATCH_BYTES: usize = 2 << 20;
 const BATCH_TIME: Duration = Duration::from_millis(50);
 const CONFIRM_EVERY: Duration = Duration::from_millis(250);
+/// The classes of PostgreSQL's errors for a row that it can't send: one with no form in UTF-8, or one that is too large.
+const UNSENDABLE: [&str; 2] = ["22", "54"];
+
+/// A batch that has been admitted, and the place that the slot may move to once it is committed.
+type Admitted = (Shared<Acknowledgement>, Option<Lsn>);
 
 pub struct Follow<'a, 'session> {
     pub job: &'a Job,
@@ -51,12 +56,12 @@ impl Follow<'_, '_> {
     /// Goes on until a table can't.
     pub async fn run(&self, Connection { reader, writer }: Connection, log: Log) -> Result<Vec<Misfit>> {
         let (committed, level) = (AtomicU64::new(log.position()), Notify::new());
-        let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<(Shared<Acknowledgement>, Lsn)>();
+        let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Admitted>();
         let acknowledge = async {
             loop {
                 let (acknowledgement, position) = unacknowledged.recv().await.expect("its sender outlives it");
                 acknowledgement.await?;
-                if !self.keeps_log {
+                if let Some(position) = position.filter(|_| !self.keeps_log) {
                     committed.store(position, Ordering::Relaxed);
                 }
             }
@@ -83,30 +88,36 @@ impl Follow<'_, '_> {
         &self,
         mut reader: Reader,
         mut log: Log,
-        admitted: &mpsc::UnboundedSender<(Shared<Acknowledgement>, Lsn)>,
+        admitted: &mpsc::UnboundedSender<Admitted>,
         level: &Notify,
     ) -> Result<Vec<Misfit>> {
         let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
         let row_sizes = self.job.inlet.row_sizes();
         loop {
-            if log.is_level() && !log.has_moved() && !log.in_transaction() {
+            if !log.in_transaction() && log.is_level() && !log.has_moved() {
                 level.notify_one();
             }
-            let may_cut = log.has_moved() && !log.in_transaction();
+            let may_cut = !log.in_transaction() && log.has_moved();
             let is_due = may_cut && (!spool.is_empty() || log.bytes() >= BATCH_BYTES);
             tokio::select! {
                 biased;
                 () = std::future::ready(()), if is_due => {}
                 () = &mut due, if may_cut => {}
                 message = reader.event() => {
-                    let message = message?;
+                    let message = match message {
+                        // It would fail at this place every time, and doesn't say in which table.
+                        Err(error) if UNSENDABLE.contains(&&error.state.as_str()[..2]) => {
+                            return Ok(log.doubt_all(&format!("the log can't be read any further: {}", error.message)));
+                        }
+                        message => message?,
+                    };
                     let event = Event::parse(&message)?;
                     if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
                         return Ok(misfits);
                     }
-                    if let Some(misfit) = log.take(event, &row_sizes)? {
+                    if let misfits = log.take(event, &row_sizes)? && !misfits.is_empty() {
                         // The catalog knows better whether a new copy would help.
-                        return Ok(Some(self.validate(&mut log).await?).filter(|it| !it.is_empty()).unwrap_or(vec![misfit]));
+                        return Ok(Some(self.validate(&mut log).await?).filter(|it| !it.is_empty()).unwrap_or(misfits));
                     } else if log.in_transaction() && log.bytes() >= spool.part_bytes() {
                         spool.push(log.cut()?).await?;
                     }
@@ -120,7 +131,8 @@ impl Follow<'_, '_> {
             let last = log.cut()?;
             spool.prepare(&last).await?;
             let _busy = self.busy.lock().await;
-            let _ = admitted.send((spool.apply(last).await?, log.position()));
+            // Until the tables are level, what has been read is still needed to check their witnesses.
+            let _ = admitted.send((spool.apply(last).await?, log.is_level().then(|| log.position())));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
         }
     }

@@ -11,8 +11,9 @@ use seamline_core::source::UpstreamTypes;
 use seamline_sql::{Foreign, Type};
 use serde::{Deserialize, Serialize};
 
+use super::names::{Names, Use};
 use super::shape::{Collation, Column, Reason, Shape};
-use super::wire::Layout;
+use super::wire::{Layout, Lsn};
 
 /// `text` and `varchar`. PostgreSQL changes a column from one to the other without touching its values.
 const STRINGS: [u32; 2] = [25, 1043];
@@ -30,6 +31,8 @@ pub struct Link {
     casts: BTreeSet<String>,
     /// The OID by which each enum column's type is known here. Upstream's differs once it is restored from a dump.
     enums: BTreeMap<String, u32>,
+    /// The names at earlier checks, oldest first, each with the end of the log when others were seen.
+    earlier: Vec<(Lsn, Names)>,
 }
 
 impl Link {
@@ -75,7 +78,8 @@ impl Link {
             _ => None,
         });
         let key = key.iter().map(|&index| table.columns[index].name.clone()).collect();
-        let link = Self { shape: shape.with_columns(columns), key, in_c, casts, enums: enums.collect() };
+        let link =
+            Self { shape: shape.with_columns(columns), key, in_c, casts, enums: enums.collect(), earlier: Vec::new() };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
                 non-ASCII text; with the option collation = 'C' they treat it as the C collation does";
@@ -89,12 +93,19 @@ impl Link {
         let columns = || self.shape.columns.iter();
         let labels = |it: &Column| Some((*self.enums.get(&it.name)?, it.labels.as_ref()?.keys().cloned().collect()));
         let is_unicode = !self.shape.has_c_default || columns().any(|it| it.collation == Collation::CodePoints);
-        UpstreamTypes { enums: columns().filter_map(labels).collect(), has_unicode_ctype: is_unicode && !self.in_c }
+        UpstreamTypes {
+            enums: columns().filter_map(labels).collect(),
+            has_unicode_ctype: is_unicode && !self.in_c,
+            has_linguistic_default: self.shape.has_linguistic_default && !self.in_c,
+        }
     }
 
     /// Fails if views that were planned for this link would lack the checks that the collations of the `next` call for.
     fn check_collations(&self, next: Self) -> Result<Self, Reason> {
-        match next.types().has_unicode_ctype && !self.types().has_unicode_ctype {
+        let (then, now) = (self.types(), next.types());
+        match now.has_unicode_ctype && !then.has_unicode_ctype
+            || now.has_linguistic_default && !then.has_linguistic_default
+        {
             true => Err(format!("a collation in {} is no longer C", next.shape.name)),
             false => Ok(next),
         }
@@ -117,7 +128,7 @@ impl Link {
         });
         let shape = now.with_columns(columns.collect::<Result<_, _>>()?);
         self.check_key(now.needs_no_key() && self.key.is_empty(), &now.key)?;
-        self.check_collations(Self { shape, ..self.clone() })
+        self.check_collations(Self { shape, earlier: Vec::new(), ..self.clone() })
     }
 
     /// The link for a table that its user wants copied again from `shape`, whose columns are found anew by their names.
@@ -156,6 +167,12 @@ impl Link {
         if let Some((_, member)) = then.members.iter().find(|(oid, _)| !now.members.contains_key(oid)) {
             return Err(format!("{} was detached from {name}, or dropped", member.name));
         }
+        // A partition may be unlogged for a while. The only trace of that is a rewrite, which looks like any other.
+        let first_file = |oid| then.members.get(&oid).map_or(oid, |member| member.file);
+        let rewritten = now.leaves().find(|&(oid, leaf)| leaf.file != first_file(oid) && !leaf.was_truncated);
+        if let Some((_, leaf)) = rewritten.filter(|_| now.is_partitioned()) {
+            return Err(format!("{} was rewritten, and may have been unlogged", leaf.name));
+        }
         // A new partition's first file is not known.
         let is_rewritten = now.leaves().any(|(oid, leaf)| then.members.get(&oid).is_none_or(|it| it.file != leaf.file));
         // With another identity, the log itself shows a time without a key.
@@ -180,6 +197,42 @@ impl Link {
         Ok(())
     }
 
+    /// The `next` link, with the names that the rows from `log_start` to `log_end` may have been written under.
+    pub fn succeeded_by(&self, next: Self, log_start: Lsn, log_end: Lsn) -> Self {
+        let names = Names::of(&self.shape);
+        let replaced = (names != Names::of(&next.shape)).then_some((log_end, names));
+        let earlier = self.earlier.iter().filter(|(until, _)| *until > log_start).cloned().chain(replaced);
+        Self { earlier: earlier.collect(), ..next }
+    }
+
+    /// The names at the last check before a row was logged, unless they are still the same.
+    fn names_before(&self, at: Lsn) -> Option<&Names> {
+        self.earlier.iter().find(|(until, _)| *until > at).map(|(_, names)| names)
+    }
+
+    /// Whether a column has an enum label that no check had seen before it was logged.
+    pub fn is_new_label(&self, column: usize, label: &str, at: Lsn) -> bool {
+        self.shape.columns[column].labels.as_ref().is_some_and(|labels| match self.names_before(at) {
+            Some(names) => !names.has_label(column, label),
+            None => !labels.contains_key(label),
+        })
+    }
+
+    /// Fails if a row that was logged `at` this place, before the last check, may have been misread.
+    pub fn check_use(&self, used: &Use, at: Lsn) -> Result<(), Reason> {
+        let ambiguous = match (self.names_before(at), used) {
+            (Some(then), _) => then.ambiguous(&Names::of(&self.shape), used),
+            (None, Use::Label(column, label)) => self.is_new_label(*column, label, at).then_some(*column),
+            (None, Use::Places(..)) => None,
+        };
+        let Some(column) = ambiguous else { return Ok(()) };
+        let column = format!("column \"{}\" of {}", self.shape.columns[column].name, self.shape.name);
+        Err(match used {
+            Use::Label(..) => format!("a label of the enum in {column} may have been renamed"),
+            Use::Places(..) => format!("{column} may have had another name for a while"),
+        })
+    }
+
     /// Where each of its columns lies in the log's rows, if it holds for those.
     pub fn places(&self, layout: &Layout) -> Result<Vec<usize>, Reason> {
         let identity = layout.columns.iter().filter(|column| column.in_identity).map(|column| column.name.clone());
@@ -189,16 +242,6 @@ impl Link {
             None => Err(self.lost(own)),
         };
         let places: Vec<_> = self.shape.columns.iter().map(place).collect::<Result<_, _>>()?;
-        // The log names columns and doesn't number them, but it keeps their order, which shows if names were swapped.
-        // A partition may have an order of its own.
-        let mut in_order =
-            Vec::from_iter(self.shape.columns.iter().zip(&places).filter(|_| !self.shape.is_partitioned()));
-        in_order.sort_by_key(|(column, _)| column.number);
-        let swapped = in_order.windows(2).find(|pair| pair[0].1 > pair[1].1).map(|pair| &pair[0]);
-        if let Some((column, _)) = swapped.or(in_order.iter().find(|(column, place)| **place >= column.number as usize))
-        {
-            return Err(self.lost(column));
-        }
         self.check_key(layout.is_full, &identity.collect()).map(|()| places)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! > A table with the offset X holds exactly the transactions that committed before X.
 //!
-//! A copy gives a table its first offset. The log is read from the least offset of all, and a table takes a transaction
+//! A copy gives a table its first offset. The log is read from the slot's start, and a table takes a transaction
 //! only if that committed at or after its own. So there is neither gap nor overlap, whenever a table joins; and once
 //! the log has passed the greatest offset, all tables stand at the same one, and are *level*.
 
@@ -15,17 +15,31 @@ use seamline_core::write::RowSizes;
 use seamline_core::{RelationId, Result};
 
 use super::link::Link;
-use super::mirror::{Mirror, PRODUCER};
+use super::mirror::Mirror;
+use super::names::Use;
+use super::position::{DIVERGED, Position, Witness};
 use super::shape::Reason;
 use super::wire::{Event, Lsn, Value, violation};
 
 struct Follower {
     link: Link,
     mirror: Mirror,
-    offset: Lsn,
+    position: Position,
+    /// Whether the log has been read up to its offset, and agrees with its witness.
+    is_reached: bool,
+    /// See [`Witness::Copy`]. Until that truncation it takes nothing, and keeps its offset.
+    truncated_by: Option<Lsn>,
+    /// The members whose places are in the evidence.
+    noted: BTreeSet<u32>,
     /// Where its columns lie in the rows of each member, as of the last description of that. It may be from before the
     /// copy, so a misfit counts only when used.
     places: BTreeMap<u32, Result<Vec<usize>, Reason>>,
+}
+
+impl Follower {
+    fn is_under_way(&self) -> bool {
+        self.is_reached && self.truncated_by.is_none()
+    }
 }
 
 pub struct Log {
@@ -36,9 +50,10 @@ pub struct Log {
     position: Lsn,
     /// The same, of those that have been cut into batches.
     cut_at: Lsn,
-    level_at: Lsn,
-    /// Where the transaction that is under way commits.
-    transaction: Option<Lsn>,
+    /// The witness for that position.
+    last: Witness,
+    /// The transaction that is under way.
+    transaction: Option<Witness>,
     bytes: usize,
     evidence: Evidence,
 }
@@ -48,8 +63,14 @@ pub struct Log {
 pub struct Evidence {
     /// The ids of the transactions.
     pub transactions: Vec<u32>,
-    /// The enum labels in their rows that the links lack, by table and column.
-    pub new_labels: BTreeSet<(RelationId, usize, String)>,
+    /// What each table has taken their rows to mean, with the first place at which it has.
+    pub uses: BTreeMap<(RelationId, Use), Lsn>,
+}
+
+impl Evidence {
+    fn note(&mut self, table: RelationId, used: Use, at: Lsn) {
+        self.uses.entry((table, used)).and_modify(|first| *first = at.min(*first)).or_insert(at);
+    }
 }
 
 /// A table that can't follow the log any further, and the state that it must be put in.
@@ -68,14 +89,20 @@ impl Misfit {
 }
 
 impl Log {
-    /// Of tables that each have an offset. There must be one at least.
-    pub fn new(tables: impl Iterator<Item = (Mirror, Link, Lsn)>) -> Self {
-        let follower = |(mirror, link, offset)| Follower { link, mirror, offset, places: BTreeMap::new() };
-        let followers = Vec::from_iter(tables.map(follower));
-        let offsets = || followers.iter().map(|follower| follower.offset);
-        let (position, level_at) = offsets().min().zip(offsets().max()).expect("a table");
+    /// The log from a slot's `start`, for tables whose offsets are no earlier.
+    pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Link, Position)>) -> Self {
+        let followers = Vec::from_iter(tables.map(|(mirror, link, position)| Follower {
+            link,
+            mirror,
+            position,
+            is_reached: position.offset == start,
+            truncated_by: if let Witness::Copy { truncated_by, .. } = position.witness { truncated_by } else { None },
+            noted: BTreeSet::new(),
+            places: BTreeMap::new(),
+        }));
+        let last = Witness::before(start, followers.iter().map(|follower| follower.position.witness));
         let (routes, evidence) = (routes(&followers), Evidence::default());
-        Self { followers, routes, position, cut_at: position, level_at, transaction: None, bytes: 0, evidence }
+        Self { followers, routes, position: start, cut_at: start, last, transaction: None, bytes: 0, evidence }
     }
 
     /// Whether `event` describes a table that no link has: perhaps a new partition, of which [`Self::relink`] must tell first.
@@ -95,8 +122,17 @@ impl Log {
         self.position
     }
 
+    fn reached(&self) -> Position {
+        Position { offset: self.position, witness: self.last }
+    }
+
+    /// Has all its tables copied again.
+    pub fn doubt_all(&self, reason: &str) -> Vec<Misfit> {
+        self.followers.iter().map(|follower| Misfit::recopy(follower.mirror.table(), reason.into())).collect()
+    }
+
     pub fn is_level(&self) -> bool {
-        self.position >= self.level_at
+        self.followers.iter().all(Follower::is_under_way)
     }
 
     pub fn in_transaction(&self) -> bool {
@@ -106,6 +142,7 @@ impl Log {
     /// Whether there is anything to cut.
     pub fn has_moved(&self) -> bool {
         self.position > self.cut_at
+            || self.followers.iter().any(|it| it.is_under_way() && it.position != self.reached())
     }
 
     /// About how many bytes there are, counting each row for no less than the one that it may displace.
@@ -113,53 +150,81 @@ impl Log {
         self.bytes
     }
 
+    /// Notes that all transactions that commit before `end` have been seen, and returns the tables that expected others.
+    fn reach(&mut self, end: Lsn) -> Vec<Misfit> {
+        let mut misfits = Vec::new();
+        for follower in self.followers.iter_mut().filter(|follower| follower.position.offset <= end) {
+            follower.is_reached |= follower.position.witness.agrees_with(self.last);
+            if !follower.is_reached {
+                misfits.push(Misfit::recopy(follower.mirror.table(), DIVERGED.into()));
+            } else if follower.truncated_by.is_some_and(|by| by <= end) {
+                let reason = format!("{} was rewritten during its copy", follower.link.shape.name);
+                misfits.push(Misfit::recopy(follower.mirror.table(), reason));
+            }
+        }
+        misfits
+    }
+
     /// After a misfit, nothing more may be cut.
-    pub fn take(&mut self, event: Event, sizes: &RowSizes) -> Result<Option<Misfit>> {
+    pub fn take(&mut self, event: Event, sizes: &RowSizes) -> Result<Vec<Misfit>> {
         match (event, self.transaction) {
-            (Event::Begin(commit, id), None) => {
-                self.transaction = Some(commit);
+            (Event::Begin(at, time, id), None) => {
+                self.transaction = Some(Witness::Commit { at, time });
                 self.evidence.transactions.push(id);
+                return Ok(self.reach(at));
             }
             (Event::Commit(end), Some(_)) | (Event::Passed(end), None) => {
                 (self.position, self.transaction) = (self.position.max(end), None);
+                return Ok(self.reach(self.position));
             }
             (Event::Passed(_) | Event::Other, _) => {}
             (Event::Relation(table, layout), _) => {
                 for &index in self.routes.get(&table).into_iter().flatten() {
                     let follower = &mut self.followers[index];
                     follower.places.insert(table, follower.link.places(&layout));
+                    follower.noted.remove(&table);
                 }
             }
-            (Event::Truncate(tables), Some(commit)) => {
-                for Follower { link, mirror, .. } in self.followers.iter_mut().filter(|it| commit >= it.offset) {
+            (Event::Truncate(tables), Some(transaction)) => {
+                self.last = transaction;
+                for Follower { link, mirror, truncated_by, .. } in self.followers.iter_mut().filter(|it| it.is_reached)
+                {
                     let (emptied, kept): (Vec<_>, Vec<_>) =
                         link.shape.leaves().partition(|(oid, _)| tables.contains(oid));
                     match emptied.first() {
                         None => {}
-                        Some(_) if kept.is_empty() => mirror.truncate(),
+                        Some(_) if kept.is_empty() => {
+                            mirror.truncate();
+                            *truncated_by = None;
+                        }
                         // Nothing here says which rows were that partition's.
                         Some((_, leaf)) => {
-                            return Ok(Some(Misfit::recopy(mirror.table(), format!("{} was truncated", leaf.name))));
+                            return Ok(vec![Misfit::recopy(mirror.table(), format!("{} was truncated", leaf.name))]);
                         }
                     }
                 }
             }
-            (Event::Change { table, old, new }, Some(commit)) => {
+            (Event::Change { at, table, old, new }, Some(transaction)) => {
+                self.last = transaction;
                 let width = old.iter().chain(&new).map(Vec::len).min().unwrap_or(0);
                 for &index in self.routes.get(&table).into_iter().flatten() {
-                    let Follower { link, mirror, offset, places } = &mut self.followers[index];
+                    if !self.followers[index].is_under_way() {
+                        continue;
+                    }
+                    let Follower { link, mirror, noted, places, .. } = &mut self.followers[index];
                     let places = match places.get(&table) {
-                        _ if commit < *offset => continue,
                         Some(Ok(places)) if places.iter().all(|&place| place < width) => places,
-                        Some(Err(reason)) => return Ok(Some(Misfit::recopy(mirror.table(), reason.clone()))),
+                        Some(Err(reason)) => return Ok(vec![Misfit::recopy(mirror.table(), reason.clone())]),
                         _ => return Err(violation()),
                     };
-                    for (index, (column, &place)) in link.shape.columns.iter().zip(places).enumerate() {
-                        if let (Some(labels), Some(Value::Text(label))) =
-                            (&column.labels, new.as_ref().map(|it| it[place]))
-                            && !labels.contains_key(label)
+                    if noted.insert(table) {
+                        self.evidence.note(mirror.table(), Use::Places(table, places.clone()), at);
+                    }
+                    for (column, &place) in places.iter().enumerate() {
+                        if let Some(Value::Text(label)) = new.as_ref().map(|new| new[place])
+                            && link.is_new_label(column, label, at)
                         {
-                            self.evidence.new_labels.insert((mirror.table(), index, label.to_owned()));
+                            self.evidence.note(mirror.table(), Use::Label(column, label.to_owned()), at);
                         }
                     }
                     let before = mirror.bytes();
@@ -169,22 +234,23 @@ impl Log {
             }
             _ => return Err(violation()),
         }
-        Ok(None)
+        Ok(Vec::new())
     }
 
     /// About the transactions that have been taken since the last call.
     pub fn take_evidence(&mut self) -> Evidence {
+        self.followers.iter_mut().for_each(|follower| follower.noted.clear());
         take(&mut self.evidence)
     }
 
     /// All that has been taken since the last call. Inside a transaction it has no offsets, and must not commit alone.
     pub fn cut(&mut self) -> Result<Batch> {
-        let mut batch = Batch::default();
-        for Follower { mirror, offset, .. } in &mut self.followers {
-            batch.writes.extend(mirror.cut()?);
-            if self.transaction.is_none() && self.position > *offset {
-                *offset = self.position;
-                batch.offsets.push((mirror.table(), PRODUCER.into(), *offset));
+        let (mut batch, reached) = (Batch::default(), self.reached());
+        for follower in &mut self.followers {
+            batch.writes.extend(follower.mirror.cut()?);
+            if self.transaction.is_none() && follower.is_under_way() && follower.position != reached {
+                follower.position = reached;
+                batch.offsets.push(reached.of_table(follower.mirror.table()));
             }
         }
         (self.bytes, self.cut_at) = (0, self.position);

@@ -10,9 +10,6 @@ use super::rejects::Rejects;
 use super::wire::Value;
 use crate::rows::{Faults, Rows};
 
-/// The producer under which a table's offset is kept.
-pub const PRODUCER: &str = "lsn";
-
 pub struct Mirror {
     rows: Rows,
     rejects: Rejects,

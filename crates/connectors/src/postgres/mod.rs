@@ -2,7 +2,8 @@
 //!
 //! All tables of one database share a [`slot`], which one worker reads, so that a transaction reaches them all in one
 //! commit. A new table gets a [`copy`] while the others [`follow`] the log; [`log`] has the rule that joins the two.
-//! The log has no DDL, so each batch is [`validate`]d against the catalog, and a table in doubt is copied again.
+//! The log has no DDL, so each batch is [`validate`]d against the catalog, and a table in doubt is copied again. So is
+//! one whose [`position`] is not in the history that the database now has.
 //!
 //! A *session* does this for one set of tables. When a copy ends, the set changes or anything fails, the next session
 //! starts from the offsets that are committed. So a handover is no different from a crash, and there is only one path.
@@ -14,6 +15,8 @@ mod follow;
 mod link;
 mod log;
 mod mirror;
+mod names;
+mod position;
 mod rejects;
 mod scratch;
 mod session;

@@ -13,17 +13,18 @@ use seamline_core::source::SourceState;
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
 use seamline_sql::Target;
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::connection::within;
 use super::copy::TableCopy;
 use super::follow::Follow;
 use super::link::Link;
 use super::log::{Evidence, Log, Misfit};
-use super::mirror::{Mirror, PRODUCER};
+use super::mirror::Mirror;
+use super::position::{DIVERGED, PRODUCER, Position};
 use super::rejects::Rejects;
 use super::settings::Database;
-use super::slot::{Keeper, position_in_use};
+use super::slot::{self, Keeper, position_in_use};
 use super::validate::Validator;
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
@@ -32,15 +33,16 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECK_PATIENCE: Duration = Duration::from_secs(10);
 /// A new slot waits for the transactions that are open.
 const SETUP_PATIENCE: Duration = Duration::from_secs(60);
-/// The class of PostgreSQL's errors for a missing privilege, table or column.
-const ACCESS_RULE_VIOLATION: &str = "42";
+/// PostgreSQL's errors that another attempt at a copy would meet again: a missing privilege, table or column (a class), and
+/// text that has no form in UTF-8.
+const LASTING_ERRORS: [&str; 3] = ["42", "22021", "22P05"];
 
 struct Table {
     target: Target,
     link: Link,
     rejects: Rejects,
     /// None while it needs a copy.
-    offset: Option<Lsn>,
+    position: Option<Position>,
 }
 
 struct Session<'a> {
@@ -105,7 +107,7 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
 async fn check_not_in_others_use(job: &Job, slot: &str, database: &Database) -> Result<()> {
     let Some(confirmed) = within(CHECK_PATIENCE, position_in_use(database, slot)).await? else { return Ok(()) };
     let session = Session::new(job, slot, database.clone(), &*job.inlet.snapshot().await?).await?;
-    let Some((table, _)) = session.copied().find(|&(_, offset)| confirmed > offset) else { return Ok(()) };
+    let Some((table, _)) = session.copied().find(|(_, position)| confirmed > position.offset) else { return Ok(()) };
     job.inlet.detach(table.target.table, job.vault.owner().await?).await?;
     Err(SqlState::NOT_READY.error(format!("the slot {slot} is in use by another cluster")))
 }
@@ -126,18 +128,19 @@ impl<'a> Session<'a> {
         for id in followers(snapshot.catalog(), slot) {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
             let link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
-            let offset = offsets(snapshot, id).await?.get(PRODUCER).copied().filter(|_| !awaits_recopy(&relation));
+            let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
+            let position = offset.as_ref().map(Position::read).transpose()?;
             let target = Target::new(id, relation);
-            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, offset });
+            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, position });
         }
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
 
-    fn copied(&self) -> impl Iterator<Item = (&Table, Lsn)> {
-        self.tables.iter().filter_map(|table| Some((table, table.offset?)))
+    fn copied(&self) -> impl Iterator<Item = (&Table, Position)> {
+        self.tables.iter().filter_map(|table| Some((table, table.position?)))
     }
 
-    /// Makes the database's slot and publication what these tables need, and returns those for which it is too late.
+    /// Makes the database's slot and publication what these tables need, and returns those whose offsets it doesn't have.
     async fn set_up(&self, keeper: &mut Keeper) -> Result<Vec<Misfit>> {
         keeper.evict().await?;
         if self.copied().next().is_none() {
@@ -147,39 +150,45 @@ impl<'a> Session<'a> {
             }
             return Ok(Vec::new());
         }
-        keeper.publish_only(&self.tables.iter().map(|table| table.link.shape.oid).collect()).await?;
-        let start = keeper.position().await?;
-        let lost = self.copied().filter(|&(_, offset)| start.is_none_or(|start| start > offset));
+        let (start, server) = (keeper.position().await?, slot::server(keeper.connection()).await?);
         let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
-        Ok(lost.map(|(table, _)| Misfit::stop(table.target.table, reason.clone())).collect())
+        let misfit = |(table, position): (&Table, Position)| match start {
+            Some(start) if start <= position.offset => {
+                (!position.may_be_in(server)).then(|| Misfit::recopy(table.target.table, DIVERGED.into()))
+            }
+            _ => Some(Misfit::stop(table.target.table, reason.clone())),
+        };
+        Ok(self.copied().filter_map(misfit).collect())
     }
 
     /// Returns when it is time for another session, with the tables that must be suspended first.
     async fn work(&self, keeper: &mut Keeper, scratch: &Path) -> Result<Vec<Misfit>> {
         let links = self.copied().map(|(table, _)| (table.target.table, table.link.clone())).collect();
+        let start = within(CHECK_PATIENCE, keeper.position()).await?.unwrap_or_default();
         let mut validator = Validator::new(self.job, keeper, self.slot, links).await?;
         let misfits = validator.check(&Evidence::default()).await?;
         if !misfits.is_empty() {
             return Ok(misfits);
         }
         let validator = Mutex::new(validator);
-        let (to_copy, busy) = (self.tables.iter().find(|table| table.offset.is_none()), Mutex::new(()));
+        let to_copy = Vec::from_iter(self.tables.iter().filter(|table| table.position.is_none()));
+        let busy = Mutex::new(());
         let others = async {
             let ended = tokio::select! {
-                misfits = watch(&validator) => misfits,
-                misfit = self.copy(to_copy, scratch) => Ok(Vec::from_iter(misfit)),
-                changed = self.outdated(to_copy) => changed.map(|()| Vec::new()),
+                misfits = self.watch(&validator) => misfits,
+                misfit = self.copy_one(&to_copy, scratch) => misfit.map(Vec::from_iter),
             };
             (ended, busy.lock().await)
         };
         tokio::select! {
-            misfits = self.follow(scratch, to_copy.is_some(), &validator, &busy) => misfits,
+            misfits = self.follow(start, scratch, !to_copy.is_empty(), &validator, &busy) => misfits,
             (ended, _) = others => ended,
         }
     }
 
     async fn follow(
         &self,
+        start: Lsn,
         scratch: &Path,
         keeps_log: bool,
         validator: &Mutex<Validator<'_>>,
@@ -189,7 +198,7 @@ impl<'a> Session<'a> {
             return pending().await;
         }
         let mirror = |table: &Table| Mirror::new(table.target.clone(), table.rejects.clone());
-        let log = Log::new(self.copied().map(|(table, offset)| (mirror(table), table.link.clone(), offset)));
+        let log = Log::new(start, self.copied().map(|(table, position)| (mirror(table), table.link.clone(), position)));
         let connection = within(CHECK_PATIENCE, Follow::connect(&self.database, self.slot, &log)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
         let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
@@ -197,19 +206,42 @@ impl<'a> Session<'a> {
         Follow { job: self.job, scratch, validator, unready, keeps_log, busy }.run(connection, log).await
     }
 
-    /// Tries until it has succeeded or never will, without troubling the tables that follow the log meanwhile.
-    async fn copy(&self, table: Option<&Table>, scratch: &Path) -> Option<Misfit> {
-        let Some(Table { target, link, .. }) = table else { return pending().await };
-        let copy = TableCopy { job: self.job, database: &self.database, slot: self.slot, scratch, target, link };
-        loop {
-            match copy.run().await {
-                Ok(copied) => return copied.err().map(|reason| Misfit::stop(target.table, reason)),
-                Err(error) if error.state.as_str().starts_with(ACCESS_RULE_VIOLATION) => {
-                    return Some(Misfit::stop(target.table, error.message));
+    /// Tries these tables in turn, until one has been copied or never will be, or the session is outdated. That doesn't trouble
+    /// the tables that follow the log meanwhile.
+    async fn copy_one(&self, tables: &[&Table], scratch: &Path) -> Result<Option<Misfit>> {
+        for &table in tables.iter().cycle() {
+            let Table { target, link, .. } = table;
+            let copy = TableCopy { job: self.job, database: &self.database, slot: self.slot, scratch, target, link };
+            let copied = tokio::select! {
+                copied = copy.run() => copied,
+                gone = self.outdated(Some(table)) => return gone.map(|()| None),
+            };
+            match copied {
+                Ok(copied) => return Ok(copied.err().map(|reason| Misfit::stop(target.table, reason))),
+                Err(error) if LASTING_ERRORS.iter().any(|code| error.state.as_str().starts_with(code)) => {
+                    return Ok(Some(Misfit::stop(target.table, error.message)));
                 }
                 Err(error) => self.job.report(target.table, Some(&error)),
             }
-            sleep(RETRY_AFTER).await;
+            if let Ok(outdated) = timeout(RETRY_AFTER, self.outdated(None)).await {
+                return outdated.map(|()| None);
+            }
+        }
+        self.outdated(None).await.map(|()| None)
+    }
+
+    /// Checks the tables while the log is quiet, which also shows whether the database is there at all. And takes the tables
+    /// that none follows out of the publication, as their locks allow.
+    async fn watch(&self, validator: &Mutex<Validator<'_>>) -> Result<Vec<Misfit>> {
+        let (followed, mut is_tidy) = (self.tables.iter().map(|table| table.link.shape.oid).collect(), false);
+        loop {
+            is_tidy =
+                is_tidy || within(CHECK_PATIENCE, validator.lock().await.keeper().publish_only(&followed)).await?;
+            sleep(CHECK_EVERY).await;
+            let misfits = validator.lock().await.check(&Evidence::default()).await?;
+            if !misfits.is_empty() {
+                return Ok(misfits);
+            }
         }
     }
 
@@ -231,17 +263,6 @@ impl<'a> Session<'a> {
                 return Ok(());
             }
             epoch = snapshot.epoch();
-        }
-    }
-}
-
-/// Checks the tables while the log is quiet. That also shows whether the database is there at all.
-async fn watch(validator: &Mutex<Validator<'_>>) -> Result<Vec<Misfit>> {
-    loop {
-        sleep(CHECK_EVERY).await;
-        let misfits = validator.lock().await.check(&Evidence::default()).await?;
-        if !misfits.is_empty() {
-            return Ok(misfits);
         }
     }
 }

@@ -21,10 +21,14 @@ pub struct Shape {
     pub is_owned: bool,
     /// Whether its database's default collation is `C`. Text that is computed from other types has that collation.
     pub has_c_default: bool,
+    /// Whether that collation has an order of its own too.
+    pub has_linguistic_default: bool,
     /// Whether tables inherit from it, other than as partitions.
     has_children: bool,
     /// The table itself and its partitions at all levels, by OID.
     pub members: BTreeMap<u32, Member>,
+    /// The names of all its columns that are logged, in their order.
+    layout: Vec<String>,
     /// The index that is its replica identity, or else its primary key.
     pub key_index: Option<u32>,
     /// The columns of that index.
@@ -44,6 +48,10 @@ pub struct Member {
     identity: char,
     /// `pg_class.relfilenode`, which changes when it is rewritten or truncated. It is 0 if it is partitioned.
     pub file: u32,
+    /// Whether that file is known to have come from a `TRUNCATE`, and not from a rewrite.
+    pub was_truncated: bool,
+    /// Its own [`Shape::layout`], if that differs.
+    layout: Option<Vec<String>>,
     /// Changes if it, or a partition above it, is detached and attached again.
     pub attachment: String,
     /// Whether it is known to have been created as a partition, so that all its rows are in the log.
@@ -106,6 +114,11 @@ impl Shape {
     /// The members that hold its rows.
     pub fn leaves(&self) -> impl Iterator<Item = (u32, &Member)> {
         self.members.iter().map(|(&oid, member)| (oid, member)).filter(|(_, member)| member.file != 0)
+    }
+
+    /// The names of the columns in a member's rows in the log.
+    pub fn layout(&self, member: u32) -> &[String] {
+        self.members[&member].layout.as_ref().unwrap_or(&self.layout)
     }
 
     pub fn is_partitioned(&self) -> bool {

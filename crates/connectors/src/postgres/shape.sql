@@ -6,6 +6,9 @@ SELECT json_build_object(
     'has_c_default', (
         SELECT datctype IN ('C', 'POSIX') AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'
         FROM pg_database d WHERE datname = current_database()),
+    'has_linguistic_default', (
+        SELECT datcollate !~* '^(C|POSIX|C\.utf-?8)$' OR coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') <> 'c'
+        FROM pg_database d WHERE datname = current_database()),
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
     'members', (
         WITH RECURSIVE tree(oid, attachment, was_born_attached) AS (
@@ -22,9 +25,17 @@ SELECT json_build_object(
             'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
             'identity', relreplident,
             'file', relfilenode::int8,
+            -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
+            'was_truncated', EXISTS (
+                SELECT FROM pg_class part WHERE part.relfilenode::int8 = m.relfilenode::int8 + 1
+                    AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))),
+            'layout', nullif(ARRAY(
+                SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+                ORDER BY attnum), logged.names),
             'attachment', attachment,
             'was_born_attached', was_born_attached))
-        FROM tree JOIN pg_class USING (oid)),
+        FROM tree JOIN pg_class m USING (oid)),
+    'layout', logged.names,
     'key_index', i.indexrelid::int8,
     'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),
     'publications', (
@@ -90,6 +101,9 @@ SELECT json_build_object(
         ORDER BY a.attnum))
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
+CROSS JOIN LATERAL (
+    SELECT coalesce(array_agg(attname ORDER BY attnum), '{}') FROM pg_attribute
+    WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') logged(names)
 LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
     AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
 WHERE c.oid IN ($OIDS)

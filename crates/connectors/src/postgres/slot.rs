@@ -12,11 +12,17 @@ use seamline_core::Result;
 use tokio::time::sleep;
 
 use super::connection::{Connection, Purpose};
+use super::position::Server;
 use super::settings::Database;
 use super::shape::Shape;
 use super::wire::{self, Lsn, violation};
+use crate::job::DOWN;
 
 const POLL: Duration = Duration::from_millis(20);
+/// How long taking a table out of the publication waits for its lock. The other tables wait for as long.
+const UNPUBLISH_WAIT: Duration = Duration::from_millis(20);
+/// How long publishing a table waits for its lock, and other copies with it. Autovacuum gives way within this time.
+const PUBLISH_WAIT: Duration = Duration::from_secs(3);
 
 /// The connection that holds a slot's lock.
 pub struct Keeper {
@@ -45,11 +51,12 @@ impl Keeper {
         &mut self.connection
     }
 
-    /// Ends the connections that still use the slot, or a temporary one for a copy.
+    /// Ends the connections that still use the slot, or belong to a copy.
     pub async fn evict(&mut self) -> Result<()> {
         let users = format!(
             "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots
-                WHERE starts_with(slot_name, {}) AND active_pid IS NOT NULL",
+                WHERE starts_with(slot_name, {0}) AND active_pid IS NOT NULL
+            UNION ALL SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = {0} AND usename = session_user",
             self.literal
         );
         while !self.connection.query(&users).await?.is_empty() {
@@ -88,13 +95,14 @@ impl Keeper {
         shapes(&mut self.connection, &published(&self.literal)).await
     }
 
-    /// Takes all other tables than these out of the publication.
-    pub async fn publish_only(&mut self, oids: &BTreeSet<u32>) -> Result<()> {
+    /// Takes all other tables than these out of the publication, but for those that are locked. Returns whether none was.
+    pub async fn publish_only(&mut self, oids: &BTreeSet<u32>) -> Result<bool> {
+        let mut is_done = true;
         for other in self.published().await?.iter().filter(|shape| !oids.contains(&shape.oid)) {
             let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {}", self.identifier, other.name);
-            self.connection.query(&sql).await?;
+            is_done &= self.connection.run_unless_locked(&sql, UNPUBLISH_WAIT).await?;
         }
-        Ok(())
+        Ok(is_done)
     }
 }
 
@@ -111,12 +119,19 @@ pub async fn position_in_use(database: &Database, slot: &str) -> Result<Option<L
 
 /// Adds a table to a slot's publication. That loses nobody anything, and so needs no lock.
 pub async fn publish(connection: &mut Connection, slot: &str, table: &Shape) -> Result<()> {
-    if !connection.column(&published(&escape_literal(slot))).await?.contains(&table.oid.to_string()) {
-        connection
-            .query(&format!("ALTER PUBLICATION {} ADD TABLE ONLY {}", escape_identifier(slot), table.name))
-            .await?;
+    let add = format!("ALTER PUBLICATION {} ADD TABLE ONLY {}", escape_identifier(slot), table.name);
+    let is_published = connection.column(&published(&escape_literal(slot))).await?.contains(&table.oid.to_string());
+    match is_published || connection.run_unless_locked(&add, PUBLISH_WAIT).await? {
+        true => Ok(()),
+        false => Err(DOWN.error(format!("{} is locked upstream, and can't be published yet", table.name))),
     }
-    Ok(())
+}
+
+/// The server as it is now.
+pub async fn server(connection: &mut Connection) -> Result<Server> {
+    let sql = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::int8, pg_current_wal_insert_lsn()";
+    let [start, end] = <[String; 2]>::try_from(connection.query(sql).await?.concat()).map_err(|_| violation())?;
+    Ok(Server { start: start.parse().map_err(|_| violation())?, log_end: wire::lsn(&end)? })
 }
 
 /// The shapes of the tables whose OIDs this SQL lists.

@@ -1,4 +1,4 @@
-//! A transaction on its way into the cluster. One that is too large for an epoch waits, in parts, in a nameless file.
+//! A transaction on its way into the cluster. One that is too large for an epoch waits, in parts, in scratch space.
 //!
 //! Commits are held while those parts are applied. As they are all here by then, commits never wait for upstream.
 
@@ -15,14 +15,14 @@ use seamline_core::write::Write;
 use seamline_core::{Changes, RelationId, Result};
 use seamline_sql::Target;
 
-use super::scratch::{Extent, ScratchFile};
+use super::scratch::{Entry, Scratch};
 use crate::job::Job;
 
 pub struct Spool<'a> {
     job: &'a Job,
     folder: &'a Path,
-    file: Option<ScratchFile>,
-    parts: Vec<Extent>,
+    file: Option<Scratch>,
+    parts: Vec<Entry>,
     /// For each table that is truncated, how many parts came before that, and so needn't touch it.
     overtaken: BTreeMap<RelationId, usize>,
 }
@@ -59,9 +59,12 @@ impl<'a> Spool<'a> {
     /// Admits all parts and then the `last`, with no commit in between.
     pub async fn apply(&mut self, last: Batch) -> Result<Shared<Acknowledgement>> {
         let overtaken = take(&mut self.overtaken);
-        let Some(mut file) = self.file.take() else { return self.job.admit(last).await };
+        let Some(file) = self.file.take() else { return self.job.admit(last).await };
         let release = self.job.inlet.hold_commits().await?;
-        tracing::info!(bytes = self.parts.last().map(|part| part.bytes.end), "commits wait for a large transaction");
+        tracing::info!(
+            bytes = self.parts.iter().map(|part| part.bytes.len()).sum::<usize>(),
+            "commits wait for a large transaction"
+        );
         for (number, part) in take(&mut self.parts).iter().enumerate() {
             let mut writes: Vec<Write> = file.read(part).await?;
             writes.retain(|write| overtaken.get(&write.table()).is_none_or(|&until| number >= until));
@@ -98,10 +101,7 @@ impl<'a> Spool<'a> {
     }
 
     async fn write(&mut self, writes: &[Write]) -> Result<()> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            none => none.insert(ScratchFile::create(self.folder)?),
-        };
+        let file = self.file.get_or_insert_with(|| Scratch::new(self.job, self.folder));
         self.parts.push(file.append(&writes).await?);
         Ok(())
     }

@@ -10,6 +10,7 @@ use serde_json::json;
 use super::link::Link;
 use super::log::Log;
 use super::mirror::Mirror;
+use super::position::{Position, Witness};
 use super::rejects::Rejects;
 use super::wire::{self, Event, Lsn};
 use crate::options::Options;
@@ -17,13 +18,21 @@ use crate::tests::{mutants, table};
 
 /// A log for tables `(id int PRIMARY KEY, note text)` that all mirror the one with the OID 7, from these offsets.
 fn log(offsets: &[Lsn]) -> Log {
+    let witness = Witness::Copy { server_start: 0, truncated_by: None };
+    log_at(&Vec::from_iter(offsets.iter().map(|&offset| Position { offset, witness })))
+}
+
+/// The same, from a slot that starts at 50.
+fn log_at(positions: &[Position]) -> Log {
     let column = |name, number, oid, base_name| {
         json!({"name": name, "number": number, "version": "1", "is_generated": false, "has_stored_default": false,
             "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
             "part_types": [], "part_relations": [], "prints_names": false, "parts_version": ""})
     };
-    let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "attachment": "", "was_born_attached": true});
-    let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_c_default": true, "has_children": false, "members": {"7": own},
+    let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "was_truncated": false,
+        "attachment": "", "was_born_attached": true});
+    let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_c_default": true, "has_linguistic_default": false,
+        "layout": ["id", "note"], "has_children": false, "members": {"7": own},
         "key": ["id"], "publications": {}, "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});
     let mut relation = (*table("id int PRIMARY KEY, note text").relation).clone();
     let (link, _) = Link::new(&mut relation, &serde_json::from_value(shape).unwrap(), false).unwrap();
@@ -33,10 +42,13 @@ fn log(offsets: &[Lsn]) -> Log {
         Some("slot".into()),
         String::new(),
     ));
-    Log::new(offsets.iter().zip(0..).map(|(&offset, id)| {
-        let target = Target::new(RelationId(id), relation.clone().into());
-        (Mirror::new(target.clone(), Rejects::new(&target)), link.clone(), offset)
-    }))
+    Log::new(
+        50,
+        positions.iter().zip(0..).map(|(&position, id)| {
+            let target = Target::new(RelationId(id), relation.clone().into());
+            (Mirror::new(target.clone(), Rejects::new(&target)), link.clone(), position)
+        }),
+    )
 }
 
 fn message(parts: &[&[u8]]) -> Vec<u8> {
@@ -66,7 +78,9 @@ fn passed(position: Lsn) -> Vec<u8> {
 
 /// Returns the table that can't follow, if there is one.
 fn feed(log: &mut Log, messages: &[Vec<u8>]) -> Option<RelationId> {
-    messages.iter().find_map(|message| Some(log.take(Event::parse(message).unwrap(), &Default::default()).unwrap()?.0))
+    messages
+        .iter()
+        .find_map(|message| Some(log.take(Event::parse(message).unwrap(), &Default::default()).unwrap().first()?.0))
 }
 
 /// The keys that each table is given, and the offsets.
@@ -75,7 +89,7 @@ fn contents(batch: Batch) -> (Vec<Vec<i32>>, Vec<Lsn>) {
         let Write::Replay(replay) = write else { panic!("a reject") };
         replay.put.rows.column(0).as_primitive::<Int32Type>().values().to_vec()
     };
-    (batch.writes.iter().map(keys).collect(), batch.offsets.iter().map(|offset| offset.2).collect())
+    (batch.writes.iter().map(keys).collect(), batch.offsets.iter().map(|offset| offset.2.last).collect())
 }
 
 #[test]
@@ -88,6 +102,28 @@ fn a_table_takes_just_the_transactions_that_commit_at_its_offset_or_later() {
     feed(&mut log, &[transaction(2, 110), transaction(3, 120)].concat());
     assert!(log.is_level());
     assert_eq!(contents(log.cut().unwrap()), (vec![vec![2, 3], vec![3]], vec![130, 130]));
+}
+
+#[test]
+fn a_table_goes_on_only_if_the_log_before_its_offset_ends_as_it_did() {
+    let commit = |at, time| Witness::Commit { at, time };
+    for (witness, commits, goes_on) in [
+        (commit(70, 0), &[60, 70][..], true),
+        (commit(70, 1), &[60, 70], false),
+        (commit(70, 0), &[60], false),
+        (commit(70, 0), &[], false),
+        (commit(70, 0), &[70, 80], false),
+        (commit(40, 0), &[], true),
+        (commit(40, 0), &[60], false),
+        (Witness::Quiet { since: 70 }, &[60], true),
+        (Witness::Quiet { since: 70 }, &[70], false),
+    ] {
+        for end in [vec![passed(100)], transaction(2, 100).into()] {
+            let before = commits.iter().flat_map(|&at| transaction(1, at));
+            let messages = Vec::from_iter([relation(23)].into_iter().chain(before).chain(end));
+            assert_eq!(feed(&mut log_at(&[Position { offset: 100, witness }]), &messages).is_none(), goes_on);
+        }
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
 use super::shape::Shape;
-use super::slot::Keeper;
+use super::slot::{self, Keeper};
 use super::wire::violation;
 use crate::job::Job;
 use crate::vault::Vault;
@@ -58,6 +58,10 @@ impl<'a> Validator<'a> {
         Ok(Self { job, keeper, slot, links, valid_digest: None })
     }
 
+    pub fn keeper(&mut self) -> &mut Keeper {
+        self.keeper
+    }
+
     /// The links as of the last check.
     pub fn links(&self) -> &BTreeMap<RelationId, Link> {
         &self.links
@@ -75,18 +79,11 @@ impl<'a> Validator<'a> {
             // If the links now have other members or types, the next digest covers those, and so differs.
             self.valid_digest = Some(digest);
         }
-        // A label that was added and renamed between two checks shows only in the log.
-        let vanished = evidence.new_labels.iter().filter_map(|(table, column, label)| {
-            let shape = &self.links[table].shape;
-            let (column, name) = (&shape.columns[*column], &shape.name);
-            let reason = || format!("a label of the enum in column \"{}\" of {name} was renamed", column.name);
-            column
-                .labels
-                .as_ref()
-                .is_none_or(|labels| !labels.contains_key(label))
-                .then(|| Misfit::recopy(*table, reason()))
-        });
-        Ok(vanished.collect())
+        let misread = evidence
+            .uses
+            .iter()
+            .filter_map(|((table, used), &at)| Some((*table, self.links[table].check_use(used, at).err()?)));
+        Ok(BTreeMap::from_iter(misread).into_iter().map(|(table, reason)| Misfit::recopy(table, reason)).collect())
     }
 
     /// The digest in a snapshot that sees all of these transactions.
@@ -110,8 +107,11 @@ impl<'a> Validator<'a> {
         let mut misfits = Vec::new();
         for (&table, link) in &mut self.links {
             match successor(table, link, shapes, self.slot) {
-                Ok(next) if next == *link => {}
+                Ok(next) if next.shape == link.shape => {}
                 Ok(next) => {
+                    let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
+                    let log_end = within(TIMEOUT, slot::server(self.keeper.connection())).await?.log_end;
+                    let next = link.succeeded_by(next, log_start, log_end);
                     self.job.set_settings(table, Vault::default().seal(&next), next.types()).await?;
                     *link = next;
                 }

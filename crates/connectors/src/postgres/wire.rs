@@ -9,8 +9,8 @@ pub type Lsn = u64;
 pub enum Event<'a> {
     /// Everything before this has been sent.
     Passed(Lsn),
-    /// A transaction: where the record of its commit starts, and its id.
-    Begin(Lsn, u32),
+    /// A transaction: where the record of its commit starts, the time of that commit, and its id.
+    Begin(Lsn, u64, u32),
     /// The end of the transaction, and where that record ends.
     Commit(Lsn),
     /// The columns that a table's rows have from now on.
@@ -18,6 +18,8 @@ pub enum Event<'a> {
     /// An insert has only a new row, and a delete only an old one. An update may have no old one, if it keeps its key.
     /// An old row has NULL in the columns outside the replica identity.
     Change {
+        /// Where it was logged, which may be long before its commit.
+        at: Lsn,
         table: u32,
         old: Option<Vec<Value<'a>>>,
         new: Option<Vec<Value<'a>>>,
@@ -53,7 +55,7 @@ impl<'a> Event<'a> {
         let (kind, at) = (cursor.byte()?, cursor.lsn()?);
         match kind {
             b'k' => Ok(Self::Passed(at)),
-            b'w' => cursor.take(16).and_then(|_| cursor.event()),
+            b'w' => cursor.take(16).and_then(|_| cursor.event(at)),
             _ => Err(violation()),
         }
     }
@@ -91,9 +93,9 @@ pub fn violation() -> Error {
 struct Cursor<'a>(&'a [u8]);
 
 impl<'a> Cursor<'a> {
-    fn event(&mut self) -> Result<Event<'a>> {
+    fn event(&mut self, at: Lsn) -> Result<Event<'a>> {
         Ok(match self.byte()? {
-            b'B' => Event::Begin(self.lsn()?, self.take(8).and_then(|_| self.word())?),
+            b'B' => Event::Begin(self.lsn()?, self.array().map(u64::from_be_bytes)?, self.word()?),
             b'C' => Event::Commit(self.take(9).and_then(|_| self.lsn())?),
             b'R' => {
                 let (table, _schema, _name, identity) = (self.word()?, self.name()?, self.name()?, self.byte()?);
@@ -108,7 +110,7 @@ impl<'a> Cursor<'a> {
                         (_, values) => old = Some(values),
                     }
                 }
-                Event::Change { table, old, new }
+                Event::Change { at, table, old, new }
             }
             b'T' => {
                 let (count, _options) = (self.word()?, self.byte()?);

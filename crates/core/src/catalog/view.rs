@@ -21,6 +21,8 @@ pub struct Sql {
     pub references: Vec<Reference>,
     /// Its enum literals. It is valid only while upstream has these labels.
     pub enum_labels: BTreeSet<EnumLabel>,
+    /// The indices of its columns that would sort by a followed database's default collation, which is not `C`.
+    pub in_default_collation: BTreeSet<usize>,
     /// Whether it is a materialized view's, and so has one answer at each epoch, whoever computes it.
     pub is_materialized: bool,
 }

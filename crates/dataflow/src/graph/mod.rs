@@ -172,7 +172,9 @@ impl Graphs {
         let graph = Arc::new(match id {
             RelationId::UNIT => Graph::of_table(Vec::new(), &[]),
             RelationId::CLOCK => Graph::of_table(vec![DataType::Timestamp(TimeUnit::Microsecond, None)], &[]),
-            RelationId::OFFSETS => Graph::of_table(vec![DataType::Int64, DataType::Utf8, DataType::Int64], &[0, 1]),
+            RelationId::OFFSETS => {
+                Graph::of_table(vec![DataType::Int64, DataType::Utf8, DataType::Int64, DataType::Binary], &[0, 1])
+            }
             _ => {
                 let relation = catalog.get(id).expect("a relation of this catalog");
                 let types = relation.columns.iter().map(|column| column.data_type.clone());

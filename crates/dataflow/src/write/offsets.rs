@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, Int64Array, StringArray};
 use arrow::datatypes::Int64Type;
 use seamline_core::cluster::Read;
 use seamline_core::expr::{Pin, Selection};
+use seamline_core::inlet::Offset;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Partition, RelationId, Result, ipc};
 use seamline_store::{Cut, Key, Sorted, Store, Trace};
@@ -15,13 +16,14 @@ use crate::graph::Graphs;
 /// The partition of a producer's offset. Its owner is the producer's home.
 pub fn home(table: RelationId, producer: &str, partition_count: usize) -> Partition {
     let graph = Graphs::default().get(&Catalog::default(), RelationId::OFFSETS);
-    graph.layout().partitions(&Changes::of(&put(table, producer, 0).rows, 1), partition_count)[0]
+    graph.layout().partitions(&Changes::of(&put(table, producer, &Offset::default()).rows, 1), partition_count)[0]
 }
 
 /// The write that records an offset. It must be in the same epoch as the batch.
-pub fn put(table: RelationId, producer: &str, offset: u64) -> Put {
+pub fn put(table: RelationId, producer: &str, offset: &Offset) -> Put {
     let mut columns = key(table, producer).to_vec();
-    columns.push(Arc::new(Int64Array::from(vec![offset as i64])));
+    columns.push(Arc::new(Int64Array::from(vec![offset.last as i64])));
+    columns.push(Arc::new(BinaryArray::from_iter_values([&offset.witness])));
     Put::new(RelationId::OFFSETS, ipc::batch_of(columns, 1))
 }
 

@@ -135,11 +135,11 @@ fn a_dropped_table_takes_its_offsets_with_it_even_those_of_its_last_epoch() {
         let (mut cluster, kept) = ten_rows(seed).await;
         let dropped = cluster.create_table(2, &[0]);
         for table in [kept, dropped] {
-            cluster.write(Write::Put(offsets::put(table, "early", 1)));
+            cluster.write(Write::Put(offsets::put(table, "early", &1.into())));
         }
         cluster.commit().await;
         cluster.define(Definition::Drop(dropped));
-        cluster.write(Write::Put(offsets::put(dropped, "late", 1)));
+        cluster.write(Write::Put(offsets::put(dropped, "late", &1.into())));
         cluster.commit().await;
         let read = Read { relation: RelationId::OFFSETS, selection: Selection::default(), columns: vec![0] };
         assert_eq!(cluster.rows(read).await.unwrap(), [[Some(kept.0.into())]]);

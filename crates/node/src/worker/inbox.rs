@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
-use seamline_core::inlet::Batch;
+use seamline_core::inlet::{Batch, Offset};
 use seamline_core::write::{Action, Edit, Put, Replay, RowSizes, Write};
 use seamline_core::{Barrier, Epoch, EpochReport, Result, SqlState, batches};
 use seamline_dataflow::offsets;
@@ -85,7 +85,7 @@ struct Admitted {
     writes: Vec<Write>,
     writers: Vec<Writer>,
     rooms: Vec<Room>,
-    offsets: BTreeMap<Key, u64>,
+    offsets: BTreeMap<Key, Offset>,
     is_awaited: bool,
     is_hurried: bool,
 }
@@ -203,7 +203,7 @@ impl Inbox {
         }
         (state.taken, state.running) = (barrier.epoch, writers);
         state.commits += u64::from(barrier.commit);
-        writes.extend(offsets.iter().map(|((table, name), &offset)| Write::Put(offsets::put(*table, name, offset))));
+        writes.extend(offsets.iter().map(|((table, name), offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
     }
 

@@ -1,6 +1,7 @@
 //! A seat, as the [`Inlet`] of the connectors that run on its worker.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
@@ -9,7 +10,7 @@ use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
 use seamline_core::write::RowSizes;
-use seamline_core::{Epoch, RelationId, Result};
+use seamline_core::{Epoch, ObjectName, RelationId, Result};
 
 use super::producers::confirm_home;
 use super::{Seat, Shared, Worker, recovering};
@@ -107,6 +108,13 @@ impl Inlet for Seated {
             Ok(())
         }
         .boxed())
+    }
+
+    fn scratch_object(&self) -> ObjectName {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let sequence =
+            COUNT.fetch_add(1, Ordering::Relaxed) * self.seat.terms.workers.len() as u64 + self.seat.me as u64;
+        ObjectName { generation: self.seat.terms.generation, writer: ObjectName::CONNECTOR, sequence }
     }
 
     fn hasten(&self) {

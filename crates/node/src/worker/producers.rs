@@ -204,7 +204,7 @@ impl AtHome {
         // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
         let batch = if offset == next { batch } else { Write::Put(nothing) };
         position.offset = position.offset.max(offset);
-        let offsets = vec![(self.key.0, name.clone(), position.offset)];
+        let offsets = vec![(self.key.0, name.clone(), position.offset.into())];
         let pending = seat.inbox.admit_batch(room, Batch { writes: vec![batch], offsets });
         drop(positions);
         seat.producers.batch_count.fetch_add(1, Ordering::Relaxed);

@@ -4,6 +4,7 @@
 //! and the expression that held one gets a column in its place. The `SELECT` then adds the operators that compute
 //! those columns.
 
+mod collation;
 mod expr;
 mod followed;
 mod names;
@@ -147,6 +148,8 @@ pub struct Binder<'a> {
     stored_references: Vec<Reference>,
     /// The types of the followed tables that the statement reads, as far as it is bound.
     followed: Vec<&'a UpstreamTypes>,
+    /// The columns whose text is known to be in the `C` collation.
+    in_c: collation::InC,
     /// The enum literals met so far.
     enum_labels: BTreeSet<EnumLabel>,
     /// What joins are planned from, if anything is known.
@@ -220,6 +223,7 @@ impl<'a> Binder<'a> {
             mentioned: BTreeSet::new(),
             stored_references: Vec::new(),
             followed: Vec::new(),
+            in_c: Default::default(),
             enum_labels: BTreeSet::new(),
             statistics: None,
         }
@@ -412,9 +416,10 @@ impl<'a> Binder<'a> {
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
         binder.followed.clone_from(&self.followed);
+        binder.in_c = std::mem::take(&mut self.in_c);
         binder.search_path = vec![PUBLIC.into()];
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
-        self.ids = binder.ids;
+        (self.ids, self.in_c) = (binder.ids, binder.in_c);
         bound
     }
 

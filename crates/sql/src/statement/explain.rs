@@ -28,13 +28,13 @@ impl Explain {
         let mut parts = Vec::new();
         match self {
             Self::Query(query) => outline(&query.rel, &[], 0, &mut parts)?,
-            Self::View(view, figures) => parts.push((0, Part::Engine(Subject::View(view, figures)))),
+            Self::View(view, figures) => parts.push((0, Part::Engine(Subject::View(view, figures).into()))),
         }
         let mut lines = Vec::new();
         for (depth, part) in parts {
             let own = match part {
                 Part::Line(line) => vec![line],
-                Part::Engine(subject) => snapshot.explain(subject).await?,
+                Part::Engine(subject) => snapshot.explain(*subject).await?,
             };
             lines.extend(own.into_iter().map(|line| "  ".repeat(depth) + &line));
         }
@@ -50,7 +50,7 @@ impl Explain {
 /// A line of an explanation, or what the engine is to give lines for.
 enum Part {
     Line(String),
-    Engine(Subject),
+    Engine(Box<Subject>),
 }
 
 /// Adds a read's operators to `parts`, each above its inputs and with its depth. The `tests` are those right above `rel`.
@@ -67,7 +67,7 @@ fn outline(rel: &Rel, tests: &[Scalar], depth: usize, parts: &mut Vec<(usize, Pa
         Rel::Scan(Source::Relation(id, relation), scanned) => {
             let columns = scanned.iter().map(|&(_, column)| column).collect();
             let read = Read { relation: *id, selection: selection(relation, scanned, tests)?, columns };
-            parts.push((depth, Part::Engine(Subject::Read(read))));
+            parts.push((depth, Part::Engine(Subject::Read(read).into())));
             return Ok(());
         }
         Rel::Scan(Source::System(view), _) => format!("scan seamline.{}", view.name()),

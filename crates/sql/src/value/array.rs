@@ -206,7 +206,12 @@ impl Type {
     }
 
     pub(super) fn parse_array(self, text: &str) -> Result<String> {
-        let values = self.element().expect("an array").parse(self.items(text)?.iter().map(Option::as_deref));
-        self.array_of(&values.map_err(|(_, error)| error)?)
+        let (element, items) = (self.element().expect("an array"), self.items(text)?);
+        let parse = |items: &[Item]| element.parse(items.iter().map(Option::as_deref)).map_err(|(_, error)| error);
+        if element != Self::Numeric {
+            return self.array_of(&parse(&items)?);
+        }
+        // A few bytes may stand for 100,000 digits, so the array's size is checked as it grows.
+        try_join(items.chunks(1).map(|item| Ok(element.to_text(&parse(item)?, 0))))
     }
 }

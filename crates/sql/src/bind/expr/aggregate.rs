@@ -88,6 +88,9 @@ impl Binder<'_> {
             return Err(INVALID_COLUMN_REFERENCE
                 .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));
         }
+        if matches!(&*call.name, "min" | "max") || call.distinct && call.name.ends_with("_agg") && order.is_empty() {
+            self.check_sortable(values.first())?;
+        }
         if let (true, Some(value)) = (call.distinct, values.first()) {
             order.push(Sort::ascending(value.clone().key()));
         }

@@ -178,6 +178,9 @@ impl Binder<'_> {
             return self.is_in(value, items.iter().map(|item| literal(item.as_deref()).into()).collect());
         }
         let sides = self.aligned("=", [value, array.into()], [false, true])?;
+        if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) {
+            self.check_sortable(&sides)?;
+        }
         Ok(arrays(Arrays::Any(comparison), sides, Type::Boolean))
     }
 

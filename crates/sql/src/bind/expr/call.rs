@@ -3,6 +3,7 @@
 use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, OrderByExpr, OrderBySort};
 use seamline_core::Result;
 
+use crate::bind::Binder;
 use crate::error::{refuse, unsupported};
 use crate::rel::Sort;
 use crate::scalar::Scalar;
@@ -25,13 +26,16 @@ pub fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
     arguments.collect()
 }
 
-/// The sort key for an item of `ORDER BY` whose expression has this `value`.
-pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
-    refuse([(
-        matches!(item.options.sort, Some(OrderBySort::Using(_))) || item.with_fill.is_some(),
-        "ORDER BY ... USING",
-    )])?;
-    value.ty.refuse_foreign("ORDER BY")?;
-    let descending = item.options.sort == Some(OrderBySort::Desc);
-    Ok(Sort { key: value.equality_key()?, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
+impl Binder<'_> {
+    /// The sort key for an item of `ORDER BY` whose expression has this `value`.
+    pub(in crate::bind) fn sorted_by(&mut self, value: Scalar, item: &OrderByExpr) -> Result<Sort> {
+        refuse([(
+            matches!(item.options.sort, Some(OrderBySort::Using(_))) || item.with_fill.is_some(),
+            "ORDER BY ... USING",
+        )])?;
+        value.ty.refuse_foreign("ORDER BY")?;
+        self.check_sortable([&value])?;
+        let descending = item.options.sort == Some(OrderBySort::Desc);
+        Ok(Sort { key: value.equality_key()?, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
+    }
 }

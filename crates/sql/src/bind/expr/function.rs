@@ -130,6 +130,7 @@ impl Binder<'_> {
                 let ty = values[0].ty;
                 if function != Function::Coalesce {
                     ty.refuse_foreign(name)?;
+                    self.check_sortable(&values)?;
                     refuse([(ty.element().unwrap_or(ty) == Type::Json, "comparing values of type json")])?;
                 }
                 Ok(Scalar::call(function, values, ty))

@@ -210,8 +210,7 @@ impl Binder<'_> {
                 if !value.ty.is_collatable() {
                     return Err(TYPE_MISMATCH.error(format!("collations are not supported by type {}", value.ty)));
                 }
-                let is_collated = value.ty.foreign().is_some_and(Foreign::is_collated);
-                Ok(if is_collated && !is_default { value.cast(Type::Text) } else { value })
+                self.collate(value, is_default)
             }
             Expr::Extract { field, expr, .. } => {
                 let arguments =

@@ -174,6 +174,9 @@ impl Binder<'_> {
         let [left, right] =
             [left, right].map(|side| if let Value::Typed(side) = side { Ok(side) } else { self.convert(side, known) });
         let (left, right) = (left?, right?);
+        if !is_equality {
+            self.check_sortable([&left, &right])?;
+        }
         Ok(if let Some(right) = narrow(&right, left.ty, ty) {
             (left, right)
         } else if let Some(left) = narrow(&left, right.ty, ty) {

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::OrderByExpr;
 use seamline_core::{Result, SqlState};
 
 use super::array::array_of;
-use super::call::{Call, sorted_by};
+use super::call::Call;
 use super::coerce::Value;
 use super::signature::undefined;
 
@@ -43,7 +43,7 @@ impl Binder<'_> {
                 Some(Type::Interval) => value.settle(),
                 _ => binder.argument(name, &value, Type::Double)?,
             };
-            let order = sorted_by(value.clone(), item)?;
+            let order = binder.sorted_by(value.clone(), item)?;
             if let Some(filter) = call.filter {
                 value = value.only_if(binder.condition(filter, "FILTER")?);
             }

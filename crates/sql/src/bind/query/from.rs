@@ -53,6 +53,7 @@ impl Binder<'_> {
             all = self.join(all, JoinKind::Inner, next, &JoinConstraint::None, Form::Plain)?;
         }
         self.scope().names = all.names;
+        self.note_collations(&all.rel);
         Ok(all.rel)
     }
 
@@ -303,7 +304,12 @@ impl Binder<'_> {
     fn scan<'n>(&mut self, source: Source, columns: impl Iterator<Item = (&'n str, Type)>) -> Table {
         let columns: Vec<_> =
             columns.map(|(name, ty)| Output { name: name.into(), var: self.ids.var(ty), untyped: None }).collect();
-        Table { rel: Rel::Scan(source, columns.iter().map(|column| column.var).zip(0..).collect()), columns }
+        let sql = if let Source::Relation(_, relation) = &source { relation.sql() } else { None };
+        let in_default = sql.map(|sql| sql.in_default_collation.clone()).unwrap_or_default();
+        let table =
+            Table { rel: Rel::Scan(source, columns.iter().map(|column| column.var).zip(0..).collect()), columns };
+        self.note_stored_collations(&table, &in_default);
+        table
     }
 
     /// A function, whose arguments see the `earlier` items.

@@ -15,7 +15,6 @@ use datafusion::sql::sqlparser::ast::{
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
-use super::expr::call::sorted_by;
 use super::expr::coerce::{Value, common_type};
 use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, Output, Table, bounded};
 use crate::error::{DUPLICATE_ALIAS, INVALID_LIMIT, INVALID_OFFSET, TOO_MANY_COLUMNS, refuse, unsupported};
@@ -34,6 +33,7 @@ impl Binder<'_> {
         let outer = self.ctes.len();
         let Table { rel, columns } = self.deeper(|binder| binder.query_with_ctes(query))?;
         self.ctes.truncate(outer);
+        self.note_collations(&rel);
         Ok(Table { rel: bounded(rel)?, columns })
     }
 
@@ -79,7 +79,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn sort(&mut self, item: &OrderByExpr) -> Result<Sort> {
-        sorted_by(self.scalar(&item.expr)?, item)
+        let value = self.scalar(&item.expr)?;
+        self.sorted_by(value, item)
+    }
+
+    /// An item of an `ORDER BY` that may refer to the list.
+    fn sort_by_output(&mut self, item: &OrderByExpr, outputs: &select::Outputs) -> Result<Sort> {
+        let value = self.output_or_expr(&item.expr, outputs, "ORDER BY")?;
+        self.sorted_by(value, item)
     }
 
     /// An `ORDER BY` that sees only the result's columns.
@@ -93,8 +100,8 @@ impl Binder<'_> {
             merged: false,
         };
         self.scope().names = table.columns.iter().map(name).collect();
-        let order =
-            items.iter().map(|item| sorted_by(self.output_or_expr(&item.expr, &outputs, "ORDER BY")?, item)).collect();
+        self.note_collations(&table.rel);
+        let order = items.iter().map(|item| self.sort_by_output(item, &outputs)).collect();
         refuse([(!self.scope().subqueries.is_empty(), "a subquery in the ORDER BY of a set operation")])?;
         order
     }

@@ -12,7 +12,7 @@ use seamline_core::{Result, SqlState};
 
 use super::{Table, check_comparable};
 use crate::bind::expr::array::array_of;
-use crate::bind::expr::call::{arguments, sorted_by};
+use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::expr::signature::undefined;
 use crate::bind::expr::time::type_name;
@@ -55,7 +55,7 @@ impl Binder<'_> {
             .as_ref()
             .map(|test| self.within(Clause::Grouped("HAVING"), |binder| binder.condition(test, "HAVING")));
         let mut having = having.transpose()?;
-        let order = order.iter().map(|item| sorted_by(self.output_or_expr(&item.expr, &outputs, "ORDER BY")?, item));
+        let order = order.iter().map(|item| self.sort_by_output(item, &outputs));
         let mut order: Vec<_> = order.collect::<Result<_>>()?;
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
         let distinct_on =

@@ -196,6 +196,7 @@ impl<'a> Binder<'a> {
                 Some(old) => self.in_place_of(old, table).map(|(table, relation)| (table, Some(relation)))?,
                 None => (table, None),
             };
+        let in_default_collation = self.in_default_collation(&table);
         let (query, references) = (self.finish(table), self.references.take().unwrap_or_default());
         let with_used = |(reference, vars): (Reference, Vec<Var>)| {
             let named = (0..vars.len()).filter(|&index| self.mentioned.contains(&vars[index].id));
@@ -209,7 +210,7 @@ impl<'a> Binder<'a> {
         references.sort_by_key(|reference| reference.at.start);
         references.dedup_by_key(|reference| reference.at.start);
         let (text, enum_labels) = (self.text[view.at.clone()].into(), self.enum_labels.clone());
-        let sql = Sql { text, references, enum_labels, is_materialized: self.in_view };
+        let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized: self.in_view };
         let kind =
             if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };
         let relation = match in_place {

@@ -1,0 +1,93 @@
+//! Checks that partitions still have the messages that were last read of them.
+//!
+//! > A partition is read on from its offset only in the history that it was read from.
+//!
+//! A topic's id doesn't show that its broker was restored from a snapshot, or lost the end of a log, and old brokers have no
+//! ids. So each offset has a digest of its message, which is fetched again. One that retention or compaction has removed
+//! shows nothing either way.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
+use rdkafka::message::BorrowedMessage;
+use rdkafka::{Message, TopicPartitionList};
+use seamline_core::inlet::Offset;
+
+/// The last offset taken of a partition, and the digest of the message there, unless that was deleted unread.
+#[derive(Clone, Copy)]
+pub struct Position {
+    pub last: u64,
+    pub digest: Option<u32>,
+}
+
+/// By partition.
+pub type Positions = BTreeMap<i32, Position>;
+
+impl From<Offset> for Position {
+    fn from(Offset { last, witness }: Offset) -> Self {
+        Self { last, digest: witness.try_into().ok().map(u32::from_be_bytes) }
+    }
+}
+
+impl From<Position> for Offset {
+    fn from(Position { last, digest }: Position) -> Self {
+        Self { last, witness: digest.into_iter().flat_map(u32::to_be_bytes).collect() }
+    }
+}
+
+pub fn digest(message: &BorrowedMessage) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&message.timestamp().to_millis().unwrap_or_default().to_be_bytes());
+    message.key().into_iter().chain(message.payload()).for_each(|part| hasher.update(part));
+    hasher.finalize()
+}
+
+/// Takes out of `doubted` the partitions that pass within this time, and returns one that has another history, if there is
+/// one. The `client` must report the ends of partitions, and is for nothing else.
+pub fn check(
+    client: &BaseConsumer<impl ConsumerContext>,
+    topic: &str,
+    doubted: &mut Positions,
+    patience: Duration,
+) -> KafkaResult<Option<(i32, Position)>> {
+    let deadline = Instant::now() + patience;
+    let mut list = TopicPartitionList::new();
+    for (&partition, position) in &*doubted {
+        list.add_partition_offset(topic, partition, rdkafka::Offset::Offset(position.last as i64))?;
+    }
+    client.assign(&list)?;
+    while !doubted.is_empty()
+        && let Some(left) = deadline.checked_duration_since(Instant::now())
+    {
+        let missing = match client.poll(left) {
+            Some(Ok(message)) => {
+                let partition = message.partition();
+                let Some(position) = doubted.remove(&partition) else { continue };
+                if message.offset() as u64 == position.last && position.digest.is_some_and(|it| it != digest(&message))
+                {
+                    return Ok(Some((partition, position)));
+                }
+                let mut passed = TopicPartitionList::new();
+                passed.add_partition(topic, partition);
+                client.incremental_unassign(&passed)?;
+                continue;
+            }
+            Some(Err(KafkaError::PartitionEOF(partition))) => vec![partition],
+            // It doesn't say of which partition.
+            Some(Err(KafkaError::MessageConsumption(Code::AutoOffsetReset))) => Vec::from_iter(doubted.keys().copied()),
+            Some(Err(_)) | None => continue,
+        };
+        for &partition in &missing {
+            let Some(&position) = doubted.get(&partition) else { continue };
+            let (low, high) = client.fetch_watermarks(topic, partition, patience)?;
+            if high as u64 <= position.last {
+                return Ok(Some((partition, position)));
+            } else if low as u64 > position.last || missing.len() == 1 {
+                doubted.remove(&partition);
+            }
+        }
+    }
+    client.unassign().map(|()| None)
+}

@@ -1,0 +1,89 @@
+//! A table's place in upstream's log, and what ties it to one history of that log. No I/O.
+//!
+//! > A table goes on from its offset only in the history that it was read from.
+//!
+//! A database that is restored from a snapshot of its disk has the same slot, system identifier and timeline, and writes
+//! other transactions at the same places. But a slot is only told of what the tables hold, so the log before the slot's
+//! start is beyond doubt. The rest is read again, and its last transaction before the offset must be the [`Witness`].
+
+use seamline_core::inlet::Offset;
+use seamline_core::{RelationId, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use super::wire::Lsn;
+
+/// The producer under which a table's offset is kept.
+pub const PRODUCER: &str = "lsn";
+
+/// Why a table whose history upstream no longer has is copied again.
+pub const DIVERGED: &str = "the database's log is no longer the one that was read, as after a restore or a failover";
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Position {
+    pub offset: Lsn,
+    pub witness: Witness,
+}
+
+/// What was seen before an offset. Only transactions with published changes count, as servers differ in sending others.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Witness {
+    /// The last transaction: where it commits, and when by upstream's clock.
+    Commit { at: Lsn, time: u64 },
+    /// There was no transaction at this place or later.
+    Quiet { since: Lsn },
+    /// The offset is a copy's, and the log has not been read up to it yet.
+    Copy {
+        /// When the server had started. Its history can only change while it is stopped.
+        server_start: u64,
+        /// If the copy is incomplete: a place before which the log should have a truncation, which makes up for that.
+        truncated_by: Option<Lsn>,
+    },
+}
+
+impl Position {
+    pub fn read(Offset { last, witness }: &Offset) -> Result<Self> {
+        let witness = postcard::from_bytes(witness).map_err(|_| SqlState::CORRUPT.error("an offset can't be read"))?;
+        Ok(Self { offset: *last, witness })
+    }
+
+    /// As a batch has it.
+    pub fn of_table(self, table: RelationId) -> (RelationId, String, Offset) {
+        let witness = postcard::to_stdvec(&self.witness).expect("writing to memory");
+        (table, PRODUCER.into(), Offset { last: self.offset, witness })
+    }
+
+    /// Whether it may be a place in this server's log, as far as that can be told without reading it.
+    pub fn may_be_in(self, server: Server) -> bool {
+        let has_restarted = matches!(self.witness, Witness::Copy { server_start, .. } if server_start != server.start);
+        self.offset <= server.log_end && !has_restarted
+    }
+}
+
+/// A server at one moment.
+#[derive(Clone, Copy)]
+pub struct Server {
+    /// When it started, in microseconds.
+    pub start: u64,
+    pub log_end: Lsn,
+}
+
+impl Witness {
+    /// What came before a slot's `start`, going by the witnesses of its tables.
+    pub fn before(start: Lsn, witnesses: impl Iterator<Item = Self>) -> Self {
+        witnesses.fold(Self::Quiet { since: start }, |best, witness| match (best, witness) {
+            (Self::Quiet { since }, Self::Quiet { since: other }) => Self::Quiet { since: since.min(other) },
+            (Self::Commit { at, .. }, Self::Commit { at: other, .. }) if other < at => best,
+            (_, Self::Commit { at, .. }) if at < start => witness,
+            _ => best,
+        })
+    }
+
+    /// Whether a log that has `last` before an offset may be the one in which that offset had this witness.
+    pub fn agrees_with(self, last: Self) -> bool {
+        match (self, last) {
+            (Self::Commit { .. }, _) => self == last,
+            (Self::Quiet { since }, Self::Commit { at, .. }) => at < since,
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Which text is in the `C` collation, the only one that Seamline can sort by.
+//!
+//! In PostgreSQL, an expression has the collation of its operands. If none has one, as in `doc ->> 'name'` or a literal,
+//! it has the database's default. So a statement that reads a followed table whose database has a linguistic default may
+//! sort only text that is known to derive from a column, or from a `COLLATE "C"`.
+
+use std::collections::BTreeSet;
+
+use recursive::recursive;
+use seamline_core::{Result, SqlState};
+
+use super::{Binder, Table};
+use crate::rel::Rel;
+use crate::scalar::{Function, Id, Node, Scalar, Var};
+use crate::value::Type;
+
+/// The columns that are known to be in `C`.
+#[derive(Clone, Default)]
+pub(super) struct InC(BTreeSet<Id>);
+
+impl InC {
+    #[recursive]
+    fn has(&self, value: &Scalar) -> bool {
+        match &value.node {
+            _ if !value.ty.is_collatable() => false,
+            _ if value.ty == Type::Name => true,
+            Node::Column(id) => self.0.contains(id),
+            Node::Literal(_) => false,
+            // Only `collate` makes such a cast.
+            Node::Call(Function::Cast, of) if of[0].ty == value.ty => true,
+            Node::Call(_, operands) => operands.iter().any(|operand| self.has(operand)),
+        }
+    }
+
+    fn derive<'s>(&mut self, var: Var, operands: impl IntoIterator<Item = &'s Scalar>) {
+        if operands.into_iter().any(|operand| self.has(operand)) {
+            self.0.insert(var.id);
+        }
+    }
+
+    /// Adds the columns that `rel` computes from those that it has.
+    #[recursive]
+    fn learn(&mut self, rel: &Rel) {
+        rel.inputs().into_iter().for_each(|input| self.learn(input));
+        match rel {
+            Rel::Project(_, values) | Rel::Unnest(_, _, values) => {
+                values.iter().for_each(|(var, value)| self.derive(*var, [value]));
+            }
+            Rel::Aggregate { keys, aggregates, .. } => {
+                keys.iter().for_each(|(var, value)| self.derive(*var, [value]));
+                aggregates.iter().for_each(|(var, aggregate)| self.derive(*var, &aggregate.arguments));
+            }
+            Rel::Window(_, windows) => windows.iter().for_each(|(var, window)| self.derive(*var, &window.arguments)),
+            Rel::Values(vars, rows) => {
+                rows.iter().flat_map(|row| vars.iter().zip(row)).for_each(|(var, value)| self.derive(*var, [value]));
+            }
+            Rel::Union(vars, inputs) => {
+                let columns = inputs.iter().flat_map(|input| vars.iter().zip(input.columns()));
+                columns.for_each(|(var, column)| self.derive(*var, [&column.into()]));
+            }
+            Rel::Scan(..) | Rel::Filter(..) | Rel::Join { .. } | Rel::Sort { .. } => {}
+        }
+    }
+}
+
+impl Binder<'_> {
+    fn has_linguistic_default(&self) -> bool {
+        self.followed.iter().any(|types| types.has_linguistic_default)
+    }
+
+    /// Notes the stored columns of a scan, but for those with these indices. Text in another collation has a type of its own.
+    pub(super) fn note_stored_collations(&mut self, scan: &Table, in_default: &BTreeSet<usize>) {
+        let stored = scan.columns.iter().enumerate().filter(|(index, _)| !in_default.contains(index));
+        self.in_c.0.extend(stored.map(|(_, column)| column.var).filter(|var| var.ty.is_collatable()).map(|var| var.id));
+    }
+
+    /// Must be called before expressions name the columns that `rel` computes.
+    pub(super) fn note_collations(&mut self, rel: &Rel) {
+        if self.has_linguistic_default() {
+            self.in_c.learn(rel);
+        }
+    }
+
+    /// The indices of the columns that would have the database's default collation upstream, if that is not `C`.
+    pub(super) fn in_default_collation(&mut self, table: &Table) -> BTreeSet<usize> {
+        self.note_collations(&table.rel);
+        let is_in_default =
+            |var: &Var| var.ty.is_collatable() && var.ty.foreign().is_none() && !self.in_c.has(&(*var).into());
+        let vars = table.vars().into_iter().enumerate().filter(|_| self.has_linguistic_default());
+        vars.filter(|(_, var)| is_in_default(var)).map(|(index, _)| index).collect()
+    }
+
+    /// `COLLATE "C"`, or else `COLLATE "default"`, of a value that is collatable.
+    pub(super) fn collate(&self, value: Scalar, is_default: bool) -> Result<Scalar> {
+        Ok(match value.ty.foreign() {
+            _ if is_default && self.has_linguistic_default() && self.in_c.has(&value) => {
+                return Err(refusal("COLLATE \"default\""));
+            }
+            Some(foreign) if foreign.is_collated() && !is_default => value.cast(Type::Text),
+            None if self.has_linguistic_default() && !is_default && !self.in_c.has(&value) => {
+                Scalar { ty: value.ty, node: Node::Call(Function::Cast, vec![value]) }
+            }
+            _ => value,
+        })
+    }
+
+    /// Fails if PostgreSQL would put these values in order by the default collation of a followed table's database.
+    pub(super) fn check_sortable<'s>(&mut self, values: impl IntoIterator<Item = &'s Scalar>) -> Result<()> {
+        if !self.has_linguistic_default() {
+            return Ok(());
+        }
+        for scope in &self.scopes {
+            scope.subqueries.iter().for_each(|subquery| self.in_c.learn(&subquery.rel));
+            scope.aggregates.iter().for_each(|(var, aggregate)| self.in_c.derive(*var, &aggregate.arguments));
+            scope.windows.iter().for_each(|(var, window)| self.in_c.derive(*var, &window.arguments));
+            scope.sets.iter().for_each(|(var, array)| self.in_c.derive(*var, [array]));
+        }
+        let values = Vec::from_iter(values);
+        if values.iter().any(|value| value.ty.element().unwrap_or(value.ty) == Type::Jsonb) {
+            // Its strings are always in the default collation.
+            return Err(refusal("the order of jsonb"));
+        }
+        let is_text = values.iter().any(|value| value.ty.is_collatable() && value.ty.foreign().is_none());
+        match is_text && !values.iter().any(|value| self.in_c.has(value)) {
+            true => Err(refusal("the order of this text")),
+            false => Ok(()),
+        }
+    }
+}
+
+fn refusal(what: &str) -> seamline_core::Error {
+    SqlState::NOT_SUPPORTED.error(format!(
+        "{what} would follow the default collation of a followed table's database, which is not supported: write \
+         (text) COLLATE \"C\", or create the table with the option collation = 'C'"
+    ))
+}
