@@ -68,6 +68,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [clients](clients.md) | what clients are told |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
+| [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
 | [upstream-schemas](upstream-schemas.md) | PostgreSQL's answer or an error: types that we lack, values that we can't hold, and DDL that isn't logged |
 | [schema-evolution](schema-evolution.md) | `ALTER TABLE`, `TRUNCATE` and replacing a view under its readers, without rewriting rows |
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |

@@ -1,11 +1,15 @@
 """A sink's receiver shows only whole epochs, and ends with exactly the view's rows, whichever side fails."""
 
+import shutil
 import signal
+import subprocess
 
 import pytest
 
 from harness import Upstream, patiently, refused, until
+from harness.following import catch_up
 from harness.producer import churn, recover
+from harness.relay import Relay
 from shop import orders
 
 
@@ -15,8 +19,27 @@ def receiver():
         yield database
 
 
-def sink(receiver, name, relation, options=""):
-    return f"CREATE SINK {name} FROM {relation} WITH (connector = 'postgres', url = '{receiver.url}', table = '{name}'{options})"
+@pytest.fixture
+def small(launch):
+    return launch(workers=1)
+
+
+def sink(receiver, name, relation, **options):
+    return f"CREATE SINK {name} FROM {relation} {receiver.source(options.pop('table', name), **options)}"
+
+
+def await_down(cluster, saying):
+    errors = "SELECT error FROM seamline.sinks WHERE state = 'down'"
+    until(lambda: any(saying in error for [error] in patiently(cluster.sql, errors)), f"a sink is down, saying {saying}")
+
+
+def await_running(cluster):
+    until(lambda: not cluster.sql("SELECT * FROM seamline.sinks WHERE state <> 'running'"), "all sinks are running")
+
+
+def trigger(name, when, body):
+    return f"""CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; END $$;
+        CREATE {"CONSTRAINT" if "DEFERRED" in when else ""} TRIGGER {name} {when} FOR EACH ROW EXECUTE FUNCTION {name}()"""
 
 
 def await_equal(cluster, receiver, table, relation):
@@ -30,7 +53,7 @@ def test_a_receiver_shows_whole_epochs_through_failures_on_both_sides(cluster, o
     # In every epoch its amounts add up to 0. Many of its rows are equal.
     balanced = "SELECT status, quantity AS amount FROM orders UNION ALL SELECT NULL, -sum(quantity)::int FROM orders"
     cluster.sql(f"CREATE MATERIALIZED VIEW balanced AS {balanced}")
-    cluster.sql(sink(receiver, "bag", "balanced"), sink(receiver, "keyed", "orders", ", primary_key = 'id'"))
+    cluster.sql(sink(receiver, "bag", "balanced"), sink(receiver, "keyed", "orders", primary_key="id"))
 
     def watch_epochs(count):
         seen = set()
@@ -92,7 +115,7 @@ def test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user(clust
 def test_a_refused_row_holds_the_sink_alone_until_it_is_gone(cluster, receiver):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, s text, j json, b bytea)")
     receiver.sql("CREATE TABLE out (id int CHECK (id > 0), s text, j json, b bytea, extra serial); CREATE TABLE used AS SELECT 1 AS id")
-    for statement, saying in [(sink(receiver, "used", "t"), '"s" does not exist'), (sink(receiver, "x", "t", ", primary_key = 'k'"), "no column")]:
+    for statement, saying in [(sink(receiver, "used", "t"), '"s" does not exist'), (sink(receiver, "x", "t", primary_key="k"), "no column")]:
         with refused("22023", saying):
             cluster.sql(statement)
     cluster.sql(sink(receiver, "out", "t"), r"""INSERT INTO t VALUES (1, E'a\tb\\N\n', '{"a":  1}', '\x00ff'), (2, NULL, NULL, '')""")
@@ -111,3 +134,324 @@ def test_a_refused_row_holds_the_sink_alone_until_it_is_gone(cluster, receiver):
     cluster.sql("DROP SINK out")
     with refused("22023", "not empty"):
         cluster.sql(sink(receiver, "out", "t"))
+
+
+# One sink to a table
+
+
+def test_two_sinks_cannot_both_write_to_one_table(small, receiver):
+    """However the table is named, and whether the second would share all its rows or some."""
+    receiver.sql("""CREATE TABLE whole (id int) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF whole FOR VALUES FROM (0) TO (10); CREATE TABLE high PARTITION OF whole DEFAULT""")
+    small.sql("CREATE TABLE t (id int PRIMARY KEY)", sink(receiver, "one", "t", table="report"), sink(receiver, "low", "t"))
+    for table in "report", 'PUBLIC."report"', "whole":
+        with refused("22023", "already writes"):
+            small.sql(sink(receiver, "two", "t", table=table))
+    small.sql("DROP SINK low", sink(receiver, "whole", "t"))
+    with refused("22023", "already writes"):
+        small.sql(sink(receiver, "high", "t"))
+    small.sql("INSERT INTO t VALUES (1), (11)")
+    for table in "report", "whole":
+        await_equal(small, receiver, table, "t")
+
+
+def test_a_table_is_not_taken_from_the_sink_of_another_cluster_while_that_runs(launch, receiver):
+    first, second = launch(workers=1), launch(workers=1)
+    first.sql("CREATE TABLE t (id int)", sink(receiver, "report", "t"))
+    second.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (2)")
+    until(lambda: receiver.sql("SELECT max(epoch) FROM seamline_sinks") != [(None,)], "the first sink runs")
+    with refused("22023", "another sink writes"):
+        second.sql(sink(receiver, "report", "t"))
+    first.kill()
+    second.sql(sink(receiver, "report", "t"))
+    await_equal(second, receiver, "report", "t")
+    second.kill()
+    first.start()
+    await_down(first, "taken over")
+    assert receiver.sql("TABLE report") == [(2,)]
+    second.start()
+
+
+def test_a_sink_that_is_dropped_and_created_anew_leaves_each_row_once(small, receiver):
+    """The table looks empty while the first sink's rows are being written."""
+    small.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 10)")
+    receiver.sql("CREATE TABLE report (id int, gate text DEFAULT pg_advisory_xact_lock_shared(1))")
+    with receiver.connect() as gate:
+        gate.execute("SELECT pg_advisory_lock(1)")
+        small.sql(sink(receiver, "report", "t"))
+        until(lambda: receiver.sql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'advisory'"), "the load runs")
+        small.sql("DROP SINK report", sink(receiver, "report", "t"))
+    small.sql("INSERT INTO t VALUES (11)")
+    await_equal(small, receiver, "(SELECT id FROM report) ids", "t")
+
+
+# What happens to the receiver
+
+
+def test_an_unlogged_receiving_table_is_whole_again_after_the_receiver_has_crashed(small, receiver):
+    receiver.sql("CREATE UNLOGGED TABLE report (id int PRIMARY KEY)")
+    small.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)", sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    receiver.crash()
+    receiver.start()
+    small.sql("INSERT INTO t VALUES (3)")
+    assert sorted(until(lambda: receiver.sql("TABLE report"), "rows arrive")) == [(1,), (2,), (3,)]
+
+
+def test_deletions_arrive_after_a_column_of_the_receiver_has_been_widened(small, receiver):
+    small.sql("CREATE TABLE t (id int PRIMARY KEY, amount numeric(10, 2))", "INSERT INTO t VALUES (1, 5)")
+    small.sql(sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    receiver.sql("ALTER TABLE report ALTER amount TYPE numeric(14, 4)")
+    small.sql("UPDATE t SET amount = 6")
+    until(lambda: receiver.sql("TABLE report") == [(1, 6)], "the old row is gone")
+
+
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (id)"])
+def test_whatever_others_do_to_a_receiving_table_is_undone(small, receiver, key):
+    create = f"""CREATE TABLE report (id int, n int{key}) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF report FOR VALUES FROM (0) TO (5); CREATE TABLE high PARTITION OF report DEFAULT"""
+    receiver.sql(create)
+    small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t SELECT n, 0 FROM generate_series(1, 9) n")
+    small.sql(sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    for meddling in [
+        "DELETE FROM report WHERE id = 1",
+        "UPDATE report SET n = 7 WHERE id = 2",
+        "INSERT INTO report VALUES (77, 0)",
+        "TRUNCATE low",
+        "ALTER TABLE report ALTER n TYPE bigint USING n + 1",
+        "ALTER TABLE report DETACH PARTITION low",
+        f"DROP TABLE report, low; {create}",
+    ]:
+        receiver.sql(meddling)
+        await_equal(small, receiver, "report", "t")
+        small.sql("UPDATE t SET n = n + 1")
+        await_equal(small, receiver, "report", "t")
+    await_running(small)
+
+
+def test_a_receiver_that_is_restored_from_a_backup_catches_up(small, receiver):
+    """Whether all of it is put back, or only the table, or only the record."""
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    receiver.sql("CREATE TABLE old_report AS TABLE report; CREATE TABLE old_seamline_sinks AS TABLE seamline_sinks")
+    data, backup = receiver.folder / "data", receiver.folder / "backup"
+    receiver.crash()
+    subprocess.run(["cp", "-a", data, backup], check=True)
+    receiver.start()
+    small.sql("INSERT INTO t VALUES (2)")
+    await_equal(small, receiver, "report", "t")
+    receiver.crash()
+    shutil.rmtree(data)
+    backup.rename(data)
+    receiver.start()
+    await_equal(small, receiver, "report", "t")
+    for table in "report", "seamline_sinks":
+        receiver.sql(f"LOCK seamline_sinks; DELETE FROM {table}; INSERT INTO {table} TABLE old_{table}")
+        small.sql("INSERT INTO t VALUES (3)")
+        await_equal(small, receiver, "report", "t")
+
+
+def test_a_sink_whose_commit_is_never_answered_resumes_or_says_that_it_is_down(small, receiver):
+    """The connection goes silent, as behind a proxy that hangs, while new ones work. The sink resumes."""
+    with Relay(receiver.port) as relay:
+        url = receiver.url.replace(f"127.0.0.1:{receiver.port}", relay.address)
+        small.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t", url=url))
+        await_equal(small, receiver, "report", "t")
+        silenced = []
+
+        def loses_one_answer(connection, data, is_request):
+            if is_request and b"COMMIT" in data and not silenced:
+                silenced.append(connection)
+            return not is_request and any(connection is other for other in silenced)
+
+        relay.drops = loses_one_answer
+        until(lambda: silenced, "an answer is lost")
+        small.sql("INSERT INTO t VALUES (2)")
+        await_equal(small, receiver, "report", "t")
+
+
+def test_a_sink_that_waits_for_a_lock_says_so(small, receiver):
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    with receiver.connect() as other:
+        other.execute("BEGIN; LOCK report IN SHARE MODE")
+        small.sql("INSERT INTO t VALUES (2)")
+        await_down(small, "waited for a lock")
+    await_equal(small, receiver, "report", "t")
+    await_running(small)
+
+
+# What the receiver makes of the rows
+
+UNDO = "DELETE FROM report WHERE id = 1; RETURN NULL"
+MEDDLERS = {
+    "skips an insert": trigger("skip", "BEFORE INSERT ON report", "RETURN CASE WHEN NEW.id < 3 THEN NEW END"),
+    "skips a delete": trigger("keep", "BEFORE DELETE ON report", "RETURN NULL"),
+    "changes a value": trigger("change", "BEFORE INSERT ON report", "NEW.id = NEW.id * 10; RETURN NEW"),
+    "deletes another row": trigger("undo", "AFTER INSERT ON report", UNDO),
+    "does so at the commit": trigger("undo", "AFTER INSERT ON report INITIALLY DEFERRED", UNDO),
+    "a rule": "CREATE RULE skip AS ON INSERT TO report DO INSTEAD NOTHING",
+    "row security": "ALTER TABLE report ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+}
+
+
+@pytest.mark.parametrize("meddler", MEDDLERS)
+def test_no_transaction_commits_whose_rows_the_receiver_has_changed(small, receiver, meddler):
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1), (2)", sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    receiver.sql(MEDDLERS[meddler])
+    small.sql("UPDATE t SET id = 3 WHERE id = 2")
+    await_down(small, "")
+    # It is down for a moment whenever it starts over.
+    small.pass_commits(20)
+    await_down(small, "")
+    with receiver.connect() as database, database.transaction(force_rollback=True):
+        database.execute("ALTER TABLE report DISABLE ROW LEVEL SECURITY")
+        assert sorted(database.execute("TABLE report")) == [(1,), (2,)]
+    receiver.sql("DROP TABLE report; CREATE TABLE report (id int)")
+    await_equal(small, receiver, "report", "t")
+    await_running(small)
+
+
+def test_only_changes_are_written_whatever_else_the_triggers_do(small, receiver):
+    """One fills in a column of the receiver's own, and one keeps a log. Equal rows, NULLs and a restart cost no new copy."""
+    receiver.sql(
+        "CREATE TABLE report (n numeric(8, 2), s text, note text); CREATE TABLE changes (operation text)",
+        trigger("fill", "AFTER INSERT ON report", "UPDATE report SET note = 'seen' WHERE note IS NULL; RETURN NULL"),
+        trigger("log", "AFTER INSERT OR DELETE ON report", "INSERT INTO changes VALUES (TG_OP); RETURN NULL"),
+    )
+    small.sql("CREATE TABLE t (id int, n numeric, s text)", "CREATE MATERIALIZED VIEW v AS SELECT n, s FROM t")
+    small.sql(r"""INSERT INTO t VALUES (1, 1.0, ''), (2, 1.00, ''), (3, 1, ''), (4, NULL, NULL), (5, NULL, NULL), (6, 2, ' "a\", (b)')""")
+    small.sql(sink(receiver, "report", "v"))
+    shown = "(SELECT n::float8, s FROM {}) shown".format
+    await_equal(small, receiver, shown("report"), shown("v"))
+    small.sql("DELETE FROM t WHERE id IN (1, 2, 4)")
+    await_equal(small, receiver, shown("report"), shown("v"))
+    receiver.crash()
+    receiver.start()
+    small.sql("DELETE FROM t WHERE id = 6")
+    await_equal(small, receiver, shown("report"), shown("v"))
+    assert sorted(receiver.sql("SELECT operation, count(*) FROM changes GROUP BY 1")) == [("DELETE", 4), ("INSERT", 6)]
+
+
+def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, receiver):
+    """Another type is fine for as long as it keeps the values."""
+    columns = [
+        ("numeric", "numeric(10, 1)", "1.50", "1.25"),
+        ("float8", "real", "0.1", "0.123456789012"),
+        ("bigint", "float8", "9007199254740992", "9007199254740993"),
+        ("numeric", "money", "1.5", "1.505"),
+        ("timestamp", "timestamptz(0)", "2020-01-01 10:00", "2020-01-01 10:00:00.5"),
+        ("timestamp", "date", "2020-01-01", "2020-01-01 10:00"),
+        ("interval", "interval day", "1 day", "1 day 1 hour"),
+        ("text", "char(3)", "a", "abc  "),
+        ("numeric[]", "numeric(4, 1)[]", "{1,NULL}", "{1.25}"),
+        ("text", "jsonb", '{"a":1}', None),
+        ("int", "text", "1", None),
+    ]
+    ours, theirs = (", ".join(f"c{index} {column[side]}" for index, column in enumerate(columns)) for side in (0, 1))
+    receiver.sql(f"CREATE TABLE report (id int, {theirs})")
+    small.sql(f"CREATE TABLE t (id int, {ours})", "INSERT INTO t VALUES (0, " + ", ".join(f"'{fit}'" for _, _, fit, _ in columns) + ")")
+    small.sql(sink(receiver, "report", "t"))
+    for index, (_, _, fit, misfit) in enumerate(columns):
+        if misfit:
+            until(lambda: receiver.sql("SELECT id FROM report") == [(index,)], "the row has arrived")
+            small.sql(f"UPDATE t SET id = id + 1, c{index} = '{misfit}'")
+            await_down(small, f'column "c{index}"')
+            assert receiver.sql("SELECT id FROM report") == [(index,)]
+            small.sql(f"UPDATE t SET c{index} = '{fit}'")
+    await_running(small)
+
+
+def test_a_sink_resumes_once_a_value_that_does_not_fit_the_receiver_is_gone(small, receiver):
+    receiver.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app ENCODING LATIN1 TEMPLATE template0")
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, code varchar(5))")
+    small.sql("CREATE TABLE t (id int PRIMARY KEY, code text)", "INSERT INTO t VALUES (1, 'é')", sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    for values, saying in ("2, 'too long'", "too long"), ("3, '€'", "LATIN1"), ("4, NULL", None):
+        small.sql(f"INSERT INTO t VALUES ({values})")
+        if saying:
+            await_down(small, saying)
+        small.sql("UPDATE t SET code = 'b' WHERE id > 1")
+        await_equal(small, receiver, "report", "t")
+
+
+def test_a_null_in_an_array_arrives_whatever_the_receivers_settings(small, receiver):
+    settings = ["array_nulls = off", "standard_conforming_strings = off", "track_counts = off", "transform_null_equals = on"]
+    receiver.administer(*(f"ALTER DATABASE app SET {setting}" for setting in settings))
+    small.sql("CREATE TABLE t (tags text[])", "INSERT INTO t VALUES (ARRAY['a', NULL])", sink(receiver, "report", "t"))
+    assert until(lambda: receiver.sql("SELECT tags[2] FROM report"), "the row arrives") == [(None,)]
+    small.sql(r"UPDATE t SET tags = ARRAY['NULL', NULL, '\']")
+    await_equal(small, receiver, "report", "t")
+
+
+def test_a_receiving_table_may_have_any_name(small, receiver):
+    """Those that the sink's own statements use, too. So may its columns."""
+    names = ["changes", "net", "sums", "done", "found", "t", "n", "seamline_net", '"A b"']
+    small.sql("CREATE TABLE ours (t int, n int, weight int, text int, typed int, oid int)", "INSERT INTO ours VALUES (1), (2)")
+    small.sql(*(sink(receiver, name, "ours") for name in names))
+    for statement in "FLUSH", "DELETE FROM ours WHERE t = 1":
+        small.sql(statement)
+        for name in names:
+            await_equal(small, receiver, name, "ours")
+
+
+# What happens here
+
+
+def test_a_sink_does_not_send_a_view_that_fails_as_if_it_were_empty(small, receiver):
+    """Its query names a label that has been renamed upstream."""
+    receiver.sql("CREATE TYPE status AS ENUM ('open', 'done'); CREATE TABLE t (id int PRIMARY KEY, status status)")
+    receiver.sql("INSERT INTO t VALUES (1, 'open'), (2, 'done')")
+    small.sql(f"CREATE TABLE t {receiver.source('t')}", "CREATE VIEW open AS SELECT id FROM t WHERE status = 'open'")
+    small.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM open", sink(receiver, "report", "v"))
+    await_equal(small, receiver, "report", "v")
+    receiver.sql("ALTER TYPE status RENAME VALUE 'open' TO 'pending'")
+    catch_up(small, receiver)
+    await_down(small, "invalid input value for enum")
+    assert receiver.sql("TABLE report") == [(1,)]
+    receiver.sql("ALTER TYPE status RENAME VALUE 'pending' TO 'open'", "INSERT INTO t VALUES (3, 'open')")
+    until(lambda: sorted(receiver.sql("TABLE report")) == [(1,), (3,)], "the sink has resumed")
+
+
+def test_a_sink_goes_on_through_changes_of_its_relation(small, receiver):
+    small.sql("CREATE TABLE t (a int, gone int, b text)", "INSERT INTO t VALUES (1, 2, 'x')", "ALTER TABLE t DROP gone")
+    small.sql("CREATE MATERIALIZED VIEW v AS SELECT a, b FROM t", sink(receiver, "of_table", "t"), sink(receiver, "of_view", "v"))
+    for change in [
+        "ALTER TABLE t ADD c int DEFAULT 5",
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT a + 1 AS a, b, c FROM t",
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT max(a) AS a, b, 0 AS c FROM t GROUP BY b",
+        "ALTER TABLE t DROP c",
+        "ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t",
+        "TRUNCATE t",
+    ]:
+        small.sql(change, "INSERT INTO t (a, b) VALUES (7, 'y'), (7, 'y')", "UPDATE t SET a = a + 1")
+        await_equal(small, receiver, "of_table", "(SELECT a, b FROM t) known")
+        await_equal(small, receiver, "of_view", "(SELECT a, b FROM v) known")
+
+
+def test_a_sink_notices_that_its_cluster_has_gone_back_in_time(small, receiver, tmp_path):
+    """The cluster's disk is rolled back to a snapshot, so the receiver records a commit of another history."""
+    small.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    small.kill()
+    store = small.folder / "store"
+    shutil.copytree(store, tmp_path / "snapshot", ignore=shutil.ignore_patterns("marker"))
+    small.start()
+    patiently(small.sql, "INSERT INTO t VALUES (2)")
+    await_equal(small, receiver, "report", "t")
+    small.kill()
+    # A rollback leaves the marker the file that it was.
+    for path in store.iterdir():
+        if path.name != "marker":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(tmp_path / "snapshot", store, dirs_exist_ok=True)
+    small.wipe_node_folders()
+    # As if the other history had been far ahead.
+    receiver.sql("UPDATE seamline_sinks SET epoch = epoch + 1e15")
+    small.start()
+    patiently(small.sql, "INSERT INTO t VALUES (3)")
+    await_equal(small, receiver, "report", "t")
+    await_running(small)

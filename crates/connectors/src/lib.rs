@@ -23,7 +23,7 @@ mod vault;
 
 use seamline_core::catalog::Relation;
 use seamline_core::source::Secret;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Catalog, Result, SqlState};
 
 pub use self::options::Defined;
 use self::options::Options;
@@ -41,10 +41,15 @@ pub async fn define(table: Relation, options: Vec<(String, Secret)>, vault: &Vau
 }
 
 /// Gives a sink the destination that its options describe, and prepares that.
-pub async fn define_sink(sink: &mut Relation, options: Vec<(String, Secret)>, vault: &Vault) -> Result<()> {
+pub async fn define_sink(
+    sink: &mut Relation,
+    options: Vec<(String, Secret)>,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<()> {
     let mut options = Options::new(options)?;
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
-        Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, vault).await,
+        Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, catalog, vault).await,
         Some(_) => Err(SqlState::NOT_SUPPORTED.error("a sink to Kafka is not supported")),
         None => Err(options::missing("connector")),
     }

@@ -5,7 +5,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::RelationId;
+use crate::{RelationId, Result, SqlState};
+
+const INVALID_TEXT_REPRESENTATION: SqlState = SqlState::new("22P02");
 
 /// Where a table's rows come from, if not from clients.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +57,17 @@ pub struct EnumLabel {
     pub oid: u32,
     /// The label.
     pub label: String,
+}
+
+impl EnumLabel {
+    /// Fails unless its enum has this label at present, according to the tables that a query reads.
+    pub fn check(&self, followed: &[&UpstreamTypes]) -> Result<()> {
+        let Self { oid, label } = self;
+        match followed.iter().filter_map(|types| types.enums.get(oid)).any(|labels| labels.contains(label)) {
+            true => Ok(()),
+            false => Err(INVALID_TEXT_REPRESENTATION.error(format!("invalid input value for enum: \"{label}\""))),
+        }
+    }
 }
 
 /// A column that has been given another integer type upstream. It is stored as before, so that existing views needn't be

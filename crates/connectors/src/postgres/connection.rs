@@ -4,7 +4,7 @@
 //! > No statement that Seamline writes is bound to a function, operator or table that another user could have created.
 //!
 //! PostgreSQL prefers the closest overload anywhere on the search path. So every connection leaves the user's path as it
-//! opens, and only [`Connection::query_on_users_path`] and [`with_triggers`] return to it, for one statement.
+//! opens, and only [`Connection::query_on_users_path`] and the writes that fire triggers return to it, for one statement.
 
 use std::io;
 use std::time::Duration;
@@ -33,8 +33,8 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
 const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
 
-/// They make every value print exactly, and in the one way that is read here, whatever the server's defaults are.
-const SETTINGS: [(&str, &str); 15] = [
+/// They make every value print exactly, and print and parse in the one way that is used here, whatever the server's defaults are.
+const SETTINGS: [(&str, &str); 17] = [
     // The planner overrates the query of the catalog, and would take seconds to compile it.
     ("jit", "off"),
     ("application_name", "seamline"),
@@ -44,6 +44,8 @@ const SETTINGS: [(&str, &str); 15] = [
     ("TimeZone", "UTC"),
     ("extra_float_digits", "3"),
     ("bytea_output", "hex"),
+    ("array_nulls", "on"),
+    ("xmloption", "content"),
     ("row_security", "off"),
     ("quote_all_identifiers", "off"),
     ("statement_timeout", "0"),
@@ -259,8 +261,10 @@ pub fn with_triggers(write: impl FnOnce(&str) -> String) -> String {
     format!("{}; SET LOCAL {SAFE_PATH};", write("(SELECT set_config('search_path', NULL, true)) IS NOT NULL"))
 }
 
-/// Commits, with the user's search path for the triggers that were deferred.
-pub const COMMIT: &str = "SET LOCAL search_path TO DEFAULT; COMMIT";
+/// Runs the triggers that were deferred to the commit, with the user's search path.
+pub fn fire_deferred_triggers() -> String {
+    format!("SET LOCAL search_path TO DEFAULT; SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL {SAFE_PATH};")
+}
 
 pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(patience, work).await.map_err(|_| DOWN.error(format!("the server hasn't answered in {patience:?}")))?

@@ -18,11 +18,11 @@ pub use self::alter::ColumnChange;
 pub use self::evolution::{Constant, Evolution};
 pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
 pub use self::view::{Placement, Reference, Sql, View, ViewState};
-use crate::RelationId;
 use crate::index::Supply;
 use crate::source::{Retyping, Secret, Slot, Source, SourceState, UpstreamTypes, rejects_of};
 use crate::subscription::Retention;
 use crate::user::User;
+use crate::{RelationId, Result};
 
 /// One change to the catalog, already checked against it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,6 +133,21 @@ impl Default for Catalog {
 }
 
 impl Catalog {
+    /// The types of the followed tables that a relation is, or reads through any views. Fails if a view on the way names an
+    /// enum label that has been renamed since, because its query would now fail upstream.
+    pub fn upstream_types<'a>(&'a self, relation: &'a Relation) -> Result<Vec<&'a UpstreamTypes>> {
+        let (mut pending, mut seen) = (vec![relation], BTreeSet::new());
+        let (mut types, mut labels) = (Vec::new(), Vec::new());
+        while let Some(relation) = pending.pop() {
+            types.extend(relation.source.iter().map(|source| &source.types));
+            let Some(sql) = relation.sql() else { continue };
+            labels.extend(&sql.enum_labels);
+            let unseen = sql.references.iter().filter(|it| seen.insert(it.relation));
+            pending.extend(unseen.filter_map(|it| self.get(it.relation)).map(|it| &**it));
+        }
+        labels.into_iter().try_for_each(|label| label.check(&types)).map(|()| types)
+    }
+
     /// The relation with this id.
     pub fn get(&self, id: RelationId) -> Option<&Arc<Relation>> {
         self.relations.get(&id)

@@ -194,6 +194,7 @@ impl Reader {
             let (name, epoch) = (&view.name, commit.epoch);
             return Err(SqlState::NOT_READY.error(format!("materialized view \"{name}\" trails at epoch {epoch}")));
         }
+        catalog.get(relation).map(|relation| catalog.upstream_types(relation)).transpose()?;
         for view in with_all_upstream(catalog, relation) {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
             for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {

@@ -252,8 +252,11 @@ impl Session {
             }
             Statement::CreateSink(..) if self.is_atomic() => return Err(refusal("create a sink")),
             Statement::CreateSink(mut relation, options) => {
+                let catalog = snapshot.catalog().clone();
                 drop(snapshot);
-                interrupt.guard(seamline_connectors::define_sink(&mut relation, options, &self.vault)).await?;
+                interrupt
+                    .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault))
+                    .await?;
                 self.command(Command::Create { relation, if_not_exists: false }.bound(binding), interrupt).await?;
             }
             Statement::CreateTableAs(..) if self.is_atomic() => return Err(refusal("create a table from a query")),

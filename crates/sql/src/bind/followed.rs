@@ -1,38 +1,26 @@
 //! What the binder must know about the PostgreSQL tables that a statement reads, directly or through views, to give
 //! PostgreSQL's answer or an error: the labels of their enums, and whether their collation is other than `C`.
 
-use std::collections::BTreeSet;
-
+use seamline_core::Result;
 use seamline_core::catalog::Relation;
-use seamline_core::source::{EnumLabel, UpstreamTypes};
-use seamline_core::{Result, SqlState};
+use seamline_core::source::EnumLabel;
 
 use super::Binder;
 use crate::scalar::{Function, Scalar, Strings};
 use crate::value::{Foreign, Type};
 
-const INVALID_TEXT_REPRESENTATION: SqlState = SqlState::new("22P02");
-
 impl<'a> Binder<'a> {
-    /// Records the followed tables under a relation that the statement reads. Fails if a view on the way names an enum
-    /// label that has been renamed since, because its query would now fail upstream.
+    /// Records the followed tables under a relation that the statement reads. Fails if its query would now fail upstream.
     pub(super) fn note_followed(&mut self, relation: &'a Relation) -> Result<()> {
-        let (mut pending, mut seen, mut labels) = (vec![relation], BTreeSet::new(), Vec::new());
-        while let Some(relation) = pending.pop() {
-            self.followed.extend(relation.source.iter().map(|source| &source.types));
-            let Some(sql) = relation.sql() else { continue };
-            labels.extend(&sql.enum_labels);
-            let unseen = sql.references.iter().filter(|it| seen.insert(it.relation));
-            pending.extend(unseen.filter_map(|it| self.context.catalog.get(it.relation)).map(|it| &**it));
-        }
-        labels.into_iter().try_for_each(|label| check_label(&self.followed, label))
+        self.followed.extend(self.context.catalog.upstream_types(relation)?);
+        Ok(())
     }
 
     /// Fails if `ty` is an enum and `text` is none of its labels.
     pub(super) fn check_enum_literal(&mut self, ty: Type, text: &str) -> Result<()> {
         let Type::Foreign(Foreign::Enum(oid)) = ty else { return Ok(()) };
         let label = EnumLabel { oid, label: text.into() };
-        check_label(&self.followed, &label)?;
+        label.check(&self.followed)?;
         self.enum_labels.insert(label);
         Ok(())
     }
@@ -50,13 +38,6 @@ impl<'a> Binder<'a> {
             *argument = Scalar::call(Function::Strings(Strings::RequireAscii), vec![argument.clone()], Type::Text);
         }
         arguments
-    }
-}
-
-fn check_label(followed: &[&UpstreamTypes], EnumLabel { oid, label }: &EnumLabel) -> Result<()> {
-    match followed.iter().filter_map(|types| types.enums.get(oid)).any(|labels| labels.contains(label)) {
-        true => Ok(()),
-        false => Err(INVALID_TEXT_REPRESENTATION.error(format!("invalid input value for enum: \"{label}\""))),
     }
 }
 

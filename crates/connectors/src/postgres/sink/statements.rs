@@ -1,97 +1,279 @@
 //! The SQL that a sink has its receiver run. No I/O.
 //!
-//! Changes come in no order, and may cancel. So they are copied into a temporary table, added up there, and applied as one
-//! `DELETE` and then one `INSERT`. Rows are told apart by their text, which every type has, and in which `1.0` is not `1.00`.
+//! Changes come in no order, and may cancel. So they are copied into a temporary table as text, and added up there. What
+//! remains is read as the receiver's types, and applied as one `DELETE` and then one `INSERT`. Rows are told apart by their
+//! text, which every type has, and in which `1.0` is not `1.00`. A table's *checksum* is the sum of the hashes of those texts.
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use seamline_core::Epoch;
-use seamline_core::catalog::Relation;
+use seamline_core::Position;
+use seamline_core::catalog::{Column, Relation};
 use seamline_sql::Type;
 
-use crate::postgres::connection::{COMMIT, with_triggers};
+use super::Settings;
+use crate::postgres::connection::with_triggers;
 
-/// The receiver's table of the epoch that each sink has brought it to.
+/// The receiver's table of the position that each sink has brought it to.
 pub const POSITIONS: &str = "seamline_sinks";
-pub const COPY: &str = "COPY pg_temp.changes FROM STDIN";
+pub const COPY: &str = "COPY pg_temp.seamline_changes FROM STDIN";
 
-/// One sink's statements. Those that apply changes end with a semicolon.
+/// The first key of a table's advisory lock, "seam" in ASCII. The second is the table's OID.
+const LOCK_CLASS: i32 = 0x7365_616d;
+
+/// The statements for one sink, and its receiving table as that is defined at present.
 pub struct Statements {
-    /// Ends the sessions of the sink's earlier workers, which may hold its lock, and creates the temporary table.
+    /// Creates the temporary tables. They hide any of the same name from the user's triggers.
     pub set_up: String,
-    /// Starts a transaction, locks the sink's position, and returns it.
-    pub begin: String,
+    /// Adds up the changes. Returns by how much they should change the checksum, and how many rows they add or remove.
+    pub net: String,
+    /// Returns a column, a value of the changes and what the column's type makes of it, if that is another value.
+    pub misfit: Option<String>,
     pub clear: String,
+    /// Each of these two returns the checksum of the rows that it has written.
     pub delete: String,
     pub insert: String,
-    positions: String,
-    id: String,
+    /// Returns the checksum of the whole table.
+    pub checksum: String,
+    /// Returns a count that rises by one with each row that the transaction writes to the table, by way of triggers too.
+    pub writes: String,
 }
 
 impl Statements {
-    /// `key` has the names of the columns of the receiving table's primary key.
-    pub fn new(table: &str, positions: &str, id: &str, sink: &Relation, key: &[String]) -> Self {
+    /// `key` has the rows of [`primary_key`], and `conversions` those of [`conversions`].
+    pub fn new(table: &str, sink: &Relation, key: &[String], conversions: &[Vec<String>]) -> Self {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
-        let (theirs, ours) = (list(&name), list(&|index| format!("c{index}")));
-        let net = format!(
-            "WITH sums AS (SELECT ROW({ours})::text AS text, sum(weight) AS count, min(ctid) AS place FROM pg_temp.changes GROUP BY 1),
-                net AS (SELECT text, count, {ours} FROM sums JOIN pg_temp.changes c ON c.ctid = place)"
-        );
-        let key =
-            key.iter().map(|column| sink.position(column)).collect::<Option<Vec<_>>>().filter(|key| !key.is_empty());
-        let delete = with_triggers(|for_triggers| {
-            match key {
+        let (names, fields) = (list(&name), list(&|index| format!("c{index}")));
+        let text = format!("ROW({})::text", list(&|index| format!("t.{}", name(index))));
+        let checksum_of = |write: String| {
+            format!(
+                "WITH done AS ({write} RETURNING {text}) SELECT coalesce(sum({}), 0) FROM done d(text)",
+                hash("text")
+            )
+        };
+        let key = key.iter().map(|column| sink.position(column)).collect::<Option<Vec<_>>>();
+        let removed = match key.filter(|key| !key.is_empty()) {
             Some(key) => {
-                let same = Vec::from_iter(key.iter().map(|&index| format!("t.{} = net.c{index}", name(index))));
-                format!("ANALYZE pg_temp.changes; {net} DELETE FROM {table} t USING net WHERE {for_triggers} AND net.count < 0 AND {}", same.join(" AND "))
+                let same = key.iter().map(|&index| format!(" AND t.{} = (n.typed).c{index}", name(index)));
+                format!("USING pg_temp.seamline_net n WHERE n.weight < 0{}", String::from_iter(same))
             }
             None => format!(
-                "{net} DELETE FROM {table} WHERE {for_triggers} AND (tableoid, ctid) IN (SELECT part, place FROM (
-                    SELECT t.tableoid AS part, t.ctid AS place, net.count, row_number() OVER (PARTITION BY net.text) AS copy
-                    FROM {table} t JOIN net ON ROW({})::text = net.text AND net.count < 0) copies WHERE copy <= -count)",
-                list(&|index| format!("t.{}", name(index)))
+                "WHERE (t.tableoid, t.ctid) IN (SELECT part, place FROM (
+                    SELECT t.tableoid AS part, t.ctid AS place, n.weight, row_number() OVER (PARTITION BY n.text) AS copy
+                    FROM {table} t JOIN (SELECT typed::text, sum(weight) FROM pg_temp.seamline_net WHERE weight < 0 GROUP BY 1)
+                        n(text, weight) ON {text} = n.text) copies WHERE copy <= -weight)"
             ),
-        }
-        });
-        // A session's name has at most 63 bytes, and the id's random part is its end.
-        let (session, id) = (escape_literal(&format!("seamline sink {}", &id[id.len() - 16..])), escape_literal(id));
+        };
+        let misfits = Vec::from_iter(conversions.iter().filter_map(|conversion| misfit(sink, conversion)));
         Self {
             set_up: format!(
-                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = {session};
-                SET application_name = {session};
-                CREATE TEMPORARY TABLE changes (weight, {ours}) ON COMMIT DELETE ROWS AS SELECT 0::bigint, {theirs} FROM {table} WITH NO DATA"
+                "CREATE TEMPORARY TABLE seamline_changes (weight bigint, record text) ON COMMIT DELETE ROWS;
+                CREATE TEMPORARY TABLE seamline_sent ({});
+                CREATE TEMPORARY TABLE seamline_typed ({fields}) AS SELECT {names} FROM {table} WITH NO DATA;
+                CREATE TEMPORARY TABLE seamline_net (weight bigint, record text, typed pg_temp.seamline_typed) ON COMMIT DELETE ROWS",
+                list(&|index| format!("c{index} text"))
             ),
-            begin: format!("BEGIN; SELECT epoch FROM {positions} WHERE id = {id} FOR UPDATE"),
-            clear: with_triggers(|for_triggers| format!("DELETE FROM {table} WHERE {for_triggers}")),
-            delete,
-            insert: with_triggers(|for_triggers| {
-                format!("{net} INSERT INTO {table} ({theirs}) SELECT {ours} FROM net, generate_series(1, count) WHERE {for_triggers}")
+            net: format!(
+                "INSERT INTO pg_temp.seamline_net SELECT sum(weight), record, record::pg_temp.seamline_typed
+                    FROM pg_temp.seamline_changes GROUP BY record HAVING sum(weight) <> 0;
+                ANALYZE pg_temp.seamline_net (weight);
+                SELECT coalesce(sum(weight * {}), 0), coalesce(sum(abs(weight)), 0) FROM pg_temp.seamline_net",
+                hash("typed::text")
+            ),
+            misfit: (!misfits.is_empty()).then(|| {
+                format!(
+                    "SELECT m.* FROM (SELECT record::pg_temp.seamline_sent, typed FROM pg_temp.seamline_net WHERE weight > 0 OFFSET 0)
+                        n(sent, typed), LATERAL ({}) m LIMIT 1",
+                    misfits.join(" UNION ALL ")
+                )
             }),
-            positions: positions.into(),
-            id,
+            clear: with_triggers(|for_triggers| format!("DELETE FROM {table} WHERE {for_triggers}")),
+            delete: with_triggers(|for_triggers| checksum_of(format!("DELETE FROM {table} t {removed} AND {for_triggers}"))),
+            insert: with_triggers(|for_triggers| {
+                checksum_of(format!(
+                    "INSERT INTO {table} AS t ({names}) SELECT (n.typed).*
+                    FROM pg_temp.seamline_net n, generate_series(1, n.weight) WHERE {for_triggers}"
+                ))
+            }),
+            checksum: format!("SELECT coalesce(sum({}), 0) FROM {table} t", hash(&text)),
+            writes: format!(
+                "SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
+                    + pg_stat_get_xact_tuples_deleted(oid)) FROM {} parts",
+                with_descendants(table)
+            ),
         }
     }
-
-    /// Records the epoch, and commits.
-    pub fn commit(&self, epoch: Epoch) -> String {
-        format!("UPDATE {} SET epoch = {} WHERE id = {}; {COMMIT}", self.positions, epoch.0, self.id)
-    }
 }
 
-/// Creates a table with a sink's columns, unless it exists.
-pub fn create_table(table: &str, sink: &Relation, key: &[&str]) -> String {
-    let columns = sink.columns.iter().map(|column| {
-        let ty = Type::of(column).foreign().map_or(&*column.sql_type, |_| "text");
-        format!("{} {ty}", escape_identifier(&column.name))
-    });
+fn hash(text: &str) -> String {
+    format!("hashtextextended({text}, 0)::numeric")
+}
+
+/// Selects a column's name and both values, if its type has rounded or cut the one that was sent.
+fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
+    let [name, their_type, category, brackets] = conversion else { return None };
+    let index = sink.position(name)?;
+    let (sent, typed) = (format!("(n.sent).c{index}"), format!("(n.typed).c{index}"));
+    let common = match &**category {
+        "N" => format!("numeric{brackets}"),
+        _ => created_type(&sink.columns[index]).to_owned(),
+    };
+    // A float is cast to fewer digits than it prints, and money prints its currency.
+    let exactly = if category == "N" && their_type != "money" { "::text" } else { "" };
+    Some(format!(
+        "SELECT {}, left({sent}, 100), left({typed}::text, 100) WHERE {typed}{exactly}::{common} <> {sent}::{common}",
+        escape_literal(name)
+    ))
+}
+
+/// Returns the columns that hold numbers, times or strings, or arrays of those, in another such type than the sink's.
+/// Each has its name, the type of its elements, their category, and `[]` if it is an array.
+pub fn conversions(table: &str, sink: &Relation) -> String {
+    let ours =
+        |column: &Column| format!("({}, {})", escape_literal(&column.name), escape_literal(created_type(column)));
+    let element = |ty| format!("(CASE {ty}.typcategory WHEN 'A' THEN {ty}.typelem ELSE {ty}.oid END)");
+    format!(
+        "SELECT attname, te.typname, te.typcategory, CASE t.typcategory WHEN 'A' THEN '[]' END
+        FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name
+        JOIN pg_type t ON t.oid = atttypid JOIN pg_type te ON te.oid = {}
+        JOIN pg_type o ON o.oid = to_regtype(ours.type) JOIN pg_type oe ON oe.oid = {}
+        WHERE format_type(atttypid, atttypmod) <> ours.type AND t.typcategory = o.typcategory
+            AND te.typcategory = oe.typcategory AND te.typcategory IN ('N', 'D', 'T', 'S')",
+        Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
+        oid(table),
+        element("t"),
+        element("o")
+    )
+}
+
+/// Returns the columns of a table's primary key, unless one of them is compared by an extension's operator.
+pub fn primary_key(table: &str) -> String {
+    format!(
+        "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY(conkey)
+        WHERE conrelid = {} AND contype = 'p' AND NOT EXISTS (SELECT FROM pg_index JOIN pg_opclass o ON o.oid = ANY(indclass)
+            WHERE indexrelid = conindid AND opcnamespace <> 'pg_catalog'::regnamespace)",
+        oid(table)
+    )
+}
+
+/// Returns a value that changes with the table's columns, key and partitions, and when it is truncated or made again.
+pub fn definition(table: &str) -> String {
+    let (oid, parts) = (oid(table), with_descendants(table));
+    format!(
+        "SELECT FROM {table} LIMIT 0; SELECT hashtextextended(concat(
+            ARRAY(SELECT (oid, relfilenode) FROM pg_class JOIN {parts} parts USING (oid) ORDER BY oid),
+            ARRAY(SELECT (attname, atttypid, atttypmod) FROM pg_attribute WHERE attrelid = {oid} ORDER BY attnum),
+            ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {oid} AND indisprimary)) COLLATE \"C\", 0)"
+    )
+}
+
+/// Starts a transaction, and locks the sink's record. Returns its position and checksum, and then the table's [`definition`].
+pub fn begin(Settings { table, positions, id, .. }: &Settings) -> String {
+    format!(
+        "BEGIN; SELECT timeline || '/' || epoch, checksum FROM {positions} WHERE id = {} FOR UPDATE; {}",
+        escape_literal(id),
+        definition(table)
+    )
+}
+
+/// Changes the sink's record.
+pub fn record(
+    Settings { positions, id, .. }: &Settings,
+    Position { timeline, epoch }: Position,
+    checksum: i128,
+) -> String {
+    format!(
+        "UPDATE {positions} SET timeline = '{timeline}', epoch = {}, checksum = {checksum} WHERE id = {}",
+        epoch.0,
+        escape_literal(id)
+    )
+}
+
+/// Ends the connections of the sink's earlier workers, which may hold its locks, and gives this one their name.
+pub fn succeed(Settings { session, .. }: &Settings) -> String {
+    format!(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = {0} AND usename = current_user;
+        SET application_name = {0}",
+        escape_literal(session)
+    )
+}
+
+/// Returns what the sink's connection waits for, if it is at work on a statement.
+pub fn activity(Settings { session, .. }: &Settings) -> String {
+    format!(
+        "SELECT wait_event_type FROM pg_stat_activity
+        WHERE application_name = {} AND usename = current_user AND wait_event_type IS DISTINCT FROM 'Client'",
+        escape_literal(session)
+    )
+}
+
+/// Locks a table, and shares the locks of those that it is a part of. A holder that is closing is waited for.
+pub fn lock(table: &str) -> String {
+    format!(
+        "SET lock_timeout = '3s'; SELECT pg_advisory_lock({LOCK_CLASS}, {}::oid::int);
+        SELECT pg_advisory_lock_shared({LOCK_CLASS}, oid::int) FROM {} wholes; SET lock_timeout = 0",
+        oid(table),
+        with_ancestors(table)
+    )
+}
+
+/// Starts a transaction, and creates the receiving table and the table of positions, unless they exist.
+pub fn begin_claim(Settings { table, positions, .. }: &Settings, sink: &Relation, key: &[&str]) -> String {
+    let columns = sink.columns.iter().map(|it| format!("{} {}", escape_identifier(&it.name), created_type(it)));
     let key = Vec::from_iter(key.iter().map(|column| escape_identifier(column))).join(", ");
     let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({key})"));
-    format!("CREATE TABLE IF NOT EXISTS {table} ({})", Vec::from_iter(columns.chain(key)).join(", "))
+    format!(
+        "BEGIN; CREATE TABLE IF NOT EXISTS {table} ({}); CREATE TABLE IF NOT EXISTS {positions} (id text PRIMARY KEY, epoch bigint)",
+        Vec::from_iter(columns.chain(key)).join(", ")
+    )
 }
 
-/// Creates the table of positions, unless it exists.
-pub fn create_positions(positions: &str) -> String {
-    format!("CREATE TABLE IF NOT EXISTS {positions} (id text PRIMARY KEY, epoch bigint)")
+/// A column's type in a table that the sink creates.
+fn created_type(column: &Column) -> &str {
+    Type::of(column).foreign().map_or(&*column.sql_type, |_| "text")
+}
+
+/// Returns a row unless the table of positions needs [`add_columns`], as one does that is new, or from an older release.
+pub fn has_all_columns(positions: &str) -> String {
+    format!("SELECT FROM pg_attribute WHERE attrelid = {} AND attname = 'checksum'", oid(positions))
+}
+
+pub fn add_columns(positions: &str) -> String {
+    let columns = ["timeline text", "target text", "checksum numeric"].map(|it| format!("ADD IF NOT EXISTS {it}"));
+    format!("ALTER TABLE {positions} {}", columns.join(", "))
+}
+
+/// Returns the ids of the sinks that are recorded for the table, for a part of it, or for one that it is a part of.
+pub fn holders(Settings { table, positions, .. }: &Settings) -> String {
+    format!(
+        "SELECT id FROM {positions} WHERE target IN (SELECT relnamespace::regnamespace || '.' || quote_ident(relname)
+            FROM pg_class WHERE oid IN {})",
+        overlapping(table)
+    )
+}
+
+/// Ends the connections that hold the table's lock and whose names have this `prefix`, but for the `spared`.
+pub fn end_dropped_sessions(table: &str, prefix: &str, spared: &[&str]) -> String {
+    format!(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user
+            AND starts_with(application_name, {}) AND application_name <> ALL(ARRAY[{}]::text[])
+            AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = {LOCK_CLASS}
+                AND mode = 'ExclusiveLock' AND objid IN {})",
+        escape_literal(prefix),
+        Vec::from_iter(spared.iter().map(|name| escape_literal(name))).join(", "),
+        overlapping(table)
+    )
+}
+
+/// Replaces the records of the table's [`holders`] by the sink's, and commits.
+pub fn commit_claim(settings @ Settings { table, positions, id, .. }: &Settings) -> String {
+    format!(
+        "DELETE FROM {positions} WHERE id IN ({});
+        INSERT INTO {positions} (id, target) SELECT {}, relnamespace::regnamespace || '.' || quote_ident(relname)
+            FROM pg_class WHERE oid = {}; COMMIT",
+        holders(settings),
+        escape_literal(id),
+        oid(table)
+    )
 }
 
 /// Returns the owner of the table of positions, unless that role could act as the user anyway, or has a member that the user
@@ -106,11 +288,27 @@ pub fn untrusted_owner(positions: &str, table: &str) -> String {
     )
 }
 
-/// Returns the columns of a table's primary key.
-pub fn primary_key(table: &str) -> String {
+fn oid(table: &str) -> String {
+    format!("{}::regclass", escape_literal(table))
+}
+
+/// A subquery of the OIDs of a table, and of its partitions or children at any depth.
+fn with_descendants(table: &str) -> String {
+    relatives(table, "inhparent", "inhrelid")
+}
+
+fn with_ancestors(table: &str) -> String {
+    relatives(table, "inhrelid", "inhparent")
+}
+
+/// A subquery of the OIDs of the tables that share rows with this one.
+fn overlapping(table: &str) -> String {
+    format!("({} UNION {})", with_ancestors(table), with_descendants(table))
+}
+
+fn relatives(table: &str, from: &str, to: &str) -> String {
     format!(
-        "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY(conkey)
-        WHERE conrelid = {}::regclass AND contype = 'p'",
-        escape_literal(table)
+        "(WITH RECURSIVE found(oid) AS (SELECT {}::oid UNION SELECT {to} FROM pg_inherits JOIN found ON {from} = oid) TABLE found)",
+        oid(table)
     )
 }

@@ -1,0 +1,118 @@
+//! Gives a receiving table to one sink.
+//!
+//! > At most one sink writes to a table, its partitions included.
+//!
+//! A sink's connection holds an advisory lock on its table for as long as it lasts. Between connections, its record in the
+//! receiver names the table. Dropping a sink doesn't reach the receiver, so a new sink may take over an empty table whose
+//! lock is free, unless the record is that of a sink in this catalog. It deletes that record, which stops its sink for good.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use seamline_core::catalog::Relation;
+use seamline_core::source::Sink;
+use seamline_core::{Catalog, Result, SqlState};
+
+use super::Settings;
+use super::statements::{self, POSITIONS};
+use crate::options::{Options, invalid};
+use crate::postgres::connection::{Connection, Purpose, within};
+use crate::postgres::settings::Database;
+use crate::postgres::{CONNECTOR, PATIENCE};
+use crate::vault::Vault;
+
+const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
+
+/// Gives a sink its destination. It creates the receiving table, unless that exists and is empty.
+pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<()> {
+    let (database, name, key) = (Database::new(&mut options)?, options.required("table")?, options.text("primary_key"));
+    options.no_more()?;
+    let key = Vec::from_iter(key.iter().flat_map(|key| key.split(',')).map(str::trim));
+    if let Some(unknown) = key.iter().find(|column| sink.position(column).is_none()) {
+        return Err(invalid(format!("the primary_key names \"{unknown}\", which is no column")));
+    }
+    let (owner, number) = (vault.owner().await?, rand::random::<u64>());
+    let (id, session) = (format!("{}_{number:016x}", sink.name), format!("{}{number:016x}", session_prefix(&owner)));
+    let others =
+        Vec::from_iter(catalog.iter().filter_map(|(_, other)| {
+            Some((&*other.name, vault.open::<Settings>(&other.sink.as_ref()?.settings).ok()?))
+        }));
+    let prepare = async {
+        let mut connection = Connection::open(&database, Purpose::Sql).await?;
+        let (table, positions) =
+            (qualified(&mut connection, &name).await?, qualified(&mut connection, POSITIONS).await?);
+        let settings = Settings { database, table, positions, id, session };
+        connection.query(&statements::begin_claim(&settings, sink, &key)).await?;
+        check_trusted(&mut connection, &settings).await?;
+        claim(&mut connection, &settings, sink, &others, &owner).await.map(|()| settings)
+    };
+    // The receiver's own SQLSTATE would seem to the client to be about its session here.
+    let settings = vault.seal(&within(PATIENCE, prepare).await.map_err(|error| invalid(error.message))?);
+    sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
+    Ok(())
+}
+
+/// Records the table as this sink's, and commits. `others` are the cluster's sinks, by name.
+async fn claim(
+    connection: &mut Connection,
+    settings: &Settings,
+    sink: &Relation,
+    others: &[(&str, Settings)],
+    owner: &str,
+) -> Result<()> {
+    let Settings { table, positions, .. } = settings;
+    if connection.query(&statements::has_all_columns(positions)).await?.is_empty() {
+        connection.query(&statements::add_columns(positions)).await?;
+    }
+    let holders = connection.column(&statements::holders(settings)).await?;
+    if let Some((name, _)) = others.iter().find(|(_, other)| holders.contains(&other.id)) {
+        return Err(invalid(format!("the sink \"{name}\" already writes to {table}")));
+    }
+    let spared = Vec::from_iter(others.iter().map(|(_, other)| &*other.session));
+    connection.query(&statements::end_dropped_sessions(table, &session_prefix(owner), &spared)).await?;
+    lock(connection, table).await?;
+    let columns = Vec::from_iter(sink.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
+    if !connection.query(&format!("SELECT {columns} FROM {table} LIMIT 1")).await?.is_empty() {
+        return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));
+    }
+    connection.query(&statements::commit_claim(settings)).await.map(drop)
+}
+
+/// Takes the table's lock, until the connection ends.
+pub async fn lock(connection: &mut Connection, table: &str) -> Result<()> {
+    connection.query(&statements::lock(table)).await.map(drop).map_err(|error| match error.state {
+        LOCK_NOT_AVAILABLE => invalid(format!("another sink writes to {table}")),
+        _ => error,
+    })
+}
+
+/// Fails if a stranger has made the table of positions, whose triggers would run as the sink's user.
+pub async fn check_trusted(connection: &mut Connection, Settings { positions, table, .. }: &Settings) -> Result<()> {
+    match connection.column(&statements::untrusted_owner(positions, table)).await?.pop() {
+        None => Ok(()),
+        Some(owner) => Err(invalid(format!(
+            "{positions} belongs to {owner}, who could have code run as the sink's user; make that user its owner"
+        ))),
+    }
+}
+
+/// How the names of one cluster's connections begin. A whole name has at most 63 bytes.
+fn session_prefix(owner: &str) -> String {
+    let mut hasher = DefaultHasher::new();
+    owner.hash(&mut hasher);
+    format!("seamline sink {:016x} ", hasher.finish())
+}
+
+/// The full name that a table would get if the user created it under this one.
+async fn qualified(connection: &mut Connection, name: &str) -> Result<String> {
+    let mut parts = connection.column(&format!("SELECT unnest(parse_ident({}))", escape_literal(name))).await?;
+    if parts.len() == 1 {
+        let schema = connection.query_on_users_path("SELECT pg_catalog.current_schema()").await?.concat().concat();
+        if schema.is_empty() {
+            return Err(invalid(format!("the user's search_path has no schema to create {name} in")));
+        }
+        parts.insert(0, schema);
+    }
+    let quoted = Vec::from_iter(parts.iter().map(|part| format!("quote_ident({})", escape_literal(part))));
+    Ok(connection.column(&format!("SELECT concat_ws('.', {})", quoted.join(", "))).await?.concat())
+}

@@ -1,0 +1,265 @@
+//! A sink's connection, which takes nothing that the receiver does on trust.
+//!
+//! > A transaction commits only if the table has changed by just the rows that were sent.
+//!
+//! Triggers, types and other writers can each make it otherwise. So the rows that were written, and their number, are
+//! compared with those that were meant. If they differ, an *audit* decides: it compares the checksum of the whole table with
+//! the one in the record. Audits also find what has happened between transactions. One is made on every new connection, which
+//! any change of the table's definition brings about, and from then on as often as is cheap.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use seamline_core::Position;
+use seamline_core::catalog::Relation;
+use seamline_core::subscription::News;
+use seamline_core::{Changes, Error, Result, SqlState};
+use seamline_sql::Type;
+use tokio::time::{Instant, sleep};
+
+use super::statements::{self, POSITIONS, Statements};
+use super::{Settings, claim};
+use crate::job::DOWN;
+use crate::postgres::PATIENCE;
+use crate::postgres::connection::{Connection, Purpose, fire_deferred_triggers, within};
+use crate::postgres::wire::violation;
+
+/// The pause after an audit, as a multiple of the time that it took.
+const AUDIT_PAUSE: u32 = 20;
+/// How often a second connection asks whether the receiver is still at work on a statement.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+
+const TOO_MANY_CONNECTIONS: SqlState = SqlState::new("53300");
+const UNTRANSLATABLE_CHARACTER: SqlState = SqlState::new("22P05");
+
+/// What the receiver says that its table holds.
+#[derive(Clone, Copy)]
+pub struct Record {
+    pub position: Position,
+    checksum: i128,
+}
+
+/// Says why the sink is down.
+type Report<'a> = &'a (dyn Fn(&Error) + Sync);
+
+pub struct Receiver<'a> {
+    link: Link<'a>,
+    statements: Statements,
+    /// The definition of the table for which the statements were made.
+    definition: Vec<String>,
+    types: Vec<Type>,
+    next_audit: Instant,
+    /// Whether changes have been found not to lead to the right rows, so that all must be sent.
+    needs_all: bool,
+}
+
+impl<'a> Receiver<'a> {
+    pub async fn connect(settings: Settings, sink: &Relation, report: Report<'a>) -> Result<Self> {
+        let (mut connection, table) = (Connection::open(&settings.database, Purpose::Sql).await?, &settings.table);
+        let prepare = async {
+            claim::check_trusted(&mut connection, &settings).await?;
+            connection.query(&statements::succeed(&settings)).await?;
+            claim::lock(&mut connection, table).await?;
+            let definition = connection.column(&statements::definition(table)).await?;
+            let key = connection.column(&statements::primary_key(table)).await?;
+            let conversions = connection.query(&statements::conversions(table, sink)).await?;
+            let statements = Statements::new(table, sink, &key, &conversions);
+            connection.query(&statements.set_up).await.map(|_| (statements, definition))
+        };
+        let (statements, definition) = within(PATIENCE, prepare).await?;
+        let (link, types) = (Link { connection, settings, report }, sink.columns.iter().map(Type::of).collect());
+        Ok(Self { link, statements, definition, types, next_audit: Instant::now(), needs_all: false })
+    }
+
+    /// Starts a transaction, and locks the record. Returns that, unless it says nothing about the table's present rows.
+    pub async fn begin(&mut self) -> Result<Option<Record>> {
+        let rows = self.link.query(&statements::begin(&self.link.settings)).await?;
+        let [record, definition] = &rows[..] else {
+            return Err(SqlState::NOT_READY.error(format!(
+                "its row in {POSITIONS} has been deleted, or another sink has taken over its table; create it anew"
+            )));
+        };
+        if *definition != self.definition {
+            return Err(DOWN.error(format!("{} has been altered, and is checked again", self.link.settings.table)));
+        }
+        let (Ok(position), Ok(checksum)) = (record[0].parse(), record[1].parse()) else { return Ok(None) };
+        if !self.needs_all && Instant::now() >= self.next_audit && !self.audit(checksum).await? {
+            self.needs_all = true;
+            (self.link.report)(&self.mismatch());
+        }
+        Ok((!self.needs_all).then_some(Record { position, checksum }))
+    }
+
+    /// Applies the `columns` of the changes that lead from a record, or else from nothing, `to` a position. Returns whether
+    /// that is committed. If not, the reason has been reported, and the next transaction must have all rows.
+    pub async fn apply(
+        &mut self,
+        from: Option<Record>,
+        news: BoxStream<'static, Result<News>>,
+        columns: &[usize],
+        to: Position,
+    ) -> Result<bool> {
+        let sent = match self.send(news, columns).await {
+            // The receiver's encoding lacks a character, which a later change may have removed.
+            Err(error) if error.state == UNTRANSLATABLE_CHARACTER && from.is_some() => {
+                // Reads to the end of the statement that has failed.
+                within(PATIENCE, self.link.connection.row()).await?;
+                return self.start_over(&error).await;
+            }
+            sent => sent?,
+        };
+        let [change, rows] = if sent.has_rows { self.net().await? } else { [0, 0] };
+        let checksum = from.map_or(0, |record| record.checksum) + change;
+        self.link.query(&statements::record(&self.link.settings, to, checksum)).await?;
+
+        let Statements { clear, delete, insert, writes, .. } = &self.statements;
+        let deferred = fire_deferred_triggers();
+        if from.is_none() {
+            self.link.query(&format!("{clear} {insert} {deferred}")).await?;
+            if !self.audit(checksum).await? {
+                let table = &self.link.settings.table;
+                return Err(DOWN.error(format!(
+                    "{table} doesn't keep the rows that are sent: a trigger or a rule changes them, or another client does"
+                )));
+            }
+        } else if rows > 0 {
+            let delete = if sent.has_deletions { delete } else { "SELECT 0;" };
+            let [before, deleted, inserted, after] =
+                self.link.numbers(&format!("{writes}; {delete} {insert} {deferred} {writes}")).await?;
+            if (inserted - deleted, after - before) != (change, rows) && !self.audit(checksum).await? {
+                return self.start_over(&self.mismatch()).await;
+            }
+        }
+        self.link.query("COMMIT").await?;
+        self.needs_all = false;
+        Ok(true)
+    }
+
+    /// Ends the transaction without a change, and reports why.
+    pub async fn roll_back(&mut self, reason: &Error) -> Result<()> {
+        (self.link.report)(reason);
+        self.link.query("ROLLBACK").await.map(drop)
+    }
+
+    async fn start_over(&mut self, reason: &Error) -> Result<bool> {
+        self.needs_all = true;
+        self.roll_back(reason).await.map(|()| false)
+    }
+
+    fn mismatch(&self) -> Error {
+        DOWN.error(format!("{} doesn't have the rows that were sent, so all are sent again", self.link.settings.table))
+    }
+
+    /// Copies changes into the temporary table.
+    async fn send(&mut self, mut news: BoxStream<'static, Result<News>>, columns: &[usize]) -> Result<Sent> {
+        let (connection, mut sent) = (&mut self.link.connection, Sent::default());
+        within(PATIENCE, connection.ask(statements::COPY)).await?;
+        while let Some(news) = news.try_next().await? {
+            let News::Changes(_, changes) = news else { continue };
+            sent.has_rows = true;
+            sent.has_deletions |= changes.weights.iter().any(|&weight| weight < 0);
+            within(PATIENCE, connection.copy_data(&records(&changes.project(columns), &self.types))).await?;
+        }
+        within(PATIENCE, connection.copy_done()).await.map(|()| sent)
+    }
+
+    /// Runs [`Statements::net`]. Fails if the receiver's types would change a value.
+    async fn net(&mut self) -> Result<[i128; 2]> {
+        let net = self.link.numbers(&self.statements.net).await?;
+        let Some(misfit) = &self.statements.misfit else { return Ok(net) };
+        let Some(misfit) = self.link.query(misfit).await?.pop() else { return Ok(net) };
+        Err(SqlState::DATA_EXCEPTION.error(format!(
+            "column \"{}\" of {} would store '{}' as '{}': give it a wider type, or cast the value in a view",
+            misfit[0], self.link.settings.table, misfit[1], misfit[2]
+        )))
+    }
+
+    /// Whether the whole table has this checksum.
+    async fn audit(&mut self, checksum: i128) -> Result<bool> {
+        let began = Instant::now();
+        let [found] = self.link.numbers(&self.statements.checksum).await?;
+        self.next_audit = Instant::now() + began.elapsed() * AUDIT_PAUSE;
+        Ok(found == checksum)
+    }
+}
+
+#[derive(Default)]
+struct Sent {
+    has_rows: bool,
+    has_deletions: bool,
+}
+
+/// A connection whose statements may take any time, for as long as the receiver is at work on them.
+struct Link<'a> {
+    connection: Connection,
+    settings: Settings,
+    report: Report<'a>,
+}
+
+impl Link<'_> {
+    async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
+        tokio::select! {
+            biased;
+            rows = self.connection.query(sql) => rows,
+            error = watch(&self.settings, self.report) => Err(error),
+        }
+    }
+
+    /// All values of all rows.
+    async fn numbers<const N: usize>(&mut self, sql: &str) -> Result<[i128; N]> {
+        let values = self.query(sql).await?.concat();
+        let numbers = values.iter().map(|value| value.parse().ok()).collect::<Option<Vec<_>>>();
+        numbers.and_then(|numbers| numbers.try_into().ok()).ok_or_else(violation)
+    }
+}
+
+/// Returns once the receiver is no longer at work on the statement that the sink waits for. Reports one that is slow.
+async fn watch(settings: &Settings, report: Report<'_>) -> Error {
+    let began = Instant::now();
+    loop {
+        sleep(PROBE_EVERY).await;
+        let probe = async {
+            Connection::open(&settings.database, Purpose::Sql).await?.column(&statements::activity(settings)).await
+        };
+        let doing = match within(PATIENCE, probe).await.map(|mut waits| waits.pop()) {
+            Ok(Some(wait)) if wait == "Lock" => "has waited for a lock",
+            Ok(Some(_)) => "has been at work on one statement",
+            Ok(None) => return DOWN.error("the receiver's answer has been lost"),
+            Err(error) if error.state == TOO_MANY_CONNECTIONS => "hasn't answered",
+            Err(error) => return error,
+        };
+        if began.elapsed() >= PATIENCE {
+            report(&DOWN.error(format!("the receiver {doing} for more than {PATIENCE:?}")));
+        }
+    }
+}
+
+/// Changes in the text format of `COPY`: each has its weight, and then its row as the literal of a composite value.
+fn records(changes: &Changes, types: &[Type]) -> Vec<u8> {
+    let (mut out, mut text) = (Vec::new(), String::new());
+    for (row, weight) in changes.weights.iter().enumerate() {
+        out.extend(format!("{weight}\t(").bytes());
+        for (index, (values, ty)) in changes.columns.iter().zip(types).enumerate() {
+            out.extend((index > 0).then_some(b','));
+            if values.is_null(row) {
+                continue;
+            }
+            text.clear();
+            ty.print(values, row, &mut text);
+            out.push(b'"');
+            text.bytes().for_each(|byte| match byte {
+                b'"' => out.extend(b"\"\""),
+                // Escaped once for the literal, and once for `COPY`.
+                b'\\' => out.extend(br"\\\\"),
+                b'\t' => out.extend(b"\\t"),
+                b'\n' => out.extend(b"\\n"),
+                b'\r' => out.extend(b"\\r"),
+                _ => out.push(byte),
+            });
+            out.push(b'"');
+        }
+        out.extend(b")\n");
+    }
+    out
+}
