@@ -1,12 +1,13 @@
 //! Dictionary-encoded strings, which let a scan or a join pass a column on without copying its bytes.
 //!
-//! Such a column is an Arrow dictionary with `UInt32` codes. Its values have no NULLs, but may repeat or go unused. It stands
+//! Such a column is an Arrow dictionary with `UInt32` codes. Its values have no NULLs, but may repeat or go unused. An
+//! unused one may be any bytes, such as the empty string that a block keeps for its NULLs, so no function may be shown it. It stands
 //! for a column of its values' type, and exists only between an operator and its sinks: never in a sorted batch or a block.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, UInt32Array};
-use arrow::compute::take;
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, UInt32Array};
+use arrow::compute::{nullif, take};
 use arrow::datatypes::{DataType, UInt32Type};
 
 use crate::Changes;
@@ -36,6 +37,11 @@ pub fn gather(column: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
         }
         _ => take(column, rows, None).expect("rows in range"),
     }
+}
+
+/// A dictionary's values, with NULL in place of each that no row has.
+pub fn used_entries(column: &Encoded) -> ArrayRef {
+    nullif(column.values(), &BooleanArray::new(!&column.occupancy(), None)).expect("a flag for each value")
 }
 
 /// The plain column with the same values.

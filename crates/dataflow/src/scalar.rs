@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_null_array};
 use arrow::compute::{concat, prep_null_mask_filter, take};
 use arrow::datatypes::DataType;
-use seamline_core::dictionary::{Encoded, as_encoded};
+use seamline_core::dictionary::{Encoded, as_encoded, used_entries};
 use seamline_core::expr::{Compiler, Expr, Function};
 use seamline_core::{Changes, Error, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,7 @@ impl Scalar {
                 let arguments = rows.project(arguments);
                 let values = match self.dictionary(&arguments) {
                     Some(encoded) => {
-                        let entries = ipc::batch_of(vec![encoded.values().clone()], encoded.values().len());
+                        let entries = ipc::batch_of(vec![used_entries(encoded)], encoded.values().len());
                         take(&function.call(&entries)?, encoded.keys(), None)?
                     }
                     None => function.call(&arguments.decoded().to_batch())?,
@@ -66,8 +66,8 @@ impl Scalar {
         }
     }
 
-    /// Its one argument, if that is a dictionary on whose entries it is better evaluated than on the rows. Some entries may
-    /// belong to no row, so it must not be able to fail on them.
+    /// Its one argument, if that is a dictionary on whose entries it is better evaluated than on the rows. The entries that
+    /// belong to no row reach it as NULLs, so it must not be able to fail on those.
     fn dictionary<'a>(&self, arguments: &'a Changes) -> Option<&'a Encoded> {
         let [argument] = &arguments.columns[..] else { return None };
         let is_smaller = |it: &&Encoded| it.null_count() == 0 && 2 * it.values().len() <= it.len();
