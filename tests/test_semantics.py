@@ -131,6 +131,36 @@ def test_values_that_are_equal_but_look_different_group_and_join_together(oracle
         agree_as_a_view(oracle, query)
 
 
+FLAGS = [
+    "CREATE TABLE flags (id int PRIMARY KEY, state jsonb)",
+    "INSERT INTO flags SELECT n, CASE WHEN n % 1000 > 0 THEN jsonb_build_object('on', n % 3) END FROM generate_series(0, 20000) n",
+]
+JSONB_TESTS = [
+    """SELECT state = '{"on": 1}' AS is_on, count(*) FROM flags WHERE state IS NOT NULL GROUP BY 1""",
+    "SELECT count(*) FROM flags WHERE state IS NOT NULL AND (state ->> 'on')::int > (SELECT min(id) FROM flags)",
+]
+
+
+@pytest.mark.parametrize("query", JSONB_TESTS, ids=["=", "beside a subquery"])
+def test_a_view_can_test_a_jsonb_column_with_nulls_and_few_values(oracle, query):
+    """The entry that a block's dictionary has for its NULLs is no `jsonb`, and must reach no function."""
+    oracle.run(*FLAGS)
+    oracle.create_views({"tested": query})
+    oracle.cluster.await_ready("tested")
+    oracle.same("SELECT * FROM tested")
+
+
+def test_a_ready_view_that_tests_a_jsonb_column_survives_truncate(oracle):
+    """The same holds in the scan that TRUNCATE makes of the table."""
+    oracle.run(FLAGS[0])
+    oracle.create_views({"tested": JSONB_TESTS[0]})
+    oracle.cluster.await_ready("tested")
+    oracle.run(FLAGS[1])
+    oracle.same("SELECT * FROM tested")
+    oracle.run("TRUNCATE flags")
+    oracle.same("SELECT * FROM tested")
+
+
 def test_a_sum_of_floats_does_not_drift_however_many_rows_come_and_go(cluster, oracle):
     def row(random, number):
         return (number, random.uniform(-1, 1) * 10.0 ** random.randrange(-20, 200))
@@ -233,6 +263,20 @@ def test_a_join_with_more_rows_than_a_bigint_counts_fails_until_it_has_fewer(clu
         else:
             with refused("22003"):
                 cluster.sql("SELECT * FROM v")
+
+
+@pytest.mark.parametrize(
+    ("column", "value"),
+    [("float8", 10**6), ("float8", 2**64 - 2**11), ("numeric(24,0)", 10**24 - 1), ("numeric(19,0)", 1 - 10**19), ("numeric", 10**36 - 1)],
+)
+def test_a_sum_over_a_very_large_join_does_not_wrap(cluster, column, value):
+    """A view can add up as many rows as a bigint counts: here, 99% of that."""
+    rows = 55_000
+    cluster.sql(f"CREATE TABLE t (k int, x {column})", f"INSERT INTO t SELECT 1, {value} FROM generate_series(1, {rows})")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT sum(t0.x), avg(t0.x), var_pop(t0.x) FROM {self_join(4)}")
+    [(total, mean, variance)] = cluster.sql("SELECT * FROM v")
+    assert (total, variance) == (type(total)(value * rows**4), 0)
+    assert math.isclose(mean, value, rel_tol=1e-15)
 
 
 @pytest.mark.parametrize(

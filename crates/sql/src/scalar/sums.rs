@@ -4,6 +4,9 @@
 //! bucket. NaNs, infinities and the scales of numerics are counted in buckets of their own, so they can leave again.
 //!
 //! A decimal that is only too wide for a sum of its own is cut into *limbs* instead, each an integer that isn't.
+//!
+//! No total can overflow. A row adds less than 2^64 to any amount or limb, a view fails if it has 2^63 rows to add up, and
+//! a total has 127 bits.
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{BinaryType, i256};
@@ -20,8 +23,8 @@ use crate::error::LIMIT_EXCEEDED;
 use crate::value::rows::{Input, Rows, length, reader, write_bytes};
 use crate::value::{Interval, Numeric, Rounding, Type, power_of_ten};
 
-/// With 53 bits of mantissa, this leaves a bucket room for 2^42 floats.
-const BUCKET_BITS: i32 = 32;
+/// The powers of two that share a bucket. With 53 bits of mantissa, an amount then has at most 64.
+const BUCKET_BITS: i32 = 12;
 const BUCKET_DIGITS: u32 = 18;
 
 /// The most that the scale and the bytes of a numeric may come to, for its square to be a numeric too.
