@@ -26,8 +26,10 @@ use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::limit_pushdown_past_window::LimitPushPastWindows;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use datafusion::physical_optimizer::topk_repartition::TopKRepartition;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::stream::RecordBatchReceiverStream;
 use datafusion::physical_plan::{ExecutionPlan, SendableRecordBatchStream, execute_stream};
@@ -96,9 +98,15 @@ fn new_session(runtime: Arc<RuntimeEnv>) -> SessionState {
         // Merging sorted batches takes more memory than was set aside for them, so a full sort would fail to spill.
         .with_sort_in_place_threshold_bytes(usize::MAX)
         .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
-    // It would compute a value ahead of the filter that guards it.
+    let unsound: [&dyn PhysicalOptimizerRule; _] = [
+        // It would compute a value ahead of the filter that guards it.
+        &ProjectionPushdown::new(),
+        // These would cut the input of a window to a limit above it, and so drop rows that its frames read.
+        &LimitPushPastWindows::new(),
+        &TopKRepartition::new(),
+    ];
     let mut rules = PhysicalOptimizer::new().rules;
-    rules.retain(|rule| rule.name() != ProjectionPushdown::new().name());
+    rules.retain(|rule| unsound.iter().all(|other| other.name() != rule.name()));
     SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(runtime)
