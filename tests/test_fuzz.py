@@ -73,6 +73,11 @@ def draw_views(random, schema, postgres, connection, prefix):
     return views
 
 
+def may_divide_by_zero(postgres, view):
+    """Whether some plan could. It goes by the time that PostgreSQL was last told."""
+    return any(zeros is None or outcome(postgres, zeros).rows for zeros in view.zero_divisors)
+
+
 def differences(oracle, views, worker):
     """Each view is compared, and so is its query as a read. VERIFY must then find nothing."""
     with oracle.cluster.connect(worker) as connection:
@@ -83,21 +88,34 @@ def differences(oracle, views, worker):
                 [now] = connection.execute("SELECT now()::text").fetchone()
                 ours = outcome(connection, read)
                 connection.execute("ROLLBACK")
-                if view.may_fail and ours.sqlstate == DIVISION_BY_ZERO:
-                    is_excused = True
-                    continue
                 places = {row[0].decode(): int(row[1]) for row in view.has_ties and ours.rows or [] if row[0]}
                 settings = "SELECT set_config('fuzz.now', %s, false), set_config('fuzz.places', %s, false)"
                 oracle.postgres.execute(settings, [now, json.dumps(places)])
+                if ours.sqlstate == DIVISION_BY_ZERO and may_divide_by_zero(oracle.postgres, view):
+                    is_excused = True
+                    continue
                 try:
                     assert_same(ours, outcome(oracle.postgres, f"SELECT * FROM {name}"), f"{name}, as {how}: {view.query}")
                 except AssertionError as difference:
                     yield str(difference)
             verified = outcome(connection, f"VERIFY MATERIALIZED VIEW {name}")
             # A query that compares with the time may fail now, and not have failed a moment ago.
-            is_excused |= view.may_fail and DIVISION_BY_ZERO in str(verified.rows)
+            is_excused |= DIVISION_BY_ZERO in str(verified.rows) and may_divide_by_zero(oracle.postgres, view)
             if verified.sqlstate or verified.rows and not is_excused:
                 yield f"VERIFY of {name} gives {str(verified)[:500]}: {view.query}"
+
+
+def lasting_errors(cluster, tables, views):
+    """Once all rows are deleted, a view may fail only if a new one does too, on rows that its query makes of nothing."""
+    cluster.sql("; ".join(f"DELETE FROM {table}" for table in tables))
+    with cluster.connect() as connection:
+        for name, view in views.items():
+            if state := outcome(connection, f"SELECT * FROM {name}").sqlstate:
+                connection.execute("SET seed_views = off")
+                connection.execute(f"CREATE MATERIALIZED VIEW anew AS {view.query}")
+                if outcome(connection, "SELECT * FROM anew").sqlstate != state:
+                    yield f"{name} still gives {state}: {view.query}"
+                connection.execute("DROP MATERIALIZED VIEW anew")
 
 
 def check_schema(oracle, random, prefix):
@@ -134,6 +152,8 @@ def check_schema(oracle, random, prefix):
             assert not found, "\n".join([*schema.definitions, *found])
             if worker + 1 < CHECKS:
                 change_all()
+    found = list(lasting_errors(cluster, schema.tables, views))
+    assert not found, "\n".join([*schema.definitions, *found])
     cluster.sql(f"DROP TABLE {', '.join(schema.tables)} CASCADE", f"DROP MATERIALIZED VIEW IF EXISTS {', '.join(views)} CASCADE")
 
 

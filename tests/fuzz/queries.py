@@ -7,7 +7,8 @@ Seamline-only syntax between a `/* only: */` and itself, if there is one. And it
   place to each token, and PostgreSQL breaks ties by those places. So the two agree just when the choice was valid, and
   every reference to `tied` saw it. Anything else that goes by position is ordered by all columns.
 - *Division* stands anywhere, and PostgreSQL divides by 1 in place of 0. A guarded division must not fail. An unguarded one
-  may, as which rows reach it depends on the plan; only in the outermost list must it fail just when PostgreSQL's does.
+  may while some row has a divisor of 0, as which rows reach it depends on the plan; only in the outermost list must it fail
+  just when PostgreSQL's does.
 
 Nothing is sorted right above grouping sets: PostgreSQL 15 takes a key that `WHERE` pins to be constant there, though
 some sets make it NULL, and gives wrong answers.
@@ -32,8 +33,9 @@ class View:
     query: str
     #: None if it can fail or has ties, and so is not built on.
     columns: list
-    #: Whether it has an unguarded division below its outermost list.
-    may_fail: bool = False
+    #: For each unguarded division below its outermost list, a query that has a row while its divisor is 0 for some row; or
+    #: None if the divisor is a subquery's column, whose values before that subquery's own tests no query can show.
+    zero_divisors: list = ()
     #: Whether its first two columns are a token and its place.
     has_ties: bool = False
 
@@ -58,6 +60,8 @@ class Queries:
         self.random, self.relations = random, dict(relations)
         self.pick = random.choice
         self.numbers = itertools.count()
+        #: The table or view that each alias of one stands for.
+        self.stored = {}
 
     def chance(self, probability):
         return self.random.random() < probability
@@ -73,7 +77,7 @@ class Queries:
             prefix = f"WITH tied AS ({tied}) "
         sql, columns = self.query(self.pick([0, 1, 1, 2, 2, 3]), [])
         self.relations = known
-        is_unguarded = any(division.sql in prefix + sql for division in self.unguarded)
+        zero_divisors = [self.zeros_of(it) for it in self.unguarded if quotient(it).sql in prefix + sql]
         if places:
             nulls = ", NULL" * len(columns)
             shown = f"SELECT token, place::bigint{nulls} FROM ({places}) p (token, place)"
@@ -81,8 +85,12 @@ class Queries:
             return View(sql, None, has_ties=True)
         if self.chance(0.05) and (divisors := [column for column in columns if column.kind == "int"]):
             sql = f"{prefix}SELECT *, 12 / ({self.pick(divisors).sql} - 3) AS quotient FROM ({sql}) q"
-            return View(sql, None, is_unguarded)
-        return View(prefix + sql, None if self.may_fail else columns, is_unguarded)
+            return View(sql, None, zero_divisors)
+        return View(prefix + sql, None if self.may_fail else columns, zero_divisors)
+
+    def zeros_of(self, divisor):
+        alias = divisor.split(".")[0]
+        return f"SELECT 1 FROM {self.stored[alias]} {alias} WHERE {divisor} = 0" if alias in self.stored else None
 
     # Ties
 
@@ -195,6 +203,7 @@ class Queries:
         else:
             name = "tied" if "tied" in self.relations and self.chance(0.6) else self.pick(list(self.relations))
             sql, columns = f"{name} {alias}", self.relations[name]
+            self.stored |= {} if name in ("shared", "tied") else {alias: name}
             if (times := [it.sql for it in columns if it.kind == "time"]) and self.chance(0.15):
                 sql = f"{self.time_windows(name, self.pick(times))} {alias}"
                 columns = columns + [Column("window_start", "time"), Column("window_end", "time")]
@@ -230,6 +239,7 @@ class Queries:
         tables, keys, referring = [name for name, columns in self.relations.items() if columns[0].sql == "id"], [], scope
         while (integers := [it for it in referring if it.kind == "int"]) and (not keys or self.chance(0.4)) and self.may_widen():
             name, alias, reference = self.pick(tables), f"r{next(self.numbers)}", self.pick(integers)
+            self.stored |= {} if name in ("shared", "tied") else {alias: name}
             referring = [Column(f"{alias}.{column.sql}", column.kind) for column in self.relations[name]]
             sql, scope = f"{sql} JOIN {name} {alias} ON {alias}.id = {reference.sql}", scope + referring
             keys = (keys or [self.pick([reference, referring[0]])]) + [self.pick(referring[1:])]
@@ -378,8 +388,8 @@ class Queries:
             forms += [f"coalesce(CASE {divisor} WHEN 0 THEN {literal(self.random, kind)} END, {value.sql})"]
             return Column(self.pick(forms), kind)
         if self.may_fail and kind == "int" and self.divides(scope, 0.4):
-            self.unguarded.append(quotient(f"{self.guarded(scope)[0]} - {self.pick([0, 4, 9])}"))
-            return self.unguarded[-1]
+            self.unguarded.append(f"{self.guarded(scope)[0]} - {self.pick([0, 4, 9])}")
+            return quotient(self.unguarded[-1])
         if depth > 0 and self.chance(0.4) and self.may_widen():
             return self.scalar_subquery(scope, kind, depth)
         if self.chance(0.7):
