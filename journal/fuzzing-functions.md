@@ -40,7 +40,7 @@ A later run of a million calls found four more, all fixed since: `log` and `powe
 | a1dc184 | 2369651177, 2242666764, 2554248126, 1624544669 | 1: `width_bucket` with 2147483647 buckets, where PostgreSQL wraps to a negative bucket and we report the overflow |
 | 1ab3f0c | 253852930, 3067220308, 3972961476, 2606523620 | 2: invalid inputs that both reject, with different codes |
 
-The four differences in codes remain. `'1e-1611638383:'::numeric` is both out of range and malformed, and a cast of `jsonb[]` to `smallint[]` had two bad elements.
-PostgreSQL reports the first fault in the input, and we report the first kind of fault that we check.
+The four differences in codes were inputs with two faults, such as `'1e-1611638383:'::numeric`. We now report
+[the one that PostgreSQL meets first](bugs/corners-of-functions.md).
 
 **A wrong guess.** We expected the rare differences to be in arithmetic. Most were in *choosing* a function, for literals without a type.

@@ -77,6 +77,22 @@ class Oracle:
         assert_same(ours, theirs, statement, ordered)
         return ours
 
+    def same_as_read_and_view(self, query, may_refuse=False):
+        """Requires PostgreSQL's rows of a query, and of a materialized view of it. With `may_refuse`, `0A000` passes too."""
+        theirs = outcome(self.postgres, query)
+        assert theirs.sqlstate is None, theirs.message
+        names = ", ".join(f"c{place}" for place in range(len(theirs.columns)))
+        with self.cluster.connect() as connection:
+            read = outcome(connection, query)
+            view = outcome(connection, f"CREATE MATERIALIZED VIEW tried ({names}) AS {query}")
+            view = view if view.sqlstate else outcome(connection, "SELECT * FROM tried")
+            connection.execute("DROP MATERIALIZED VIEW IF EXISTS tried")
+        if view.columns:
+            view.columns = [(name, type) for (name, _), (_, type) in zip(theirs.columns, view.columns)]
+        for how, ours in {"a read": read, "a view": view}.items():
+            if not (may_refuse and ours.sqlstate == "0A000"):
+                assert_same(ours, theirs, f"as {how}: {query}")
+
     def run(self, *statements):
         """Like `same`, for statements that must succeed."""
         for statement in statements:

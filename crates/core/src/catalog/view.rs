@@ -38,6 +38,10 @@ pub struct Reference {
     pub at: Range<usize>,
     /// The byte of the text at which an alias for it would go, unless it has one.
     pub alias_at: Option<usize>,
+    /// Whether those bytes are a string that is cast to `regclass`.
+    pub is_literal: bool,
+    /// The bytes that name it before a column or a `*`, with any schema. Its first reference without an alias has them all.
+    pub qualifiers: Vec<Range<usize>>,
     /// The columns that it showed then, each with its index. The query keeps seeing just those, by those names.
     pub columns: Vec<(usize, String)>,
     /// The indices of the columns that the query names, or that its plan reads. They can't be dropped, renamed or retyped.

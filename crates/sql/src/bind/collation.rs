@@ -111,6 +111,7 @@ impl Binder<'_> {
         }
         for scope in &self.scopes {
             scope.subqueries.iter().for_each(|subquery| self.in_c.learn(&subquery.rel));
+            scope.group_keys.iter().for_each(|key| self.in_c.derive(key.var, [&key.value]));
             scope.aggregates.iter().for_each(|(var, aggregate)| self.in_c.derive(*var, &aggregate.arguments));
             scope.windows.iter().for_each(|(var, window)| self.in_c.derive(*var, &window.arguments));
             scope.sets.iter().for_each(|(var, array)| self.in_c.derive(*var, [array]));

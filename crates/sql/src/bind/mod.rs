@@ -5,6 +5,7 @@
 //! those columns.
 
 mod collation;
+mod columns;
 mod expr;
 mod followed;
 mod names;
@@ -25,8 +26,10 @@ use seamline_core::cluster::{Command, Figures};
 use seamline_core::source::{EnumLabel, UpstreamTypes};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
+use self::columns::Name;
 use self::expr::coerce::Value;
 use self::expr::subquery::Subquery;
+use self::query::group::Key;
 use self::statement::copy;
 pub use self::statement::expiry::expired_rows;
 use self::statement::expiry::take_expiry;
@@ -125,7 +128,7 @@ pub struct Binder<'a> {
     rebound: Option<RelationId>,
     /// What `now()` is, outside views.
     now: SystemTime,
-    /// The schemas in which names are looked up. For stored SQL that is just `public`.
+    /// The schemas in which the names of relations are looked up. For stored SQL that is just `public`.
     search_path: Vec<String>,
     /// What the statement takes for granted, as far as it is bound. Whatever looks a name up adds to it.
     pub binding: RefCell<Binding>,
@@ -166,6 +169,10 @@ struct Cte {
 #[derive(Default)]
 struct Scope {
     names: Vec<Name>,
+    /// How many references to those there have been.
+    reads: usize,
+    /// What `GROUP BY` groups by, once that is bound.
+    group_keys: Vec<Key>,
     /// Each table's primary key, and all its columns.
     keys: Vec<(Vec<Id>, Vec<Var>)>,
     clause: Clause,
@@ -177,16 +184,6 @@ struct Scope {
     subqueries: Vec<Subquery>,
     /// The arrays that the list's set-returning functions spread into rows.
     sets: Vec<(Var, Scalar)>,
-}
-
-/// A column that expressions can name.
-#[derive(Clone)]
-struct Name {
-    table: Option<String>,
-    column: String,
-    value: Scalar,
-    /// Whether `USING` has merged it with another, so that it needs its table's name.
-    merged: bool,
 }
 
 /// Where an expression stands, which decides what it may contain.

@@ -2,6 +2,7 @@
 //!
 //! What each lookup finds, or doesn't, becomes a [`Premise`] of the statement.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
@@ -15,7 +16,7 @@ use super::{Binder, Context};
 use crate::error::{UNDEFINED_SCHEMA, unsupported};
 use crate::parse::{fold, is_reserved, is_system_schema};
 
-/// The schemas of the session's `search_path` that exist, in its order.
+/// The schemas of the session's `search_path` that exist, in its order. The setting is a list of names as SQL writes them.
 pub fn search_path(context: &Context) -> Vec<String> {
     listed_schemas(context).into_iter().filter(|name| context.catalog.has_schema(name)).collect()
 }
@@ -23,9 +24,19 @@ pub fn search_path(context: &Context) -> Vec<String> {
 /// The same with those that don't.
 fn listed_schemas(context: &Context) -> Vec<String> {
     let setting = (context.setting)("search_path").unwrap_or(PUBLIC.into());
-    let names = setting.split(',').map(|name| name.trim().trim_matches('"'));
-    let names = names.map(|name| if name == "$user" { context.user } else { name });
-    names.map(String::from).collect()
+    let mut is_quoted = false;
+    let written = setting.split(|c| {
+        is_quoted ^= c == '"';
+        c == ',' && !is_quoted
+    });
+    let names =
+        written.map(str::trim).map(|name| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+            Some(quoted) => fold(&Ident::with_quote('"', quoted.replace("\"\"", "\""))),
+            None => fold(&Ident::new(name)),
+        });
+    let names = names.map(|name| if name == "$user" { context.user.into() } else { name });
+    let mut seen = BTreeSet::new();
+    names.filter(|name| seen.insert(name.clone())).collect()
 }
 
 impl<'a> Binder<'a> {

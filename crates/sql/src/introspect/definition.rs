@@ -1,12 +1,13 @@
 //! Definitions as SQL again, for `SHOW CREATE` and `pg_catalog`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use seamline_core::Catalog;
-use seamline_core::catalog::name::{PUBLIC, split};
-use seamline_core::catalog::{Expiry, Kind, Relation, Sql};
+use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
+use seamline_core::catalog::{Expiry, Kind, Reference, Relation, Sql};
 
-use crate::parse::{quote, quote_qualified, quote_relation};
+use crate::parse::{quote, quote_qualified, quote_relation, quote_string};
 
 /// The names of some of a relation's columns, as a list.
 pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) -> String {
@@ -15,19 +16,25 @@ pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) ->
 
 /// A view's query, with the names that its relations have now. A name without a schema is in `public`.
 pub fn query(sql: &Sql, catalog: &Catalog) -> String {
-    let mut text = sql.text.clone();
-    for reference in sql.references.iter().rev() {
+    let mut edits = BTreeMap::new();
+    let mut edit = |at: &Range<usize>, text: String| edits.insert(at.start, (at.end, text));
+    for reference in &sql.references {
         let Some(now) = catalog.get(reference.relation).map(|relation| &relation.name) else { continue };
-        let (schema, is_renamed) = (split(now).0, split(now).1 != reference.name);
-        if schema == PUBLIC && !is_renamed {
-            continue;
-        }
-        if let Some(at) = reference.alias_at.filter(|_| is_renamed) {
-            splice(&mut text, at..at, &format!(" AS {}", quote(&reference.name)));
-        }
         // With its schema, so that no `WITH` query can hide it.
-        splice(&mut text, reference.at.clone(), &quote_qualified(now));
+        let (qualified, is_renamed) = (quote_qualified(now), split(now).1 != reference.name);
+        if reference.is_literal {
+            edit(&reference.at, quote_string(&qualified));
+        } else if let Some(at) = reference.alias_at.filter(|_| is_renamed) {
+            let alias = quote(&alias(sql, reference));
+            edit(&reference.at, qualified);
+            edit(&(at..at), format!(" AS {alias}"));
+            reference.qualifiers.iter().for_each(|at| _ = edit(at, alias.clone()));
+        } else if is_renamed || split(now).0 != PUBLIC {
+            edit(&reference.at, qualified);
+        }
     }
+    let mut text = sql.text.clone();
+    edits.into_iter().rev().for_each(|(start, (end, new))| splice(&mut text, start..end, &new));
     text
 }
 
@@ -37,6 +44,20 @@ fn splice(text: &mut String, at: Range<usize>, words: &str) {
     let before = if text[..at.start].ends_with(is_of_word) && !words.starts_with(' ') { " " } else { "" };
     let after = if text[at.end..].starts_with(is_of_word) { " " } else { "" };
     text.replace_range(at, &format!("{before}{words}{after}"));
+}
+
+/// What a query calls a relation that has been renamed. That is its old name, unless only a schema told it from another.
+fn alias(sql: &Sql, own: &Reference) -> String {
+    let mut namesakes = sql.references.iter().filter(|other| other.name == own.name && other.alias_at.is_some());
+    let has_schema = |at: &Range<usize>| sql.text[at.clone()].contains('.');
+    if namesakes.all(|other| other.relation == own.relation && !other.qualifiers.iter().any(has_schema)) {
+        return own.name.clone();
+    }
+    let (text, first) =
+        (sql.text.to_ascii_lowercase(), sql.references.iter().position(|it| it.relation == own.relation));
+    let numbers = (first.expect("its own") + 1..).step_by(sql.references.len());
+    let suffix = numbers.map(|number| format!("_{number}")).find(|suffix| !text.contains(suffix));
+    with_suffix(&own.name, &suffix.expect("endless numbers"))
 }
 
 /// The statement that would create it again, but for any secrets.

@@ -90,7 +90,9 @@ impl Reader<'_> {
             ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: true })
         } else if self.eat("set") {
             let local = !self.eat("session") && self.eat("local");
-            ("SET", Control::Set { name: self.setting()?, value: self.assigned()?, local })
+            let name = self.setting()?;
+            let value = if name == "search_path" { self.assigned_as(super::quote)? } else { self.assigned()? };
+            ("SET", Control::Set { name, value, local })
         } else if self.eat("reset all") {
             ("RESET", Control::ResetAll)
         } else if self.eat("reset") {

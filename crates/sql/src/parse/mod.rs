@@ -6,8 +6,10 @@ mod control;
 mod cursor;
 mod define;
 mod explain;
+mod grammar;
 mod quote;
 mod schema;
+mod spelling;
 mod tokens;
 mod user;
 
@@ -24,8 +26,9 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
-pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation};
+pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;
+pub use self::spelling::Spelling;
 use crate::error::{locate, too_complex, unsupported};
 use crate::value::{MAX_NAME_BYTES, parse_boolean};
 
@@ -291,13 +294,18 @@ impl<'a> Reader<'a> {
 
     /// What a setting is set to, or `None` for `DEFAULT`.
     fn assigned(&mut self) -> Result<Option<String>> {
+        self.assigned_as(str::to_owned)
+    }
+
+    /// The same, with each value of a list as `write` gives it.
+    fn assigned_as(&mut self, write: fn(&str) -> String) -> Result<Option<String>> {
         let _ = self.eat("to") || self.parser.consume_token(&Token::Eq);
         if self.eat("default") {
             return Ok(None);
         }
-        let mut values = vec![self.value()?];
+        let mut values = vec![write(&self.value()?)];
         while self.parser.consume_token(&Token::Comma) {
-            values.push(self.value()?);
+            values.push(write(&self.value()?));
         }
         Ok(Some(values.join(", ")))
     }

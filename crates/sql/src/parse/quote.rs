@@ -32,3 +32,8 @@ pub fn quote(name: &str) -> String {
         && KEYWORDS.split_whitespace().all(|keyword| keyword != name);
     if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
+
+/// A text as a string literal.
+pub fn quote_string(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 use seamline_core::{Result, SqlState};
 
-use super::MAX_RECURSION;
+use super::{MAX_RECURSION, grammar};
 use crate::error::{locate, too_complex, unsupported};
 
 /// The most tokens on any path into a statement. The parser builds `1 + 1 + ...` in a loop, but dropping it recurses.
@@ -17,7 +17,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     })?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_nesting(&tokens)?;
-    let mut tokens = with_precisions_as_casts(tokens);
+    let mut tokens = grammar::adapt(tokens);
     for index in 0..tokens.len() {
         let (own, after) = tokens[index..].split_first_mut().expect("an index in range");
         match (&mut own.token, after.first().map_or(&Token::EOF, |next| &next.token)) {
@@ -64,25 +64,6 @@ fn mark_as_of_joins(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-/// Rewrites `interval(0) '1.6 s'` as `'1.6 s'::interval(0)`. The parser would drop the precision.
-fn with_precisions_as_casts(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut rewritten: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    for token in tokens {
-        let before = rewritten.last_chunk().map(|before: &[_; 4]| before.each_ref().map(|it| &it.token));
-        match (before, &token.token) {
-            (
-                Some([Token::Word(word), Token::LParen, Token::Number(..), Token::RParen]),
-                Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_),
-            ) if word.keyword == Keyword::INTERVAL => {
-                let (at, cast) = (rewritten.len() - 4, TokenWithSpan::new(Token::DoubleColon, token.span));
-                rewritten.splice(at..at, [token, cast]);
-            }
-            _ => rewritten.push(token),
-        }
-    }
-    rewritten
-}
-
 /// Whether a word that is a keyword to `sqlparser`, which serves many dialects, is a mere name before this token.
 fn is_name(keyword: Keyword, next: &Token) -> bool {
     use Keyword::*;
@@ -94,7 +75,8 @@ fn is_name(keyword: Keyword, next: &Token) -> bool {
             OPEN | OUTPUT | PIVOT | PREWHERE | QUALIFY | REGEXP | RLIKE | SEMI | SETTINGS | SORT | TOP | UNPIVOT | XOR,
             _,
         ) => true,
-        (CUBE | ROLLUP | TRIM | UNNEST, _) => *next != Token::LParen,
+        (CUBE | ROLLUP, _) => true,
+        (TRIM | UNNEST, _) => *next != Token::LParen,
         (INTERVAL, Token::Word(next)) => !matches!(next.keyword, YEAR | MONTH | DAY | HOUR | MINUTE | SECOND),
         (INTERVAL, _) => !matches!(
             next,

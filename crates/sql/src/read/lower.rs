@@ -1,6 +1,6 @@
 //! An optimized query as DataFusion's logical plan, operator for operator. A column is named after its id.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -42,6 +42,26 @@ fn value(scalar: &Scalar) -> Expr {
     }
     let (ids, closed) = scalar.close();
     opaque(closed).call(ids.into_iter().map(column).collect())
+}
+
+/// The column by which a join compares a key. DataFusion takes the float -0 for 0, so floats go by their ranks.
+fn as_stored(key: &Scalar) -> Expr {
+    match key.as_var() {
+        Some(var) if var.ty.is_float() => Expr::Column(Column::new_unqualified(format!("r{}", var.id))),
+        Some(var) => column(var.id),
+        None => unreachable!("keys are computed ahead"),
+    }
+}
+
+/// `plan`, with the columns that [`as_stored`] needs for these keys.
+fn with_ranks<'a>(plan: LogicalPlan, keys: impl Iterator<Item = &'a Scalar>) -> Result<LogicalPlan> {
+    let floats = BTreeMap::from_iter(keys.filter(|key| key.ty.is_float()).map(|key| (as_stored(key).to_string(), key)));
+    if floats.is_empty() {
+        return Ok(plan);
+    }
+    let ranks = floats.into_iter().map(|(name, key)| value(&key.to_rank()).alias(name));
+    let columns = plan.schema().columns().into_iter().map(Expr::Column).chain(ranks).collect();
+    logical::Projection::try_new(columns, Arc::new(plan)).map(LogicalPlan::Projection)
 }
 
 fn sorts(order: &[Sort]) -> Vec<SortExpr> {
@@ -133,9 +153,16 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, size: &Arc<BatchSize>) -> R
         }
         Rel::Aggregate { input: below, keys, aggregates } => {
             let input = disguise(input, below, aggregates.iter().flat_map(|it| &it.1.order).map(|sort| &sort.key))?;
-            let keys = keys.iter().map(|(var, key)| computed(key).alias(name(var.id))).collect();
+            // DataFusion takes the float -0 for 0.
+            let stored = |key: &Scalar| if key.ty.is_float() { value(&key.to_rank()) } else { computed(key) };
+            let stored = keys.iter().map(|(var, key)| stored(key).alias(name(var.id))).collect();
             let aggregates = aggregates.iter().map(|(var, call)| aggregate(call).alias(name(var.id))).collect();
-            conform(LogicalPlan::Aggregate(logical::Aggregate::try_new(Arc::new(input), keys, aggregates)?), rel)
+            let groups = LogicalPlan::Aggregate(logical::Aggregate::try_new(Arc::new(input), stored, aggregates)?);
+            let shown = |var: Var| match var.ty.is_float() && keys.iter().any(|key| key.0 == var) {
+                true => value(&Scalar::from(Var { ty: Type::BigInt, ..var }).ranked_float(var.ty)),
+                false => cast(column(var.id), var.ty.data_type()),
+            };
+            project(groups, rel.columns().into_iter().map(|var| (var, shown(var))))
         }
         Rel::Join { left, right, kind, keys, tests, .. } => {
             // DataFusion holds its left input in memory, which is the part that our right one plays.
@@ -147,15 +174,12 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, size: &Arc<BatchSize>) -> R
             };
             let matches_once = covers(&right.unique_keys(), keys.iter().map(|(_, right)| right));
             let input = if matches_once { input } else { gauged(input, left, size, Use::Repeated)? };
-            // The keys of each pair of rows are copied, to be compared.
-            let held_key = |key: &Scalar| match key.as_var() {
-                Some(var) => column(var.id),
-                None => size.gauge(value(key), key.ty, Use::Repeated),
-            };
-            let on = keys.iter().map(|(left, right)| (held_key(right), value(left))).collect();
+            let input = with_ranks(input, keys.iter().map(|pair| &pair.0))?;
+            let on = keys.iter().map(|(left, right)| (as_stored(right), as_stored(left))).collect();
             // A join that finds no match never yields, so only a call in its test can notice a cancellation.
             let test = Scalar::all(tests.clone()).map(|test| value(&Scalar::test(Function::IsTrue, vec![test])));
-            let held = Arc::new(gauged(inputs.remove(0), right, size, Use::Repeated)?);
+            let held = gauged(inputs.remove(0), right, size, Use::Repeated)?;
+            let held = Arc::new(with_ranks(held, keys.iter().map(|pair| &pair.1))?);
             let nulls = NullEquality::NullEqualsNothing;
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)

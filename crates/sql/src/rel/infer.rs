@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::keys::{classes, take};
-use crate::scalar::{Comparison, Function, Id, Node, Scalar};
+use crate::scalar::{Comparison, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
 /// What `(a AND b) OR (a AND c)` implies outright: `a`, which may be a join's key.
@@ -33,8 +33,8 @@ pub(super) fn across_equalities(tests: &[Scalar]) -> Vec<Scalar> {
     };
     let (classes, mut inferred) = (classes(tests.iter().filter(is_of_columns).cloned().collect()), Vec::new());
     for test in tests.iter().filter(|test| !test.can_fail() && !test.is_volatile() && test.columns().len() == 1) {
-        let class = classes.iter().find(|class| class.iter().any(|member| member.columns() == test.columns()));
-        for other in class.into_iter().flatten() {
+        let is_tested = |member: &Scalar| member.as_var().is_some_and(|var| reads_only_as(test, var));
+        for other in classes.iter().find(|class| class.iter().any(is_tested)).into_iter().flatten() {
             let mut carried = test.clone();
             // The other column's values need not fit a length that the first has.
             let ty = |own: Type| if let Type::Varchar(_) = own { own.unbounded() } else { own };
@@ -45,6 +45,16 @@ pub(super) fn across_equalities(tests: &[Scalar]) -> Vec<Scalar> {
         }
     }
     inferred
+}
+
+/// Whether `value` reads no column but `var`, and that as a value of its type. A cast may leave a column a column, and what
+/// holds of an array whose text equals a name says nothing of that name.
+fn reads_only_as(value: &Scalar, var: Var) -> bool {
+    let is_string = |ty| matches!(ty, Type::Text | Type::Varchar(_));
+    match value.as_var() {
+        Some(own) => own.id == var.id && (own.ty == var.ty || is_string(own.ty) && is_string(var.ty)),
+        None => value.arguments().iter().all(|argument| reads_only_as(argument, var)),
+    }
 }
 
 /// Whether `test` is never true of a row that has NULL in all these columns, as one that a left join has padded does.

@@ -40,7 +40,7 @@ pub use self::ties::Ties;
 pub use self::unique::covers;
 use crate::introspect::pg_catalog::CatalogTable;
 use crate::introspect::system::SystemView;
-use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Sums, Unit, Var, WindowFunction};
+use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Unit, Var, WindowFunction};
 use crate::value::Type;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -138,6 +138,7 @@ pub enum JoinMethod {
 pub struct Aggregate {
     pub function: Fold,
     pub arguments: Vec<Scalar>,
+    /// Whether equal arguments count once; or if there is an `order`, rows that are peers in it.
     pub distinct: bool,
     pub order: Vec<Sort>,
 }
@@ -191,6 +192,11 @@ impl Aggregate {
         }
     }
 
+    /// Whether it adds up one row of each set of peers. No operator does: see [`Rel::group_once_per_peers`].
+    pub fn counts_peers_once(&self) -> bool {
+        self.distinct && !self.order.is_empty() && !self.function.is_ordered()
+    }
+
     /// Its `result`, where NULL stands for a group with no rows.
     pub fn or_of_nothing(&self, result: impl Into<Scalar>) -> Scalar {
         match self.function {
@@ -206,9 +212,7 @@ impl Aggregate {
         if !ty.is_float() {
             return compute(Self::of(function, vec![value]));
         }
-        let rank = Scalar::call(Function::Sums(Sums::ToRank), vec![value.cast(Type::Double)], Type::BigInt);
-        Scalar::call(Function::Sums(Sums::FromRank), vec![compute(Self::of(function, vec![rank]))], Type::Double)
-            .cast(ty)
+        compute(Self::of(function, vec![value.to_rank()])).ranked_float(ty)
     }
 
     pub fn operands(&mut self) -> impl Iterator<Item = &mut Scalar> {
@@ -327,6 +331,25 @@ impl Rel {
             }
         }
         self.aggregate(keys, aggregates).project(columns)
+    }
+
+    /// For each value of `keys`, `aggregates` that [count peers once](Aggregate::counts_peers_once), all in one order.
+    /// The rows are first grouped with their peers. The result's first columns are the keys.
+    pub fn group_once_per_peers(self, ids: &mut Ids, keys: Vec<Scalar>, mut aggregates: Vec<(Var, Aggregate)>) -> Self {
+        let peers = aggregates[0].1.order.iter().map(|sort| sort.key.clone());
+        let finer = Vec::from_iter(keys.iter().cloned().chain(peers).map(|key| ids.define(key)));
+        let mut least = Vec::new();
+        for (_, call) in &mut aggregates {
+            let value = match call.arguments.remove(0) {
+                value if call.function == Fold::Count => Scalar::boolean(true).only_if(value.is_null().not()),
+                value => value,
+            };
+            let var = ids.var(value.ty);
+            least.push((var, Aggregate::of(Fold::Min, vec![value])));
+            *call = Aggregate::of(call.function, vec![var.into()]);
+        }
+        let keys = keep(finer[..keys.len()].iter().map(|key| key.0));
+        self.aggregate(finer, least).aggregate(keys, aggregates)
     }
 
     /// In each partition, the rows ranked after `offset`, down to `limit` ranks further.

@@ -53,10 +53,13 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
             if own != element {
                 let is_direct = !element.ty().is_text() || matches!((own.ty(), element.ty()), (Int, Char) | (_, Name));
                 let by = if is_direct { element.ty() } else { Text };
-                lists.values = cast(own.ty(), Rows(&[lists.values], by))?;
-                if !is_direct {
-                    lists.values = cast(by, Rows(&[lists.values], element.ty()))?;
-                }
+                let convert = |values: ArrayRef| {
+                    let values = cast(own.ty(), Rows(&[values], by))?;
+                    if is_direct { Ok(values) } else { cast(by, Rows(&[values], element.ty())) }
+                };
+                // A cast in steps may meet a later element's fault first.
+                let first_error = || (0..lists.values.len()).find_map(|at| convert(lists.values.slice(at, 1)).err());
+                lists.values = convert(lists.values.clone()).map_err(|error| first_error().unwrap_or(error))?;
             }
             lists.join(to)
         }

@@ -302,6 +302,16 @@ impl Scalar {
         }
     }
 
+    /// A float as a `bigint` that sorts the same, and is equal only if the float is stored alike.
+    pub fn to_rank(&self) -> Self {
+        Self::call(Function::Sums(Sums::ToRank), vec![self.clone().cast(Type::Double)], Type::BigInt)
+    }
+
+    /// The float of type `ty` that has this [rank](Self::to_rank).
+    pub fn ranked_float(self, ty: Type) -> Self {
+        Self::call(Function::Sums(Sums::FromRank), vec![self], Type::Double).cast(ty)
+    }
+
     /// The [key](Self::key) by which a query groups or sorts a value. Fails if its type has no equality.
     pub fn equality_key(self) -> Result<Self> {
         match self.ty.element().unwrap_or(self.ty) {

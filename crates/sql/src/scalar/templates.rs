@@ -288,7 +288,9 @@ fn write_number(template: &str, print: impl FnOnce(usize) -> Result<String>) -> 
     let overflows = before.len() > slots;
     let zeros = whole.trim_start_matches(['9', ',', 'G']).matches(is_slot).count();
     let mut digits = if overflows { "#".repeat(slots) } else { format!("{before:0>zeros$}") };
-    let mut shown: Vec<_> = whole
+    // A 0 that is shown only because nothing else is has no comma after it.
+    let is_filler = before == "0" && has_point && zeros == 0;
+    let mut shown: Vec<_> = if is_filler { "9" } else { whole }
         .chars()
         .rev()
         .map_while(|c| if is_slot(c) { digits.pop() } else { digits.chars().next().and(Some(',')) })

@@ -5,7 +5,6 @@
 
 use std::f64::consts::LOG2_10;
 use std::fmt;
-use std::num::IntErrorKind;
 
 use dashu_int::ops::{BitTest, DivRem, SquareRoot, UnsignedAbs};
 use dashu_int::{IBig, UBig};
@@ -14,6 +13,7 @@ use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
 use super::Type;
+use super::time::Cursor;
 use crate::error::{INVALID_POWER, division_by_zero, unsupported};
 
 const MAX_WHOLE_DIGITS: i64 = 131_072;
@@ -136,16 +136,16 @@ impl Numeric {
         if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return None;
         }
-        let exponent = match exponent.trim_ascii_start().parse::<i32>() {
-            Ok(exponent) => i64::from(exponent),
-            Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
-                i32::MAX.into()
-            }
-            Err(_) => return None,
+        // An exponent that is far out of range is found before whatever follows it.
+        let mut rest = Cursor(exponent.trim_ascii_start());
+        let (exponent_sign, magnitude) = (rest.sign(), Some(rest.digits()).filter(|digits| !digits.is_empty())?);
+        let Some(magnitude) = magnitude.parse::<i32>().ok().filter(|&magnitude| magnitude < i32::MAX / 2) else {
+            return Some(Err(Type::Numeric.overflow()));
         };
+        let exponent = rest.0.is_empty().then_some(exponent_sign * i64::from(magnitude))?;
         let (scale, significant) = (fraction.len() as i64 - exponent, digits.trim_start_matches('0').len() as i64);
         let is_too_large = significant > 0 && significant - scale > MAX_WHOLE_DIGITS;
-        if scale > MAX_SCALE.into() || is_too_large || exponent >= (i32::MAX / 2).into() {
+        if scale > MAX_SCALE.into() || is_too_large {
             return Some(Err(Type::Numeric.overflow()));
         } else if significant == 0 {
             return Some(Ok(Self::new(0, scale.max(0) as u32)));

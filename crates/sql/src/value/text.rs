@@ -131,7 +131,14 @@ impl Type {
     }
 
     fn parse_integer<T: FromStr<Err = ParseIntError>>(self, text: &str) -> Result<T> {
+        // PostgreSQL reads the digits as a negative number, and looks at what follows them before it turns that.
+        let has_junk_first = || {
+            let mut rest = Cursor(trim(text));
+            rest.sign();
+            format!("-{}", rest.digits()).parse::<T>().is_ok() && !rest.0.is_empty()
+        };
         trim(text).parse().map_err(|error: ParseIntError| match error.kind() {
+            IntErrorKind::PosOverflow if has_junk_first() => self.invalid(text),
             IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => {
                 SqlState::OUT_OF_RANGE.error(format!("value \"{text}\" is out of range for type {self}"))
             }

@@ -132,5 +132,5 @@ macro_rules! files {
 
 files!(
     arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, ranges, statements,
-    statistics, volatile
+    statistics, volatile, groups, syntax
 );

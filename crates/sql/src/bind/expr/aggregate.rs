@@ -13,6 +13,8 @@ use crate::rel::{Aggregate, Sort};
 use crate::scalar::{Arrays, Documents, Fold, Function, Scalar, Strings};
 use crate::value::Type;
 
+pub const ARGUMENTS: Clause = Clause::Row("the arguments of an aggregate");
+
 pub fn is_aggregate(name: &str) -> bool {
     let names = "count sum avg min max bool_and bool_or every string_agg array_agg json_agg jsonb_agg json_object_agg jsonb_object_agg \
         variance var_samp var_pop stddev stddev_samp stddev_pop approx_count_distinct";
@@ -30,32 +32,26 @@ pub struct Operands {
 impl Binder<'_> {
     /// An aggregate of the current `SELECT`'s groups.
     pub(in crate::bind) fn aggregate(&mut self, call: &Call) -> Result<Scalar> {
-        self.check_aggregate_allowed()?;
-        let operands = self.within(Clause::Row("the arguments of an aggregate"), |binder| binder.operands(call))?;
-        operands
-            .values
-            .iter()
-            .filter(|_| call.distinct)
-            .try_for_each(|value| value.clone().equality_key().map(drop))?;
-        self.check_own_aggregate(&operands.values)?;
+        let operands =
+            self.of_own_rows("aggregate functions", |binder| binder.within(ARGUMENTS, |binder| binder.operands(call)))?;
         let column = &mut |aggregate| self.aggregate_column(aggregate);
         expand(&call.name, operands, Folds { distinct: call.distinct, column })
     }
 
-    pub(super) fn check_aggregate_allowed(&mut self) -> Result<()> {
-        let Clause::Row(clause) = self.scope().clause else { return Ok(()) };
-        Err(GROUPING_ERROR.error(format!("aggregate functions are not allowed in {clause}")))
-    }
-
-    /// Refuses an aggregate of these `values` if SQL makes it one of an outer query.
-    pub(super) fn check_own_aggregate<'v>(&self, values: impl IntoIterator<Item = &'v Scalar>) -> Result<()> {
-        let (_, outer) = self.scopes.split_last().expect("the statement's own scope");
-        let read: Vec<_> = values.into_iter().flat_map(Scalar::columns).collect();
-        let is_outer = |id| outer.iter().flat_map(|scope| &scope.names).any(|name| name.value.columns().contains(id));
-        if !read.is_empty() && read.iter().all(is_outer) {
-            return Err(unsupported("an aggregate of an outer query's columns alone"));
+    /// Binds all the operands of an aggregate or of `GROUPING`. Such a call belongs to the innermost query whose columns they
+    /// name, in subqueries too. That query's clause must allow these `calls`, and only the current query is supported.
+    pub(in crate::bind) fn of_own_rows<T>(
+        &mut self,
+        calls: &str,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let before = Vec::from_iter(self.scopes.iter().map(|scope| scope.reads));
+        let (operands, current) = (bind(self)?, before.len() - 1);
+        let owner = (0..=current).rfind(|&level| self.scopes[level].reads > before[level]).unwrap_or(current);
+        if let Clause::Row(clause) = self.scopes[owner].clause {
+            return Err(GROUPING_ERROR.error(format!("{calls} are not allowed in {clause}")));
         }
-        Ok(())
+        refuse([(owner != current, "an aggregate or GROUPING of an outer query's columns alone")]).map(|()| operands)
     }
 
     /// The column for an aggregate of the current `SELECT`. Equal aggregates share one.
@@ -68,7 +64,8 @@ impl Binder<'_> {
         }))
     }
 
-    /// The arguments of an aggregate. `FILTER` makes the first NULL, which they all skip.
+    /// The arguments of an aggregate. For a row that `FILTER` leaves out, none is evaluated and the first is NULL, which
+    /// all aggregates skip.
     pub(in crate::bind) fn operands(&mut self, call: &Call) -> Result<Operands> {
         if call.star != call.arguments.is_empty() || call.star && call.name != "count" {
             return Err(undefined(&call.name, &[]));
@@ -91,8 +88,8 @@ impl Binder<'_> {
         if matches!(&*call.name, "min" | "max") || call.distinct && call.name.ends_with("_agg") && order.is_empty() {
             self.check_sortable(values.first())?;
         }
-        if let (true, Some(value)) = (call.distinct, values.first()) {
-            order.push(Sort::ascending(value.clone().key()));
+        for value in values.iter().filter(|_| call.distinct) {
+            order.push(Sort::ascending(value.clone().equality_key()?));
         }
         // The text of an element is never NULL, so it isn't skipped.
         let mut list = None;
@@ -113,9 +110,12 @@ impl Binder<'_> {
         }
         if let Some(filter) = call.filter {
             let test = self.condition(filter, "FILTER")?;
-            let first = if values.is_empty() { Scalar::boolean(true) } else { values.remove(0) };
-            let null = Scalar::null(first.ty);
-            values.insert(0, test.choose(first, null));
+            values.extend(values.is_empty().then(|| Scalar::boolean(true)));
+            let (first, others) = values.split_first_mut().expect("a first argument");
+            let others = others.iter_mut().chain(order.iter_mut().map(|sort| &mut sort.key));
+            for operand in others.filter(|other| other.as_literal().is_none()).chain([first]) {
+                *operand = operand.clone().only_if(test.clone());
+            }
         }
         Ok(Operands { values, order, list })
     }
@@ -147,8 +147,7 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
             return Err(unsupported("string_agg of bytea"));
         }
         [y, x] if is_regression(name) && y.ty.is_number() && x.ty.is_number() => {
-            refuse([(folds.distinct, &format!("{name}(DISTINCT ...)"))])?;
-            return Ok(folds.regression(name, y, x));
+            return Ok(folds.once_for_each(&[y, x], |folds| folds.regression(name, y, x)));
         }
         [value] => value.clone(),
         _ => return Err(mismatch()),
@@ -173,10 +172,8 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
         ("bool_and" | "every", Type::Boolean) => Aggregate::extreme(Fold::Min, value, folds.column),
         ("bool_or", Type::Boolean) => Aggregate::extreme(Fold::Max, value, folds.column),
         _ if ty.is_number() && (name.starts_with("var") || name.starts_with("stddev")) => {
-            if folds.distinct {
-                return Err(unsupported(format!("{name}(DISTINCT ...)")));
-            }
-            folds.variance(value, !name.ends_with("_pop"), name.starts_with("stddev"))
+            let (of_sample, root) = (!name.ends_with("_pop"), name.starts_with("stddev"));
+            folds.once_for_each(&[&value], |folds| folds.variance(value.clone(), of_sample, root))
         }
         _ => return Err(mismatch()),
     })

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, Subscript};
 use seamline_core::Result;
 
-use super::coerce::{Value, common_type, wider};
+use super::coerce::{Value, common_type, meeting, wider};
 use super::signature::undefined;
 use crate::bind::Binder;
 use crate::error::{INDETERMINATE_TYPE, TYPE_MISMATCH, refuse, unsupported};
@@ -125,6 +125,7 @@ impl Binder<'_> {
             [a, b] if a != b && (matches!(name, "@>" | "<@" | "&&") || name != "=" && [a, b].contains(&Type::Char)) => {
                 return Err(mismatch());
             }
+            [a, b] if name == "=" => meeting(a, b).ok_or_else(mismatch)?.unbounded(),
             [a, b] => wider(a, b).ok_or_else(mismatch)?.unbounded(),
             [only] => only,
             _ => Type::Text,
@@ -153,7 +154,7 @@ impl Binder<'_> {
         Ok(arrays(function, sides, ty))
     }
 
-    /// `ANY` of an array. Equality with a constant one is `IN`, which can look rows up by their key.
+    /// `ANY` of an array. Equality with a constant one is spelt out, so that it can look rows up by their key.
     pub(in crate::bind) fn any_element(
         &mut self,
         value: Value,
@@ -175,7 +176,11 @@ impl Binder<'_> {
         {
             let literal =
                 |item: Option<&str>| item.map_or(Scalar::null(element), |item| Scalar::literal(element, item));
-            return self.is_in(value, items.iter().map(|item| literal(item.as_deref()).into()).collect());
+            return self.compare_with_any(
+                value,
+                comparison,
+                items.iter().map(|item| literal(item.as_deref()).into()).collect(),
+            );
         }
         let sides = self.aligned("=", [value, array.into()], [false, true])?;
         if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) {

@@ -129,6 +129,18 @@ pub fn wider(a: Type, b: Type) -> Option<Type> {
     })
 }
 
+/// The type in which values of two types meet, if they do. It has room for both, but keeps the look of neither.
+pub fn meeting(a: Type, b: Type) -> Option<Type> {
+    Some(match (wider(a, b)?, a.digits(), b.digits()) {
+        (Type::Real, ..) if a != b => Type::Double,
+        (Type::Varchar(_) | Type::Name, ..) => Type::Text,
+        (ty, Some(a), Some(b)) if !ty.is_integer() => {
+            Type::inferred((a.0 - a.1).max(b.0 - b.1) + a.1.max(b.1), a.1.max(b.1))
+        }
+        (ty, ..) => ty,
+    })
+}
+
 /// The type of the branches of a `construct`, such as `CASE` or `UNION`.
 pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &str) -> Result<Type> {
     let (mut common, mut has_text, mut has_null) = (None::<Type>, false, false);
@@ -163,6 +175,9 @@ impl Binder<'_> {
     pub(in crate::bind) fn convert(&mut self, value: Value, to: Type) -> Result<Scalar> {
         match (value.ty(), to) {
             (None | Some(Type::Text | Type::Varchar(_) | Type::Name), Type::Oid(kind)) if kind != Object::Any => {
+                if let (Value::Quoted(name, at), Object::Relation) = (&value, kind) {
+                    self.refer_by_string(name, *at)?;
+                }
                 let name = self.convert(value, Type::Text)?;
                 return self.object(kind, name);
             }

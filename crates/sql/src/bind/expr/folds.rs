@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use recursive::recursive;
 
 use super::operator::compute;
-use crate::rel::Aggregate;
+use crate::rel::{Aggregate, Sort};
 use crate::scalar::{Arithmetic, Calendar, Comparison, Fold, Function, Math, Node, Scalar, Sums};
 use crate::value::{Rounding, Type};
 
-/// The widest decimal that is summed as an integer. It leaves 14 digits for the number of rows.
-const MAX_SUMMED_PRECISION: u8 = 24;
+/// The widest decimal that is summed as an integer. It leaves 19 digits for the number of rows, which is below 2^63.
+const MAX_SUMMED_PRECISION: u8 = 19;
 /// Each doubles the size of the expression that adds their sums.
 const MAX_SUMMED_SCALES: usize = 3;
 
@@ -26,6 +26,15 @@ impl Folds<'_> {
         (self.column)(Aggregate { distinct: self.distinct, ..Aggregate::of(function, vec![value]) })
     }
 
+    /// What `compute` makes of folds of anything. With `DISTINCT`, one row counts of those that have equal `values`. That is for
+    /// operands that differ where the values are equal, or the reverse: the terms of `1 day` and `24 hours`, the squares of ±1.
+    pub(super) fn once_for_each(&mut self, values: &[&Scalar], compute: impl FnOnce(&mut Folds) -> Scalar) -> Scalar {
+        let (distinct, values) = (self.distinct, values.iter().filter(|_| self.distinct));
+        let order = Vec::from_iter(values.map(|&value| Sort::ascending(value.clone().key())));
+        let column = &mut |call| (self.column)(Aggregate { distinct, order: order.clone(), ..call });
+        compute(&mut Folds { distinct: false, column })
+    }
+
     pub(super) fn count(&mut self, value: Scalar) -> Scalar {
         self.fold(Fold::Count, if self.distinct { value.key() } else { value })
     }
@@ -36,6 +45,8 @@ impl Folds<'_> {
             return self.fold(Fold::Sum, value);
         } else if let Some(sum) = self.sum_by_scales(&value).or_else(|| self.sum_by_limbs(&value)) {
             return sum;
+        } else if self.distinct && value.ty == Type::Interval {
+            return self.once_for_each(&[&value], |folds| folds.sum(value.clone()));
         }
         let ty = if value.ty.is_float() { Type::Double } else { value.ty.unbounded() };
         let mut value = value.cast(ty);

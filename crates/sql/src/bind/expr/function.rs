@@ -17,6 +17,7 @@ use super::ordered_set::is_ordered_set;
 use super::signature::undefined;
 use super::window::is_window_function;
 use crate::bind::Binder;
+use crate::bind::names::search_path;
 use crate::effect::Effect;
 use crate::error::{refuse, unmaintainable, unsupported};
 use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
@@ -143,8 +144,9 @@ impl Binder<'_> {
                     (Some(Type::Char), Some(other)) if other != Type::Char => Type::Text,
                     (Some(own), Some(Type::Oid(_))) if own.is_integer() => Type::OID,
                     (Some(own), Some(other)) if own.is_integer() && !other.is_integer() => Type::Numeric,
-                    (Some(own), _) if !matches!(own, Type::Varchar(_)) => own,
-                    (_, other) => {
+                    (Some(Type::Varchar(_)), _) => Type::Text,
+                    (Some(own), _) => own,
+                    (None, other) => {
                         other.filter(|ty| !matches!(ty, Type::Varchar(_))).map_or(Type::Text, Type::unbounded)
                     }
                 };
@@ -206,6 +208,10 @@ impl Binder<'_> {
                 Err(unsupported(format!("{name}(), other than as a whole item of a query's outermost select list,")))
             }
             _ if is_of_catalog(name) && self.in_view => Err(unmaintainable("a function of the catalog")),
+            ("has_table_privilege" | "has_any_column_privilege" | "has_schema_privilege", [.., object, _]) => {
+                self.check_exists(name, object.clone().settle())?;
+                self.resolve(name, arguments)
+            }
             _ if signatures(name).is_empty() && is_missing(name) => Err(unsupported(format!("function {name}()"))),
             _ => self.resolve(name, arguments),
         }
@@ -232,9 +238,11 @@ impl Binder<'_> {
             ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
             ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
             ("current_database" | "current_catalog", []) => text("seamline"),
-            ("current_schema", []) => self.search_path.first().map_or(Scalar::null(Type::Text), |schema| text(schema)),
+            ("current_schema", []) => {
+                search_path(self.context).first().map_or(Scalar::null(Type::Text), |schema| text(schema))
+            }
             ("current_schemas", [implicit]) => {
-                let path = Scalar::literal(Type::TEXTS, array::join(self.search_path.iter().map(Some))?);
+                let path = Scalar::literal(Type::TEXTS, array::join(search_path(self.context).iter().map(Some))?);
                 let implicit = self.argument(name, implicit, Type::Boolean)?;
                 self.substitute("CASE WHEN a THEN 'pg_catalog'::text || b WHEN NOT a THEN b END", vec![implicit, path])?
             }

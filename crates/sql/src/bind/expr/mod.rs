@@ -18,7 +18,7 @@ pub mod time;
 pub mod window;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DateTimeField, Expr, Ident, TrimWhereField, UnaryOperator,
+    self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DateTimeField, Expr, TrimWhereField, UnaryOperator,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Result, SqlState};
@@ -27,8 +27,7 @@ use self::coerce::Value;
 pub use self::coerce::sql_type;
 use self::operator::as_comparison;
 use super::{Binder, Parameter, bounded_value};
-use crate::error::{AMBIGUOUS_COLUMN, TYPE_MISMATCH, UNDEFINED_PARAMETER, unsupported};
-use crate::parse::{fold, is_reserved};
+use crate::error::{TYPE_MISMATCH, UNDEFINED_PARAMETER, unsupported};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::{Foreign, Numeric, Type};
 
@@ -37,6 +36,14 @@ pub fn unnest(mut expr: &Expr) -> &Expr {
         expr = inner;
     }
     expr
+}
+
+/// Whether it is a call of `^`, after any signs.
+fn is_power(mut expr: &Expr) -> bool {
+    while let Expr::UnaryOp { op: UnaryOperator::Minus | UnaryOperator::Plus, expr: operand } = expr {
+        expr = operand;
+    }
+    matches!(expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. })
 }
 
 fn negate_if(negated: bool, test: Scalar) -> Scalar {
@@ -59,7 +66,7 @@ fn number(text: &str) -> Result<Scalar> {
 
 /// The text of `-expr`, if `expr` is a number with any count of minus signs. They are part of the literal, and so decide
 /// its type: `-2147483648` is an `integer`, and its negation a `bigint`.
-fn negated_literal(mut expr: &Expr) -> Option<String> {
+pub fn negated_literal(mut expr: &Expr) -> Option<String> {
     let mut is_negative = true;
     while let Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = unnest(expr) {
         (expr, is_negative) = (inner, !is_negative);
@@ -74,7 +81,11 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: &Expr) -> Result<Value> {
         match unnest(expr) {
             Expr::Value(literal) => self.literal(&literal.value, literal.span.start),
-            expr => self.deeper(|binder| binder.compound(expr).map(Value::from)).and_then(bounded_value),
+            expr if let Some(key) = self.scope().key_spelt_as(expr) => Ok(key.into()),
+            expr => {
+                let value = self.deeper(|binder| binder.compound(expr))?;
+                bounded_value(self.scope().as_key(value).into())
+            }
         }
     }
 
@@ -122,11 +133,10 @@ impl Binder<'_> {
 
     fn compound(&mut self, expr: &Expr) -> Result<Scalar> {
         match expr {
-            Expr::Identifier(column) => self.column(None, column).inspect(|it| self.mention(it)),
-            Expr::CompoundIdentifier(parts) if let [.., table, column] = parts.as_slice() => {
-                self.column(Some(table), column).inspect(|it| self.mention(it))
-            }
+            Expr::Identifier(column) => self.column(std::slice::from_ref(column)),
+            Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::Function(call) => self.function(call),
+            _ if is_power(expr) => Ok(self.power(None, &[], expr)?.settle()),
             Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(expr, op),
             Expr::BinaryOp { left, op, right } => match as_comparison(op) {
                 Some(comparison) => self.compare_exprs(comparison, left, right),
@@ -161,6 +171,7 @@ impl Binder<'_> {
                     self.compare_exprs(Comparison::AtLeast, expr, low)?,
                     self.compare_exprs(Comparison::AtMost, expr, high)?,
                 ];
+                let bounds = bounds.into_iter().map(|bound| self.scope().as_key(bound)).collect();
                 Ok(negate_if(*negated, Scalar::test(Function::And, bounds)))
             }
             Expr::InList { expr, list, negated } => Ok(negate_if(*negated, self.in_list(expr, list)?)),
@@ -213,8 +224,10 @@ impl Binder<'_> {
                 self.collate(value, is_default)
             }
             Expr::Extract { field, expr, .. } => {
-                let arguments =
-                    vec![Scalar::literal(Type::Text, field.to_string().trim_matches('\'')).into(), self.expr(expr)?];
+                let arguments = vec![
+                    Scalar::literal(Type::Text, field.to_string().trim_matches(['\'', '"'])).into(),
+                    self.expr(expr)?,
+                ];
                 self.resolve("extract", arguments)
             }
             Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
@@ -249,52 +262,6 @@ impl Binder<'_> {
         self.resolve(name, arguments)
     }
 
-    fn column(&mut self, table: Option<&Ident>, column: &Ident) -> Result<Scalar> {
-        let (at, table, name) = (table.unwrap_or(column).span.start, table.map(fold), fold(column));
-        let mut has_table = false;
-        for scope in self.scopes.iter().rev() {
-            let visible =
-                scope.names.iter().filter(|own| if table.is_some() { own.table == table } else { !own.merged });
-            let mut found = visible.inspect(|_| has_table = table.is_some()).filter(|own| own.column == name);
-            match (found.next(), found.next()) {
-                (Some(only), None) => return Ok(only.value.clone()),
-                (Some(_), Some(_)) => {
-                    return Err(
-                        self.at(at, AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous")))
-                    );
-                }
-                _ if has_table => break,
-                _ => {}
-            }
-        }
-        let own =
-            self.scopes.iter().rev().flat_map(|scope| &scope.names).filter(|own| own.table.as_ref() == Some(&name));
-        let own = Vec::from_iter(own.filter(|_| table.is_none()));
-        // The elements of a JSON array go by their alias too.
-        if let [only] = own[..]
-            && only.column == "value"
-            && matches!(only.value.ty, Type::Json | Type::Jsonb | Type::Text)
-        {
-            return Ok(only.value.clone());
-        }
-        let is_table = !own.is_empty();
-        let error = match (table, column.quote_style) {
-            (Some(table), _) if has_table => {
-                SqlState::UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist"))
-            }
-            (Some(table), _) => {
-                SqlState::UNDEFINED_RELATION.error(format!("missing FROM-clause entry for table \"{table}\""))
-            }
-            (None, None) if matches!(name.as_str(), "current_schema" | "current_role") => {
-                return self.plain_function(&name, Vec::new());
-            }
-            _ if is_reserved(column) => SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{column}\"")),
-            (None, _) if is_table => unsupported("a whole row as a value"),
-            (None, _) => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
-        };
-        Err(self.at(at, error))
-    }
-
     /// A chain of `AND`s or of `OR`s, which may be very long.
     fn connective(&mut self, mut expr: &Expr, connective: &BinaryOperator) -> Result<Scalar> {
         let mut operands = Vec::new();
@@ -321,18 +288,39 @@ impl Binder<'_> {
         match (operator, unnest(operand)) {
             (UnaryOperator::Not, _) => Ok(self.condition(operand, "NOT")?.not()),
             (UnaryOperator::Minus, _) if let Some(text) = negated_literal(operand) => number(&text),
-            // The parser binds `^` tighter than a sign, and PostgreSQL does not.
-            (UnaryOperator::Minus, _) if let Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } = operand => {
-                let (base, exponent) = (self.deeper(|binder| binder.unary(operator, left))?, self.expr(right)?);
-                self.operator("^", base.into(), exponent)
+            (UnaryOperator::Minus | UnaryOperator::Plus, _) => {
+                self.expr(operand).and_then(|it| self.signed(operator, it))
             }
-            (UnaryOperator::Minus, _) => self.named("-", [operand]),
-            (UnaryOperator::Plus, _) => match self.expr(operand)? {
-                Value::Typed(number) if number.ty.is_number() => Ok(number),
-                other => self.argument("+", &other, Type::Double),
-            },
             _ => Err(unsupported(format!("the operator {operator}"))),
         }
+    }
+
+    fn signed(&mut self, sign: &UnaryOperator, value: Value) -> Result<Scalar> {
+        match value {
+            value if *sign == UnaryOperator::Minus => self.resolve("-", vec![value]),
+            Value::Typed(number) if number.ty.is_number() => Ok(number),
+            other => self.argument("+", &other, Type::Double),
+        }
+    }
+
+    /// The text `base ^ signs expr`, of which `expr` may be a chain of `^` with signs in it. The parser gives a sign all the
+    /// rest of such a chain, and PostgreSQL only the next operand.
+    fn power(&mut self, base: Option<Value>, signs: &[&UnaryOperator], expr: &Expr) -> Result<Value> {
+        self.deeper(|binder| match expr {
+            Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } => {
+                let base = binder.power(base, signs, left)?;
+                binder.power(Some(base), &[], right)
+            }
+            Expr::UnaryOp { op: sign @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } if is_power(expr) => {
+                binder.power(base, &[signs, &[sign]].concat(), expr)
+            }
+            operand => {
+                let operand = binder.expr(operand)?;
+                let value =
+                    signs.iter().try_rfold(operand, |value, sign| binder.signed(sign, value).map(Value::from))?;
+                base.map_or(Ok(value.clone()), |base| binder.operator("^", base, value).map(Value::from))
+            }
+        })
     }
 
     /// Compares two values, or two rows of them from left to right.
@@ -370,9 +358,7 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, expr: &Expr, list: &[Expr]) -> Result<Scalar> {
-        if list.is_empty() {
-            return Ok(Scalar::boolean(false));
-        } else if let Expr::Tuple(_) = unnest(expr) {
+        if let Expr::Tuple(_) = unnest(expr) {
             let choices = list.iter().map(|item| self.compare_exprs(Comparison::Equal, expr, item));
             return Ok(Scalar::test(Function::Or, choices.collect::<Result<_>>()?));
         }
@@ -386,12 +372,14 @@ impl Binder<'_> {
         let comparison = if all { comparison.opposite() } else { comparison };
         let any = match unnest(right) {
             Expr::Subquery(query) => self.any(left, comparison, query)?,
-            Expr::Array(array) if comparison == Comparison::Equal || array.elem.is_empty() => {
-                self.in_list(left, &array.elem)?
-            }
-            Expr::Array(array) => {
-                let choices = array.elem.iter().map(|item| self.compare_exprs(comparison, left, item));
+            Expr::Array(rows) if matches!(unnest(left), Expr::Tuple(_)) => {
+                let choices = rows.elem.iter().map(|row| self.compare_exprs(comparison, left, row));
                 Scalar::test(Function::Or, choices.collect::<Result<_>>()?)
+            }
+            Expr::Array(array) if !array.elem.is_empty() => {
+                let (value, elements) = (self.expr(left)?, self.exprs(&array.elem)?);
+                let elements = self.unify(elements, "ARRAY")?;
+                self.compare_with_any(value, comparison, elements.into_iter().map(Value::from).collect())?
             }
             array => {
                 let (value, array) = (self.expr(left)?, self.expr(array)?);

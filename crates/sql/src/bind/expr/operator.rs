@@ -4,13 +4,15 @@ use datafusion::sql::sqlparser::ast::BinaryOperator;
 use seamline_core::Result;
 
 use super::array::is_array;
-use super::coerce::{Value, common_type, wider};
+use super::coerce::{Value, common_type, meeting};
 use super::library::signatures;
 use super::signature::{describe, undefined};
 use crate::bind::Binder;
 use crate::error::{AMBIGUOUS_FUNCTION, refuse, unsupported};
 use crate::scalar::{Arithmetic, Calendar, Comparison, Function, Node, Scalar, Strings};
-use crate::value::Type;
+use crate::value::rows::reader;
+use crate::value::time::DAY;
+use crate::value::{Interval, Type};
 
 const COMPARISONS: [(&str, Comparison); 6] = [
     ("=", Comparison::Equal),
@@ -24,21 +26,12 @@ const COMPARISONS: [(&str, Comparison); 6] = [
 /// The operators that PostgreSQL has for so many types that two literals without a type can't choose one.
 const AMBIGUOUS_OF_LITERALS: &str = "@> <@ && ?|";
 
+/// The most days, and days' worth of hours, that can be taken from the present without leaving the range of timestamps.
+const MAX_AGE_DAYS: i64 = 1_000_000;
+
 pub fn as_comparison(operator: &BinaryOperator) -> Option<Comparison> {
     let symbol = operator.to_string();
     COMPARISONS.iter().find(|entry| entry.0 == symbol).map(|entry| entry.1)
-}
-
-/// The type in which values of two types meet, if they do. It has room for both, but keeps the look of neither.
-fn meeting(a: Type, b: Type) -> Option<Type> {
-    Some(match (wider(a, b)?, a.digits(), b.digits()) {
-        (Type::Real, ..) if a != b => Type::Double,
-        (Type::Varchar(_) | Type::Name, ..) => Type::Text,
-        (ty, Some(a), Some(b)) if !ty.is_integer() => {
-            Type::inferred((a.0 - a.1).max(b.0 - b.1) + a.1.max(b.1), a.1.max(b.1))
-        }
-        (ty, ..) => ty,
-    })
 }
 
 /// A literal in the type of what it is compared with, if that loses nothing. The other side can then stay a plain
@@ -140,8 +133,13 @@ impl Binder<'_> {
             return Ok(None);
         }
         let limit = self.convert(limit.clone(), *ty)?;
-        // Intervals are compared as if each month had 30 days.
-        if limit.as_literal().flatten().is_none_or(|text| text.contains("mon") || text.contains("year")) {
+        // Dates differ by a number of days. Intervals are compared as if each month had 30.
+        let length = limit.as_literal().and_then(|_| limit.constant().ok()).and_then(|limit| match ty {
+            Type::Interval => reader(&limit)(0),
+            _ => reader(&limit)(0).map(|days| Interval { days, ..Interval::default() }),
+        });
+        let is_near = |days: i64| days.abs() < MAX_AGE_DAYS;
+        if !length.is_some_and(|it| it.months == 0 && is_near(it.days.into()) && is_near(it.micros / DAY)) {
             return Ok(None);
         }
         let mut times = [0, 1].map(|index| Value::from(times[index].clone()));
@@ -159,7 +157,7 @@ impl Binder<'_> {
         let known = left.ty().or(right.ty()).filter(|ty| !matches!(ty, Type::Varchar(_)));
         let known = known.map_or(Type::Text, Type::unbounded);
         // Arrays are compared only with their own kind. The catalog's have text where PostgreSQL's have names.
-        let is_mixed = matches!((left.ty(), right.ty()), (Some(Type::Array(a)), Some(Type::Array(b))) if a != b && ![a, b].iter().any(|it| it.ty() == Type::Name));
+        let is_mixed = matches!((left.ty(), right.ty()), (Some(Type::Array(a)), Some(Type::Array(b))) if a != b && ![a, b].iter().all(|it| matches!(it.ty(), Type::Name | Type::Text)));
         let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known))
             .filter(|&ty| ty != Type::Json && !is_mixed)
         else {
@@ -186,7 +184,7 @@ impl Binder<'_> {
         })
     }
 
-    /// `IN`. The literals are gathered into one test.
+    /// `IN`.
     pub(in crate::bind) fn is_in(&mut self, mut value: Value, mut list: Vec<Value>) -> Result<Scalar> {
         // Several constants take the common type of all, where a lone one would be compared as it is.
         let is_constant = |item: &Value| !matches!(item, Value::Typed(item) if !item.columns().is_empty());
@@ -200,8 +198,23 @@ impl Binder<'_> {
                 *item = self.convert(item.clone(), ty.unbounded())?.into();
             }
         }
+        self.compare_with_any(value, Comparison::Equal, list)
+    }
+
+    /// Whether `value` compares so with any of a `list` that is not empty, each as the operator would by itself. The literals
+    /// that it may equal are gathered into one test.
+    pub(super) fn compare_with_any(
+        &mut self,
+        value: Value,
+        comparison: Comparison,
+        list: Vec<Value>,
+    ) -> Result<Scalar> {
         let (mut literals, mut choices) = (Vec::<Scalar>::new(), Vec::new());
         for item in list {
+            if comparison != Comparison::Equal {
+                choices.push(self.compare(comparison, value.clone(), item)?);
+                continue;
+            }
             match self.comparable(Comparison::Equal, value.clone(), item)? {
                 (value, item)
                     if matches!(item.node, Node::Literal(Some(_)))

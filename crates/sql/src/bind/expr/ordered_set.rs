@@ -6,12 +6,13 @@
 use datafusion::sql::sqlparser::ast::OrderByExpr;
 use seamline_core::{Result, SqlState};
 
+use super::aggregate::ARGUMENTS;
 use super::array::array_of;
 use super::call::Call;
 use super::coerce::Value;
 use super::signature::undefined;
 
-use crate::bind::{Binder, Clause};
+use crate::bind::Binder;
 use crate::error::unsupported;
 use crate::rel::{Aggregate, Sort};
 use crate::scalar::{Fold, Function, Math, Pick, Scalar};
@@ -35,26 +36,28 @@ impl Binder<'_> {
                 format!("{name} is an ordered-set aggregate: it takes WITHIN GROUP (ORDER BY one expression)");
             return Err(SqlState::WRONG_KIND.error(message));
         };
-        self.check_aggregate_allowed()?;
-        let (fractions, sorted) = self.within(Clause::Row("the arguments of an aggregate"), |binder| {
-            let (fractions, value) = (binder.exprs(call.arguments.iter().copied())?, binder.expr(&item.expr)?);
-            let mut value = match value.ty() {
-                _ if name != "percentile_cont" => value.settle(),
-                Some(Type::Interval) => value.settle(),
-                _ => binder.argument(name, &value, Type::Double)?,
-            };
-            let order = binder.sorted_by(value.clone(), item)?;
-            if let Some(filter) = call.filter {
-                value = value.only_if(binder.condition(filter, "FILTER")?);
-            }
-            Ok((fractions, Sorted { value: value.clone().cast(value.ty.unbounded()), order }))
+        let fractions = self.within(ARGUMENTS, |binder| binder.exprs(call.arguments.iter().copied()))?;
+        let sorted = self.of_own_rows("aggregate functions", |binder| {
+            binder.within(ARGUMENTS, |binder| binder.sorted(call, item))
         })?;
-        self.check_own_aggregate([&sorted.value])?;
         match (name, &fractions[..]) {
             ("mode", []) => Ok(self.pick(Pick::Mode, &sorted)),
             ("percentile_cont" | "percentile_disc", [fractions]) => self.percentiles(name, fractions, &sorted),
             _ => Err(undefined(name, &fractions)),
         }
+    }
+
+    fn sorted(&mut self, call: &Call, item: &OrderByExpr) -> Result<Sorted> {
+        let value = self.expr(&item.expr)?;
+        let mut value = match value.ty() {
+            _ if call.name != "percentile_cont" => value.settle(),
+            Some(Type::Interval) => value.settle(),
+            _ => self.argument(&call.name, &value, Type::Double)?,
+        };
+        if let Some(filter) = call.filter {
+            value = value.only_if(self.condition(filter, "FILTER")?);
+        }
+        Ok(Sorted { order: self.sorted_by(value.clone(), item)?, value: value.clone().cast(value.ty.unbounded()) })
     }
 
     /// The percentile at one fraction, or an array of those at an array of fractions.

@@ -47,7 +47,11 @@ impl Folds<'_> {
             "covar_samp" => {
                 quotient(self.spread(x, y), compute(Multiply, count(), compute(Subtract, count(), number(1))))
             }
-            "corr" => quotient(self.spread(x, y), root(compute(Multiply, self.spread(x, x), self.spread(y, y)))),
+            "corr" => {
+                let (xx, xy, yy) = (self.spread(x, x), self.spread(x, y), self.spread(y, y));
+                // One that is 0 decides, though the other be NaN.
+                unless_zero(&xx, unless_zero(&yy, quotient(xy, root(compute(Multiply, xx.clone(), yy.clone())))))
+            }
             "regr_slope" => quotient(self.spread(x, y), self.spread(x, x)),
             "regr_intercept" => {
                 let rise = compute(Multiply, quotient(self.spread(x, y), self.spread(x, x)), self.average(x.clone()));
@@ -56,9 +60,8 @@ impl Folds<'_> {
             "regr_r2" => {
                 let (xx, xy, yy) = (self.spread(x, x), self.spread(x, y), self.spread(y, y));
                 // A horizontal line fits perfectly.
-                let fit =
-                    quotient(compute(Multiply, xy.clone(), xy), compute(Multiply, xx.clone(), yy)).or_else(number(1));
-                unless_zero(&xx, fit)
+                let fit = quotient(compute(Multiply, xy.clone(), xy), compute(Multiply, xx.clone(), yy.clone()));
+                unless_zero(&xx, unless_zero(&yy, fit).or_else(number(1)))
             }
             _ => unreachable!("`is_regression` lists the names"),
         }

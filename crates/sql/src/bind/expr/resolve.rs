@@ -163,7 +163,7 @@ impl Binder<'_> {
 
     /// The expression in `text`, of these arguments.
     pub(in crate::bind) fn substitute(&mut self, text: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
-        let name = |(value, letter): (Scalar, char)| Name { table: None, column: letter.into(), value, merged: false };
+        let name = |(value, letter): (Scalar, char)| Name::new(None, letter.into(), value);
         let expr = reparse(text, |parser| parser.parse_expr())?;
         self.apart(text, |binder| {
             binder.scope().names = arguments.into_iter().zip('a'..).map(name).collect();

@@ -1,10 +1,11 @@
 //! Window functions.
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, NamedWindowExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowSpec,
+    WindowType,
 };
 use seamline_core::plan::Ranking;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Error, Result, SqlState};
 
 use super::aggregate::{expand, is_aggregate};
 use super::call::Call;
@@ -34,7 +35,34 @@ fn ranking(name: &str) -> Option<Ranking> {
     }
 }
 
+fn undefined_window(name: &Ident) -> Error {
+    SqlState::UNDEFINED_OBJECT.error(format!("window \"{}\" does not exist", fold(name)))
+}
+
+fn has_frame(definition: &NamedWindowExpr) -> bool {
+    matches!(definition, NamedWindowExpr::WindowSpec(spec) if spec.window_frame.is_some())
+}
+
 impl Binder<'_> {
+    /// Brings a `WINDOW` clause into scope. Each window has a name of its own, and may copy only an earlier one.
+    pub(in crate::bind) fn name_windows(&mut self, definitions: &[NamedWindowDefinition]) -> Result<()> {
+        for definition @ NamedWindowDefinition(name, window) in definitions {
+            let known = &mut self.scope().named_windows;
+            let is_known = |name: &Ident| known.iter().any(|other| fold(&other.0) == fold(name));
+            let copied = match window {
+                NamedWindowExpr::WindowSpec(spec) => spec.window_name.as_ref(),
+                NamedWindowExpr::NamedWindow(other) => Some(other),
+            };
+            if is_known(name) {
+                return Err(WINDOWING_ERROR.error(format!("window \"{}\" is already defined", fold(name))));
+            } else if let Some(copied) = copied.filter(|copied| !is_known(copied)) {
+                return Err(undefined_window(copied));
+            }
+            known.push(definition.clone());
+        }
+        Ok(())
+    }
+
     pub(in crate::bind) fn window_function(&mut self, call: &Call, over: &WindowType) -> Result<Scalar> {
         let name = call.name.as_str();
         if let Clause::Row(clause) | Clause::Grouped(clause) = self.scope().clause {
@@ -123,13 +151,23 @@ impl Binder<'_> {
         self.deeper(|binder| match definition {
             Some(NamedWindowExpr::WindowSpec(spec)) => binder.window(&spec),
             Some(NamedWindowExpr::NamedWindow(other)) => binder.named_window(&other),
-            None => Err(SqlState::UNDEFINED_OBJECT.error(format!("window \"{}\" does not exist", fold(name)))),
+            None => Err(undefined_window(name)),
         })
     }
 
     /// A window, as yet without its function.
     fn window(&mut self, spec: &WindowSpec) -> Result<Window> {
         let mut window = match &spec.window_name {
+            Some(name)
+                if self
+                    .scope()
+                    .named_windows
+                    .iter()
+                    .any(|known| fold(&known.0) == fold(name) && has_frame(&known.1)) =>
+            {
+                let message = format!("cannot copy window \"{}\" because it has a frame clause", fold(name));
+                return Err(WINDOWING_ERROR.error(message));
+            }
             Some(name) => self.named_window(name)?,
             None => Window::rank(Ranking::RowNumber, Vec::new(), Vec::new()),
         };

@@ -3,16 +3,18 @@
 use datafusion::sql::sqlparser::ast::{
     self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
 };
+use seamline_core::catalog::name::split;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::user::Role;
 use seamline_core::{Result, SqlState};
 
 use super::time_windows::is_time_window;
 use super::{Output, Table};
+use crate::bind::columns::{FromItem, ItemKind, check_distinguishable};
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, bounded, shown_columns};
-use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, refuse, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, refuse, unsupported};
 use crate::introspect::pg_catalog::{self, CatalogTable};
 use crate::introspect::system::SystemView;
 use crate::parse::fold;
@@ -33,15 +35,6 @@ enum Form {
     /// A right join, which is a left join with its sides swapped.
     Swapped,
     AsOf,
-}
-
-fn check_aliases(left: &[Name], right: &[Name]) -> Result<()> {
-    let mut tables: Vec<_> = right.iter().filter_map(|name| name.table.as_ref()).collect();
-    tables.dedup();
-    match tables.into_iter().find(|table| left.iter().any(|name| name.table.as_ref() == Some(table))) {
-        Some(table) => Err(DUPLICATE_ALIAS.error(format!("table name \"{table}\" specified more than once"))),
-        None => Ok(()),
-    }
 }
 
 impl Binder<'_> {
@@ -95,7 +88,7 @@ impl Binder<'_> {
         form: Form,
     ) -> Result<Joined> {
         let swapped = form == Form::Swapped;
-        check_aliases(&left.names, &right.names)?;
+        check_distinguishable(&left.names, &right.names)?;
         let shared: Vec<String> = match constraint {
             JoinConstraint::Using(columns) => {
                 columns.iter().map(|column| Ok(self.qualified(column)?.1)).collect::<Result<_>>()?
@@ -108,7 +101,7 @@ impl Binder<'_> {
             }
             _ => Vec::new(),
         };
-        let (mut names, mut tests, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut names, mut tests) = (Vec::new(), Vec::new());
         let ordered = shared.last().filter(|_| form == Form::AsOf).cloned();
         for column in shared {
             let sides = vec![merge(&mut left.names, &column, "left")?, merge(&mut right.names, &column, "right")?];
@@ -117,16 +110,17 @@ impl Binder<'_> {
             tests.push(self.compare(comparison, sides[0].clone(), sides[1].clone())?);
             values.iter().for_each(|value| self.mention(value));
             let ty = values[0].ty;
-            let mut value = if kind == JoinKind::Full {
-                Scalar::call(Function::Coalesce, values, ty)
-            } else {
-                values.remove(swapped.into())
+            let is_cast =
+                |side: &Value| side.ty().is_some_and(|own| (own.oid(), own.modifier()) != (ty.oid(), ty.modifier()));
+            // It is NULL where both sides are, so it can be computed above an outer join that pads them.
+            let value = match kind {
+                JoinKind::Full => Scalar::call(Function::Coalesce, values, ty),
+                JoinKind::Inner if form == Form::Plain => {
+                    values.remove((is_cast(&sides[0]) && !is_cast(&sides[1])).into())
+                }
+                _ => values.remove(swapped.into()),
             };
-            if value.as_var().is_none() {
-                computed.push(self.ids.define(value));
-                value = computed[computed.len() - 1].0.into();
-            }
-            names.push(Name { table: None, column, value, merged: false });
+            names.push(Name::new(None, column, value));
         }
         names.extend(left.names.into_iter().chain(right.names));
         if let JoinConstraint::On(test) = constraint {
@@ -146,34 +140,33 @@ impl Binder<'_> {
         {
             let rel = left.rel.unnest(arrays.clone()).extend(columns.clone());
             let rel = self.filter(rel, Scalar::all(tests).unwrap_or(Scalar::boolean(true)))?;
-            return Ok(Joined { rel: bounded(rel.extend(computed))?, names });
+            return Ok(Joined { rel: bounded(rel)?, names });
         }
         let (right, same) = self.decorrelate(right.rel, &left.rel)?;
         refuse([(!same.is_empty() && (swapped || kind == JoinKind::Full), "LATERAL with RIGHT or FULL JOIN")])?;
         let (left, right) = if swapped { (right, left.rel) } else { (left.rel, right) };
         let rel = self.join_on([left, right], kind, [tests, same].concat())?;
-        Ok(Joined { rel: bounded(if computed.is_empty() { rel } else { rel.extend(computed) })?, names })
+        Ok(Joined { rel: bounded(rel)?, names })
     }
 
     fn factor(&mut self, factor: &TableFactor, earlier: &[Name]) -> Result<Joined> {
-        let (table, name, alias) = match factor {
+        let (table, item, alias) = match factor {
             TableFactor::Table { name, alias, args, with_hints, sample, with_ordinality, partitions, .. } => {
                 refuse([
                     (sample.is_some(), "TABLESAMPLE"),
                     (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
                 ])?;
-                let (_, mut own_name, at) = self.qualified(name)?;
-                let table = match args {
+                let (_, own_name, at) = self.qualified(name)?;
+                let (table, item) = match args {
                     Some(args) if is_time_window(&own_name) && !with_ordinality => {
                         let windowed = self.time_windows(&own_name, &arguments(&args.args)?, alias.is_some());
-                        let table;
-                        (table, own_name) = windowed.map_err(|error| self.at(at, error))?;
-                        table
+                        let (table, relation) = windowed.map_err(|error| self.at(at, error))?;
+                        (table, self.relation_item(&relation)?)
                     }
-                    Some(args) => self.called(&own_name, arguments(&args.args)?, alias, *with_ordinality, earlier)?,
-                    None => self.relation(name, alias.is_some())?,
+                    Some(args) => self.called(name, arguments(&args.args)?, alias, *with_ordinality, earlier)?,
+                    None => (self.relation(name, alias.is_some())?, self.relation_item(name)?),
                 };
-                (table, Some(own_name), alias)
+                (table, Some(item), alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let names = if *lateral { earlier.to_vec() } else { Vec::new() };
@@ -193,26 +186,37 @@ impl Binder<'_> {
                 (self.table(rel, columns.collect())?, None, alias)
             }
             TableFactor::Function { name, args, with_ordinality, alias, .. } => {
-                let name = self.qualified(name)?.1;
-                (self.called(&name, arguments(args)?, alias, *with_ordinality, earlier)?, Some(name), alias)
+                let (table, item) = self.called(name, arguments(args)?, alias, *with_ordinality, earlier)?;
+                (table, Some(item), alias)
             }
-            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => (
-                self.called("unnest", array_exprs.iter().collect(), alias, *with_ordinality, earlier)?,
-                Some("unnest".into()),
-                alias,
-            ),
+            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
+                let (name, arrays) = (ast::Ident::new("unnest").into(), array_exprs.iter().collect());
+                let (table, item) = self.called(&name, arrays, alias, *with_ordinality, earlier)?;
+                (table, Some(item), alias)
+            }
             _ => return Err(unsupported("this kind of item in FROM")),
         };
-        let name = alias.as_ref().map(|alias| fold(&alias.name)).or(name);
+        let item = match (item, alias.as_ref().map(|alias| fold(&alias.name))) {
+            (Some(FromItem { kind: ItemKind::Values, .. }), Some(name)) => {
+                Some(FromItem { name, kind: ItemKind::Values })
+            }
+            (item, alias) => alias.map(FromItem::alias).or(item),
+        };
         let Table { rel, columns } =
             table.renamed(alias.iter().flat_map(|alias| &alias.columns).map(|column| &column.name))?;
-        let names = columns.into_iter().map(|column| Name {
-            table: name.clone(),
-            column: column.name,
-            value: column.var.into(),
-            merged: false,
-        });
+        let names = columns.into_iter().map(|column| Name::new(item.clone(), column.name, column.var));
         Ok(Joined { rel, names: names.collect() })
+    }
+
+    /// What a relation or a `WITH` query is called, where it has no alias.
+    pub(in crate::bind) fn relation_item(&self, written: &ObjectName) -> Result<FromItem> {
+        let (schema, name, _) = self.qualified(written)?;
+        let schema = match schema {
+            None if self.ctes.iter().any(|cte| cte.name == name) => return Ok(FromItem::alias(name)),
+            None if !is_catalogs(&name) => split(&self.own_name(written)?).0.into(),
+            schema => schema.unwrap_or("pg_catalog".into()),
+        };
+        Ok(FromItem { name, kind: ItemKind::Relation(schema) })
     }
 
     pub(super) fn relation(&mut self, written: &ObjectName, has_alias: bool) -> Result<Table> {
@@ -228,8 +232,7 @@ impl Binder<'_> {
             );
         }
         // The catalog comes first, so that no new relation changes what a stored query means.
-        let is_catalogs = || CatalogTable::named(&name).is_some() || pg_catalog::view("pg_catalog", &name).is_some();
-        let found = self.find_name(schema.as_deref(), &name).filter(|_| schema.is_some() || !is_catalogs());
+        let found = self.find_name(schema.as_deref(), &name).filter(|_| schema.is_some() || !is_catalogs(&name));
         match (schema.as_deref(), found.and_then(|name| self.context.catalog.find(&name))) {
             (_, Some((_, relation))) if relation.index().is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
@@ -315,17 +318,25 @@ impl Binder<'_> {
     /// A function, whose arguments see the `earlier` items.
     fn called(
         &mut self,
-        name: &str,
+        written: &ObjectName,
         list: Vec<&Expr>,
         alias: &Option<TableAlias>,
         is_numbered: bool,
         earlier: &[Name],
-    ) -> Result<Table> {
-        self.scoped(Clause::Row("functions in FROM"), |binder| {
+    ) -> Result<(Table, FromItem)> {
+        let (function, name) = (self.function_name(written)?.0, self.qualified(written)?.1);
+        let table = self.scoped(Clause::Row("functions in FROM"), |binder| {
             binder.scope().names = earlier.to_vec();
-            binder.table_function(name, list, alias, is_numbered)
-        })
+            binder.table_function(&function, list, alias, is_numbered)
+        })?;
+        let kind = if table.columns.len() == 1 { ItemKind::Values } else { ItemKind::Other };
+        Ok((table, FromItem { name, kind }))
     }
+}
+
+/// Whether `pg_catalog` has a relation with this name.
+fn is_catalogs(name: &str) -> bool {
+    CatalogTable::named(name).is_some() || pg_catalog::view("pg_catalog", name).is_some()
 }
 
 /// One side's column of a `USING` list, which from now on needs its table's name.

@@ -1,23 +1,28 @@
 //! `GROUP BY`, with `ROLLUP`, `CUBE` and `GROUPING SETS`.
 //!
+//! The keys are bound before all that is computed from the groups. From then on, an expression that *is written* as a key
+//! is that key's column. So neither what the binder adds to an expression nor what it folds away decides which key is meant.
+//!
 //! Several sets are a union of groupings. Where the aggregates allow, the rows are grouped once, by all keys, and each
 //! set only adds those groups up; in a view, the groups of the next larger set, which are fewer.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr};
-use seamline_core::Result;
 use seamline_core::plan::Ranking;
+use seamline_core::{Error, Result};
 
-use super::select::Outputs;
+use super::select::Item;
 use crate::bind::expr::call::{Call, arguments};
-use crate::bind::{Binder, Clause, bounded};
+use crate::bind::expr::unnest;
+use crate::bind::{Binder, Clause, Name, Scope, bounded};
 use crate::error::{GROUPING_ERROR, refuse, too_complex, unsupported};
-use crate::parse::fold;
-use crate::rel::{Aggregate, Rel, Window, keep};
-use crate::scalar::{Fold, Id, Scalar, Var, WindowFunction};
+use crate::parse::{Spelling, fold};
+use crate::rel::{Aggregate, JoinKind, Rel, Window, keep};
+use crate::scalar::{Comparison, Fold, Function, Id, Node, Scalar, Var, WindowFunction};
 use crate::value::Type;
 
 const MAX_SETS: usize = 256;
@@ -28,10 +33,61 @@ const MAX_ROLL_UP_OPERATORS: usize = 9;
 /// Some keys, by their indices.
 type Set = BTreeSet<usize>;
 
-/// What a `SELECT` is grouped by.
-pub struct Grouping {
-    keys: Vec<Scalar>,
-    sets: Vec<Set>,
+/// What a `SELECT` is grouped by: sets of its scope's keys.
+pub struct Grouping(Vec<Set>);
+
+/// A key of `GROUP BY`.
+pub struct Key {
+    /// Its column above the groups. A plain column keeps its id, so whatever reads it, subqueries included, needs no change.
+    pub var: Var,
+    pub value: Scalar,
+    spelling: Option<Spelling>,
+    /// The index of the item of the select list that it is. Two items are two keys, though their values be the same.
+    place: Option<usize>,
+}
+
+/// What keys may refer to.
+struct Sources<'a> {
+    input: Vec<Var>,
+    list: &'a [(String, Item<'a>)],
+    spellings: Vec<Option<Spelling>>,
+}
+
+impl Scope {
+    /// The keys that an expression in the current clause may repeat, and that are not columns as they stand. As in PostgreSQL,
+    /// a constant repeats nothing.
+    fn computed_keys(&self) -> impl Iterator<Item = &Key> {
+        let keys = if let Clause::Row(_) = self.clause { &[][..] } else { &self.group_keys };
+        keys.iter().filter(|key| key.value.as_literal().is_none() && key.value.as_var() != Some(key.var))
+    }
+
+    /// The key that has the same words as `expr`. This finds those with subqueries, which get new ids each time they are bound.
+    pub(in crate::bind) fn key_spelt_as(&self, expr: &Expr) -> Option<Scalar> {
+        let mut keys = self.computed_keys().filter(|key| key.value.as_var().is_none_or(|var| !self.is_key(var)));
+        keys.find(|key| key.spelling.as_ref().is_some_and(|it| it.is(expr))).map(|key| key.var.into())
+    }
+
+    /// The value of an expression that was written, or the key that has the same.
+    pub(in crate::bind) fn as_key(&self, value: Scalar) -> Scalar {
+        if self.computed_keys().next().is_none() || value.as_var().is_some_and(|var| self.is_key(var)) {
+            return value;
+        }
+        let mut of_rows = value.clone();
+        of_rows.replace(&|part| {
+            let id = part.as_var()?.id;
+            self.computed_keys().find(|key| key.var.id == id).map(|key| key.value.clone().cast(part.ty))
+        });
+        self.computed_keys().find(|key| key.value.is_written_like(&of_rows)).map_or(value, |key| key.var.into())
+    }
+
+    /// The key that is the item at this index of the select list.
+    pub(in crate::bind) fn key_listed_at(&self, place: usize) -> Option<Scalar> {
+        self.group_keys.iter().find(|key| key.place == Some(place)).map(|key| key.var.into())
+    }
+
+    fn is_key(&self, var: Var) -> bool {
+        self.group_keys.iter().any(|key| key.var == var)
+    }
 }
 
 fn product(left: &[Set], right: &[Set]) -> Result<Vec<Set>> {
@@ -40,80 +96,94 @@ fn product(left: &[Set], right: &[Set]) -> Result<Vec<Set>> {
 }
 
 impl Binder<'_> {
-    /// None if there is no `GROUP BY`.
-    pub(in crate::bind) fn grouping(&mut self, group_by: &GroupByExpr, outputs: &Outputs) -> Result<Option<Grouping>> {
+    /// Brings the keys into scope. None if there is no `GROUP BY`.
+    pub(in crate::bind) fn grouping(
+        &mut self,
+        group_by: &GroupByExpr,
+        input: &Rel,
+        list: &[(String, Item)],
+    ) -> Result<Option<Grouping>> {
         match group_by {
+            GroupByExpr::Expressions(items, _) if items.is_empty() => Ok(None),
             GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => {
-                let mut keys = Vec::new();
-                let sets = self.sets_of_all(items, outputs, &mut keys)?;
-                Ok((!items.is_empty()).then_some(Grouping { keys, sets }))
+                let spellings = list.iter().map(|(_, item)| item.expr().map(Spelling::of)).collect();
+                let sources = Sources { input: input.columns(), list, spellings };
+                let sets = self.within(Clause::Row("GROUP BY"), |binder| binder.sets_of_all(items, &sources))?;
+                Ok(Some(Grouping(sets)))
             }
             _ => Err(unsupported("this form of GROUP BY")),
         }
     }
 
     /// Each way to take a set from every item.
-    fn sets_of_all(&mut self, items: &[Expr], outputs: &Outputs, keys: &mut Vec<Scalar>) -> Result<Vec<Set>> {
-        let times = |sets: Vec<_>, item| product(&sets, &self.deeper(|binder| binder.sets(item, outputs, keys))?);
+    fn sets_of_all(&mut self, items: &[Expr], sources: &Sources) -> Result<Vec<Set>> {
+        let times = |sets: Vec<_>, item| product(&sets, &self.deeper(|binder| binder.sets(item, sources))?);
         items.iter().try_fold(vec![Set::new()], times)
     }
 
-    fn sets(&mut self, item: &Expr, outputs: &Outputs, keys: &mut Vec<Scalar>) -> Result<Vec<Set>> {
-        let mut each = |lists: &[Vec<Expr>]| -> Result<Vec<Set>> {
-            let sets = lists.iter().map(|items| self.sets_of_all(items, outputs, keys));
-            Ok(sets.collect::<Result<Vec<_>>>()?.concat())
-        };
-        match item {
-            Expr::Tuple(items) => self.sets_of_all(items, outputs, keys),
-            Expr::GroupingSets(lists) => each(lists),
-            Expr::Rollup(lists) => {
-                let steps = each(lists)?;
-                Ok((0..=steps.len()).map(|count| steps[..count].iter().flatten().copied().collect()).collect())
-            }
-            Expr::Cube(lists) => {
-                each(lists)?.into_iter().try_fold(vec![Set::new()], |sets, set| product(&sets, &[set, Set::new()]))
-            }
-            // Inside GROUPING SETS, the parser takes these two for functions.
+    fn sets(&mut self, item: &Expr, sources: &Sources) -> Result<Vec<Set>> {
+        let (name, elements) = match unnest(item) {
+            Expr::Tuple(items) => return self.sets_of_all(items, sources),
+            // The parser is given these as calls.
             Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-                if let Some(cube) =
-                    ["rollup", "cube"].iter().position(|it| name.to_string().eq_ignore_ascii_case(it)) =>
+                if let name = name.to_string().to_ascii_lowercase()
+                    && matches!(name.as_str(), "rollup" | "cube" | "grouping sets") =>
             {
-                let lists = arguments(&list.args)?.into_iter().map(|item| vec![item.clone()]).collect();
-                self.sets(&if cube == 1 { Expr::Cube(lists) } else { Expr::Rollup(lists) }, outputs, keys)
+                (name, arguments(&list.args)?)
             }
-            _ => {
-                let key = self.group_key(item, outputs)?;
-                let index = keys.iter().position(|known| *known == key).unwrap_or(keys.len());
-                keys.extend((index == keys.len()).then_some(key));
-                Ok(vec![Set::from([index])])
-            }
+            key => return Ok(vec![Set::from([self.group_key(key, sources)?])]),
+        };
+        let sets = elements.into_iter().map(|element| self.sets_of_all(std::slice::from_ref(element), sources));
+        let sets = sets.collect::<Result<Vec<_>>>()?.concat();
+        match name.as_str() {
+            "rollup" => Ok((0..=sets.len()).map(|count| sets[..count].iter().flatten().copied().collect()).collect()),
+            "cube" => sets.into_iter().try_fold(vec![Set::new()], |all, set| product(&all, &[set, Set::new()])),
+            _ => Ok(sets),
         }
     }
 
-    fn group_key(&mut self, item: &Expr, outputs: &Outputs) -> Result<Scalar> {
+    /// The index of the key that is written as `expr`, which is added to the scope if it is new.
+    fn group_key(&mut self, expr: &Expr, Sources { input, list, spellings }: &Sources) -> Result<usize> {
         // Here, unlike in ORDER BY, an input's column hides the list's.
         let is_input =
-            matches!(item, Expr::Identifier(name) if self.scope().names.iter().any(|own| own.column == fold(name)));
-        let key = self.within(Clause::Row("GROUP BY"), |binder| match is_input {
-            true => binder.scalar(item),
-            false => binder.output_or_expr(item, outputs, "GROUP BY"),
-        })?;
-        let (read, scope) = (key.columns(), self.scope());
-        let later = scope.aggregates.iter().map(|own| own.0).chain(scope.groupings.iter().map(|own| own.0));
-        if later.chain(scope.windows.iter().map(|own| own.0)).any(|var| read.contains(&var.id)) {
-            return Err(GROUPING_ERROR.error("aggregate and window functions are not allowed in GROUP BY"));
+            matches!(expr, Expr::Identifier(name) if self.scope().names.iter().any(|own| own.column == fold(name)));
+        let places = if is_input { Vec::new() } else { self.places_in_list(expr, list, "GROUP BY")? };
+        let (value, spelling, place) = match places.first() {
+            Some(&place) => {
+                let values = places.iter().map(|&place| Ok(self.item(&list[place].1)?.settle()));
+                let values = values.collect::<Result<_>>()?;
+                (self.one_of(values, expr, "GROUP BY")?, spellings[place].clone(), Some(place))
+            }
+            None => {
+                let spelling = Some(Spelling::of(expr));
+                let place = spellings.iter().position(|other| *other == spelling);
+                (self.scalar(expr)?, spelling, place)
+            }
+        };
+        value.clone().equality_key()?;
+        let is_same = |key: &Key| match key.place.zip(place) {
+            Some((own, other)) => own == other,
+            None => key.value.is_written_like(&value) || spelling.is_some() && key.spelling == spelling,
+        };
+        let keys = &mut self.scope().group_keys;
+        if let Some(index) = keys.iter().position(is_same) {
+            keys[index].place = keys[index].place.or(place);
+            return Ok(index);
         }
-        key.clone().equality_key().map(|_| key)
+        let plain = value.as_var().filter(|var| input.contains(var) && !self.scope().is_key(*var));
+        let var = plain.unwrap_or_else(|| self.ids.var(value.ty));
+        self.scope().group_keys.push(Key { var, value, spelling, place });
+        Ok(self.scope().group_keys.len() - 1)
     }
 
     /// `GROUPING(...)`: a bit for each argument, which is set if a row's set lacks it.
     pub(in crate::bind) fn grouping_bits(&mut self, call: &Call) -> Result<Scalar> {
-        if let Clause::Row(clause) = self.scope().clause {
-            return Err(GROUPING_ERROR.error(format!("grouping operations are not allowed in {clause}")));
-        } else if call.arguments.len() > 31 {
+        if call.arguments.len() > 31 {
             return Err(too_complex());
         }
-        let keys = call.arguments.iter().map(|key| self.scalar(key)).collect::<Result<Vec<_>>>()?;
+        let keys = self.of_own_rows("grouping operations", |binder| {
+            call.arguments.iter().map(|key| binder.scalar(key)).collect::<Result<Vec<_>>>()
+        })?;
         if let Some((known, _)) = self.scope().groupings.iter().find(|known| known.1 == keys) {
             return Ok((*known).into());
         }
@@ -122,15 +192,16 @@ impl Binder<'_> {
         Ok(var.into())
     }
 
-    /// Groups `rel`, and puts the expressions `above` the groups in terms of their keys.
+    /// Groups `rel`, for the expressions `above` the groups.
     pub(in crate::bind) fn group(
         &mut self,
         mut rel: Rel,
         grouping: Option<Grouping>,
         above: Vec<&mut Scalar>,
     ) -> Result<Rel> {
-        let Grouping { keys: values, mut sets } =
-            grouping.unwrap_or(Grouping { keys: Vec::new(), sets: vec![Set::new()] });
+        let Grouping(mut sets) = grouping.unwrap_or(Grouping(vec![Set::new()]));
+        let mut keys =
+            Vec::from_iter(mem::take(&mut self.scope().group_keys).into_iter().map(|key| (key.var, key.value)));
         let (input, mut aggregates) = (rel.ids(), mem::take(&mut self.scope().aggregates));
         // All share one order, and so break its ties alike.
         let mut inner_order = None;
@@ -140,61 +211,73 @@ impl Binder<'_> {
             }
         }
         let operands = aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.operands()).map(|operand| &*operand);
-        let rel = self.attach(rel, values.iter().chain(operands))?;
-        // A plain column keeps its id, so whatever reads it, subqueries included, needs no change.
-        let mut keys: Vec<(Var, Scalar)> = Vec::new();
-        for value in values {
-            let var = value.as_var().filter(|var| input.contains(&var.id) && keys.iter().all(|key| key.0.id != var.id));
-            keys.push((var.unwrap_or_else(|| self.ids.var(value.ty)), value));
-        }
+        let rel = self.attach(rel, keys.iter().map(|key| &key.1).chain(operands))?;
         let is_in_all = |index: &usize| sets.iter().all(|set| set.contains(index));
-        let in_all = (0..keys.len()).filter(is_in_all).map(|index| keys[index].0.id).collect();
-        let ungrouped =
-            &(&self.regroup(&keys, sets.len() > 1, above) & &input) - &keys.iter().map(|key| key.0.id).collect();
-        for id in ungrouped {
-            let var = self.determined(id, &in_all)?;
+        let in_all = BTreeSet::from_iter((0..keys.len()).filter(is_in_all).map(|index| keys[index].0.id));
+        // A primary key determines the rest of its row.
+        let rows = self.scope().keys.iter().filter(|(key, _)| key.iter().all(|id| in_all.contains(id)));
+        let determined = Vec::from_iter(rows.flat_map(|(_, row)| row).copied());
+        let of_rows = &input - &keys.iter().map(|key| key.0.id).collect();
+        let lost = &of_rows - &determined.iter().map(|var| var.id).collect();
+        for id in &self.match_implicit_casts(&keys, &in_all, &lost, above)? & &of_rows {
+            let var = *determined.iter().find(|var| var.id == id).ok_or_else(|| self.ungrouped(id))?;
             sets.iter_mut().for_each(|set| _ = set.insert(keys.len()));
             keys.push((var, var.into()));
         }
+        let is_volatile = || rel.clone().aggregate(keys.clone(), aggregates.clone()).is_volatile();
+        let is_read_twice = sets.len() > 1 || aggregates.iter().any(|(_, call)| call.counts_peers_once());
+        refuse([(
+            is_read_twice && is_volatile(),
+            "random() below several grouping sets, or below this use of DISTINCT,",
+        )])?;
         self.group_by_sets(rel, keys, &sets, aggregates)
     }
 
-    /// Puts all that is computed from groups in terms of their `keys`, and returns the columns that it then reads.
-    fn regroup(&mut self, keys: &[(Var, Scalar)], constants_too: bool, above: Vec<&mut Scalar>) -> BTreeSet<Id> {
-        let (scope, mut read) = (self.scope(), BTreeSet::new());
+    /// A cast that nobody wrote may be a key too, as in `SELECT sqrt(a) ... GROUP BY a::float8`. This puts the key in its place
+    /// where it reads a column that is `lost` by grouping. Returns the columns that all that is `above` the groups then reads.
+    fn match_implicit_casts(
+        &mut self,
+        keys: &[(Var, Scalar)],
+        in_all: &BTreeSet<Id>,
+        lost: &BTreeSet<Id>,
+        above: Vec<&mut Scalar>,
+    ) -> Result<BTreeSet<Id>> {
+        let (scope, mut read, is_in_doubt) = (self.scope(), BTreeSet::new(), Cell::new(false));
+        let in_some = BTreeSet::from_iter(keys.iter().map(|key| key.0.id).filter(|id| !in_all.contains(id)));
         let key_for = |part: &Scalar| {
-            let same = keys.iter().find(|key| key.1 == *part);
-            same.or_else(|| keys.iter().find(|key| key.1.is_written_like(part))).map(|key| Scalar::from(key.0))
+            let is_key = keys.iter().any(|key| part.as_var() == Some(key.0));
+            matches!(part.node, Node::Call(Function::Cast, _) | Node::Column(_) if !is_key).then_some(())?;
+            let (key, _) = keys.iter().find(|key| key.1 == *part)?;
+            let is_needed = !part.columns().is_disjoint(lost);
+            // The answer would depend on whether PostgreSQL has a cast here as well, or an operator for both types.
+            is_in_doubt.set(
+                is_in_doubt.get() || !(is_needed || in_all.contains(&key.id) && part.columns().is_disjoint(&in_some)),
+            );
+            is_needed.then(|| Scalar::from(*key))
         };
-        let computed_key_for = |part: &Scalar| key_for(part).filter(|_| part.as_literal().is_none());
         for scalar in above.into_iter().chain(scope.windows.iter_mut().flat_map(|(_, window)| window.operands())) {
-            match key_for(scalar).filter(|_| constants_too) {
-                Some(key) => *scalar = key,
-                None => scalar.replace(&computed_key_for),
-            }
+            scalar.replace(&key_for);
             read.extend(scalar.columns());
         }
         for subquery in scope.subqueries.iter_mut().rev() {
             if !subquery.ids().is_disjoint(&read) {
-                subquery.tests.iter_mut().for_each(|test| test.replace(&computed_key_for));
+                subquery.tests.iter_mut().for_each(|test| test.replace(&key_for));
                 read.extend(subquery.reads());
             }
         }
-        read
+        refuse([(is_in_doubt.get(), "an implicit cast of one key of grouping sets that makes it another")])
+            .map(|()| read)
     }
 
-    /// A column that is no key, if a primary key among those `grouped` determines it.
-    fn determined(&mut self, id: Id, grouped: &BTreeSet<Id>) -> Result<Var> {
-        let scope = self.scope();
-        let rows = scope.keys.iter().filter(|(key, _)| key.iter().all(|id| grouped.contains(id)));
-        rows.flat_map(|(_, row)| row).copied().find(|var| var.id == id).ok_or_else(|| {
-            let name = scope.names.iter().find(|name| name.value.columns().contains(&id));
-            let name = name.map(|name| name.table.iter().chain([&name.column]).cloned().collect::<Vec<_>>().join("."));
-            let name = name.unwrap_or_default();
-            GROUPING_ERROR.error(format!(
-                "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
-            ))
-        })
+    /// The error for a column that is read above the groups, and is no key.
+    fn ungrouped(&mut self, id: Id) -> Error {
+        let mut names = self.scope().names.iter().filter(|name| name.value.as_var().is_some_and(|var| var.id == id));
+        let name = names.next_back().map_or(String::new(), |Name { item, column, .. }| match item {
+            Some(item) => format!("{}.{column}", item.name),
+            None => column.clone(),
+        });
+        GROUPING_ERROR
+            .error(format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"))
     }
 
     fn group_by_sets(
@@ -206,16 +289,16 @@ impl Binder<'_> {
     ) -> Result<Rel> {
         let mut groupings = Vec::new();
         for (var, values) in mem::take(&mut self.scope().groupings) {
-            let indices: Option<Vec<_>> =
-                values.iter().map(|value| keys.iter().position(|key| key.1 == *value)).collect();
+            let indices: Option<Vec<_>> = values
+                .iter()
+                .map(|value| keys.iter().position(|key| value.as_var() == Some(key.0) || key.1 == *value))
+                .collect();
             let misplaced = || GROUPING_ERROR.error("arguments to GROUPING must be grouping expressions");
             groupings.push((var, indices.ok_or_else(misplaced)?));
         }
         if sets.len() == 1 && groupings.is_empty() {
             return Ok(self.group_once(rel, keys, aggregates));
         }
-        let is_volatile = || rel.clone().aggregate(keys.clone(), aggregates.clone()).is_volatile();
-        refuse([(sets.len() > 1 && is_volatile(), "random() below several grouping sets")])?;
         let mut results = keep(aggregates.iter().map(|(var, _)| *var));
         let (partials, mut larger) = (Vec::from_iter(aggregates.iter().map(|(var, _)| *var)), Vec::new());
         let rolls_up = aggregates.iter().all(|(_, call)| !call.distinct && !call.function.is_ordered());
@@ -269,6 +352,19 @@ impl Binder<'_> {
         keys: Vec<(Var, Scalar)>,
         mut aggregates: Vec<(Var, Aggregate)>,
     ) -> Rel {
+        if let Some((_, first)) = aggregates.iter().find(|(_, call)| call.counts_peers_once()).cloned() {
+            let alike =
+                aggregates.extract_if(.., |(_, call)| call.counts_peers_once() && call.order == first.order).collect();
+            let apart = rel.clone().group_once_per_peers(
+                &mut self.ids,
+                keys.iter().map(|key| key.1.clone().key()).collect(),
+                alike,
+            );
+            let same =
+                |(key, own): (&(Var, Scalar), Var)| Scalar::from(key.0).key().compare(Comparison::Same, own.into());
+            let tests = keys.iter().zip(apart.columns()).map(same).collect();
+            return self.group_once(rel, keys, aggregates).join(JoinKind::Inner, apart, tests);
+        }
         let mut ordered =
             Vec::from_iter(aggregates.iter_mut().map(|it| &mut it.1).filter(|it| it.function.is_ordered()));
         let is_plain = |call: &Aggregate| call.function == Fold::Concatenate && !call.distinct;

@@ -28,6 +28,50 @@ fn check_comparable(columns: &[Var]) -> Result<()> {
     columns.iter().try_for_each(|&column| Scalar::from(column).equality_key().map(drop))
 }
 
+/// The parts of a query. Clauses around a query in parentheses are that query's own, and don't apply to its result.
+struct Clauses<'a> {
+    with: Option<&'a ast::With>,
+    body: &'a SetExpr,
+    order: Option<&'a ast::OrderBy>,
+    /// The count, which `FETCH FIRST ROW ONLY` leaves out.
+    limit: Option<Option<&'a Expr>>,
+    offset: Option<&'a Expr>,
+}
+
+impl<'a> Clauses<'a> {
+    fn of(mut query: &'a ast::Query) -> Result<Self> {
+        fn add<T>(own: &mut Option<T>, given: Option<T>, clause: &str) -> Result<()> {
+            match given.and_then(|given| own.replace(given)) {
+                Some(_) => Err(SqlState::SYNTAX_ERROR.error(format!("multiple {clause} clauses not allowed"))),
+                None => Ok(()),
+            }
+        }
+        let (mut with, mut order, mut limit, mut offset) = (None, None, None, None);
+        loop {
+            refuse([
+                (query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE"),
+                (!query.locks.is_empty() || query.for_clause.is_some(), "FOR UPDATE or FOR SHARE"),
+                (query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent), "FETCH ... WITH TIES"),
+            ])?;
+            add(&mut with, query.with.as_ref(), "WITH")?;
+            add(&mut order, query.order_by.as_ref(), "ORDER BY")?;
+            add(&mut limit, query.fetch.as_ref().map(|fetch| fetch.quantity.as_ref()), "LIMIT")?;
+            match &query.limit_clause {
+                None => {}
+                Some(LimitClause::LimitOffset { limit: count, offset: skipped, limit_by }) if limit_by.is_empty() => {
+                    add(&mut limit, count.as_ref().map(Some), "LIMIT")?;
+                    add(&mut offset, skipped.as_ref().map(|skipped| &skipped.value), "OFFSET")?;
+                }
+                Some(_) => return Err(SqlState::SYNTAX_ERROR.error("LIMIT #,# syntax is not supported")),
+            }
+            match &*query.body {
+                SetExpr::Query(inner) => query = inner,
+                body => return Ok(Self { with, body, order, limit, offset }),
+            }
+        }
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Table> {
         let outer = self.ctes.len();
@@ -38,13 +82,8 @@ impl Binder<'_> {
     }
 
     fn query_with_ctes(&mut self, query: &ast::Query) -> Result<Table> {
-        refuse([
-            (query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE"),
-            (!query.locks.is_empty() || query.for_clause.is_some(), "FOR UPDATE or FOR SHARE"),
-            (query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent), "FETCH ... WITH TIES"),
-        ])?;
-        let outer = self.ctes.len();
-        for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
+        let (clauses, outer) = (Clauses::of(query)?, self.ctes.len());
+        for cte in clauses.with.iter().flat_map(|with| &with.cte_tables) {
             let name = fold(&cte.alias.name);
             if self.ctes[outer..].iter().any(|other| other.name == name) {
                 return Err(DUPLICATE_ALIAS.error(format!("WITH query name \"{name}\" specified more than once")));
@@ -52,12 +91,12 @@ impl Binder<'_> {
             let table = self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?;
             self.ctes.push(Cte { name, table, is_read: false });
         }
-        let order = match query.order_by.as_ref().map(|order| &order.kind) {
+        let order = match clauses.order.map(|order| &order.kind) {
             None => &[],
             Some(OrderByKind::Expressions(items)) => items.as_slice(),
             Some(OrderByKind::All(_)) => return Err(unsupported("ORDER BY ALL")),
         };
-        let (mut table, mut order) = match &*query.body {
+        let (mut table, mut order) = match clauses.body {
             SetExpr::Select(select) => self.select(select, order)?,
             body => {
                 let table = self.body(body)?;
@@ -65,7 +104,7 @@ impl Binder<'_> {
                 (table, order)
             }
         };
-        let (offset, limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(query))?;
+        let (offset, limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(&clauses))?;
         if order.is_empty() && offset == 0 && limit.is_none() {
             return Ok(table);
         } else if order.is_empty() {
@@ -84,8 +123,13 @@ impl Binder<'_> {
     }
 
     /// An item of an `ORDER BY` that may refer to the list.
-    fn sort_by_output(&mut self, item: &OrderByExpr, outputs: &select::Outputs) -> Result<Sort> {
-        let value = self.output_or_expr(&item.expr, outputs, "ORDER BY")?;
+    fn sort_by_output(
+        &mut self,
+        item: &OrderByExpr,
+        list: &[(String, select::Item)],
+        outputs: &select::Outputs,
+    ) -> Result<Sort> {
+        let value = self.output_or_expr(&item.expr, list, outputs, "ORDER BY")?;
         self.sorted_by(value, item)
     }
 
@@ -93,36 +137,24 @@ impl Binder<'_> {
     fn order_of(&mut self, table: &Table, items: &[OrderByExpr]) -> Result<Vec<Sort>> {
         let outputs: Vec<_> =
             table.columns.iter().map(|column| (column.name.clone(), Scalar::from(column.var).into())).collect();
-        let name = |column: &Output| Name {
-            table: None,
-            column: column.name.clone(),
-            value: column.var.into(),
-            merged: false,
-        };
+        let name = |column: &Output| Name::new(None, column.name.clone(), column.var);
         self.scope().names = table.columns.iter().map(name).collect();
         self.note_collations(&table.rel);
-        let order = items.iter().map(|item| self.sort_by_output(item, &outputs)).collect();
+        let order = items.iter().map(|item| self.sort_by_output(item, &[], &outputs)).collect();
         refuse([(!self.scope().subqueries.is_empty(), "a subquery in the ORDER BY of a set operation")])?;
         order
     }
 
-    fn limits(&mut self, query: &ast::Query) -> Result<(u64, Option<u64>)> {
+    fn limits(&mut self, clauses: &Clauses) -> Result<(u64, Option<u64>)> {
         let one = Expr::value(ast::Value::Number("1".into(), false));
-        let (limit, offset) = match &query.limit_clause {
-            None => (None, None),
-            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (limit.as_ref(), offset.as_ref())
-            }
-            Some(_) => return Err(SqlState::SYNTAX_ERROR.error("LIMIT #,# syntax is not supported")),
-        };
-        let limit = limit.or(query.fetch.as_ref().map(|fetch| fetch.quantity.as_ref().unwrap_or(&one)));
+        let limit = clauses.limit.map(|count| count.unwrap_or(&one));
         let mut count = |expr: Option<&Expr>, clause, state: seamline_core::SqlState| {
             let value = self.exprs(expr)?.pop().unwrap_or(Value::Null);
             let count = self.count_of(value, Type::BigInt, clause)?.map(u64::try_from);
             count.transpose().map_err(|_| state.error(format!("{clause} must not be negative")))
         };
         let limit = count(limit, "LIMIT", INVALID_LIMIT)?;
-        Ok((count(offset.map(|offset| &offset.value), "OFFSET", INVALID_OFFSET)?.unwrap_or(0), limit))
+        Ok((count(clauses.offset, "OFFSET", INVALID_OFFSET)?.unwrap_or(0), limit))
     }
 
     /// The value of an integer that must be known before any row is.

@@ -5,27 +5,41 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    self, Distinct, Expr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, UnaryOperator,
 };
+use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
 use super::{Table, check_comparable};
+use crate::bind::columns::{Found, Name};
 use crate::bind::expr::array::array_of;
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::expr::signature::undefined;
 use crate::bind::expr::time::type_name;
-use crate::bind::expr::{trim_function, unnest};
+use crate::bind::expr::{negated_literal, trim_function, unnest};
 use crate::bind::{Binder, Clause, bounded};
 use crate::effect::Effect;
 use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, refuse, unsupported};
-use crate::parse::fold;
+use crate::parse::{Spelling, fold};
 use crate::rel::{JoinKind, Rel, Sort, Window, keep};
 use crate::scalar::Scalar;
 use crate::value::Type;
 
 pub type Outputs = Vec<(String, Value)>;
+
+/// An item of a select list that is not bound yet. A `*` is one for each of its columns.
+pub enum Item<'a> {
+    Expr(&'a Expr),
+    Column(Found),
+}
+
+impl Item<'_> {
+    pub fn expr(&self) -> Option<&Expr> {
+        if let Self::Expr(expr) = self { Some(unnest(expr)) } else { None }
+    }
+}
 
 impl Binder<'_> {
     /// Also binds the query's `ORDER BY`, which sees what the list sees. The result has the columns that it needs.
@@ -40,29 +54,33 @@ impl Binder<'_> {
             let test = self.within(Clause::Row("WHERE"), |binder| binder.condition(test, "WHERE"))?;
             rel = self.filter(rel, test)?;
         }
-        self.scope().named_windows = select.named_window.clone();
+        self.name_windows(&select.named_window)?;
+        let mut list = Vec::new();
+        select.projection.iter().try_for_each(|item| self.list_item(item, &mut list))?;
+        let grouping = self.grouping(&select.group_by, &rel, &list)?;
         let (mut outputs, mut series) = (Vec::new(), None);
-        for item in &select.projection {
-            if self.outermost_select != Some(select.select_token.0.span.start)
-                || !self.effect_item(item, &mut outputs)?
-            {
-                self.select_item(item, &mut outputs, &mut series)?;
-            }
+        let is_outermost = self.outermost_select == Some(select.select_token.0.span.start);
+        for (place, (name, item)) in list.iter().enumerate() {
+            let value = match self.scope().key_listed_at(place) {
+                Some(key) => key.into(),
+                None if is_outermost && let Some(arguments) = self.effect_item(item, place)? => arguments.into(),
+                None => self.item_or_series(item, &mut series)?,
+            };
+            outputs.push((name.clone(), value));
         }
-        outputs.iter().for_each(|(_, value)| self.mention(&value.clone().settle()));
         let having = select
             .having
             .as_ref()
             .map(|test| self.within(Clause::Grouped("HAVING"), |binder| binder.condition(test, "HAVING")));
         let mut having = having.transpose()?;
-        let order = order.iter().map(|item| self.sort_by_output(item, &outputs));
+        let order = order.iter().map(|item| self.sort_by_output(item, &list, &outputs));
         let mut order: Vec<_> = order.collect::<Result<_>>()?;
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
         let distinct_on =
-            distinct_on.iter().map(|key| self.output_or_expr(key, &outputs, "DISTINCT ON")?.equality_key());
+            distinct_on.iter().map(|key| self.output_or_expr(key, &list, &outputs, "DISTINCT ON")?.equality_key());
         let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
 
-        let (grouping, scope) = (self.grouping(&select.group_by, &outputs)?, self.scope());
+        let scope = self.scope();
         let is_grouped =
             grouping.is_some() || having.is_some() || !scope.aggregates.is_empty() || !scope.groupings.is_empty();
         refuse([
@@ -157,16 +175,12 @@ impl Binder<'_> {
         rel.ranked(self.ids.var(Type::BigInt), Window::rank(Ranking::RowNumber, keys, order), 0, Some(1))
     }
 
-    /// Adds the arguments of `item` to the list, if it is a call with a side effect. Returns whether it is one.
-    fn effect_item(&mut self, item: &SelectItem, outputs: &mut Outputs) -> Result<bool> {
-        let (call, alias) = match item {
-            SelectItem::UnnamedExpr(Expr::Function(call)) => (call, None),
-            SelectItem::ExprWithAlias { expr: Expr::Function(call), alias } => (call, Some(fold(alias))),
-            _ => return Ok(false),
-        };
+    /// The arguments of the `item` at this place in the list, if it is a call with a side effect.
+    fn effect_item(&mut self, item: &Item, place: usize) -> Result<Option<Scalar>> {
+        let Item::Expr(Expr::Function(call)) = item else { return Ok(None) };
         let name = self.function_name(&call.name)?.0;
         let (Some(effect), ast::FunctionArguments::List(list)) = (Effect::named(&name), &call.args) else {
-            return Ok(false);
+            return Ok(None);
         };
         let (given, types) = (self.exprs(arguments(&list.args)?)?, effect.argument_types());
         if given.len() != types.len() || call.over.is_some() || call.filter.is_some() {
@@ -174,102 +188,127 @@ impl Binder<'_> {
         }
         let texts = given.iter().zip(types).map(|(value, &ty)| Ok(self.argument(&name, value, ty)?.cast(Type::Text)));
         let array = array_of(texts.collect::<Result<_>>()?, Type::Text)?;
-        self.effects.push((outputs.len(), effect));
-        outputs.push((alias.unwrap_or(name), array.into()));
-        Ok(true)
+        self.effects.push((place, effect));
+        Ok(Some(array))
     }
 
+    /// Binds an item of a list that has no groups.
     pub(in crate::bind) fn select_item(
         &mut self,
         item: &SelectItem,
         outputs: &mut Outputs,
         series: &mut Option<Rel>,
     ) -> Result<()> {
-        let (expr, name) = match item {
-            SelectItem::UnnamedExpr(expr) => (expr, None),
-            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(fold(alias))),
-            SelectItem::Wildcard(_) => {
-                let names = &self.scope().names;
-                if names.is_empty() {
-                    return Err(SqlState::SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
-                }
-                outputs.extend(
-                    names
-                        .iter()
-                        .filter(|name| !name.merged)
-                        .map(|name| (name.column.clone(), name.value.clone().into())),
-                );
-                return Ok(());
-            }
-            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
-                let ((_, table, at), before) = (self.qualified(table)?, outputs.len());
-                for scope in self.scopes.iter().rev() {
-                    let names = scope.names.iter().filter(|name| name.table.as_ref() == Some(&table));
-                    outputs.extend(names.map(|name| (name.column.clone(), name.value.clone().into())));
-                    if outputs.len() > before {
-                        return Ok(());
-                    }
-                }
-                return Err(self.at(
-                    at,
-                    SqlState::UNDEFINED_RELATION.error(format!("missing FROM-clause entry for table \"{table}\"")),
-                ));
-            }
-            _ => return Err(unsupported("this kind of item in a select list")),
-        };
-        let value = match expr {
-            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), over: None, .. })
-                if series.is_none()
-                    && self.qualified(name)?.1 == "generate_series"
-                    && let ends = self.exprs(arguments(&list.args)?)?
-                    && let Some((rel, value)) = self.series(ends)? =>
-            {
-                *series = Some(rel);
-                value.into()
-            }
-            _ => self.expr(expr)?,
-        };
-        outputs.push((name.or_else(|| column_name(expr).map(|name| name.0)).unwrap_or("?column?".into()), value));
+        let mut list = Vec::new();
+        self.list_item(item, &mut list)?;
+        for (name, item) in list {
+            outputs.push((name, self.item_or_series(&item, series)?));
+        }
         Ok(())
     }
 
-    /// An item of a `clause` that may refer to the list, by number or by name.
-    pub(in crate::bind) fn output_or_expr(&mut self, expr: &Expr, outputs: &Outputs, clause: &str) -> Result<Scalar> {
-        match unnest(expr) {
-            Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_) | ast::Value::Boolean(_)) => {
-                let position = literal.value.to_string().parse::<usize>();
-                let position = position.map_err(|_| {
-                    self.at(
-                        literal.span.start,
-                        SqlState::SYNTAX_ERROR.error(format!("non-integer constant in {clause}")),
-                    )
-                })?;
-                let missing = || {
-                    self.at(
-                        literal.span.start,
-                        INVALID_COLUMN_REFERENCE.error(format!("{clause} position {position} is not in select list")),
-                    )
-                };
-                Ok(outputs.get(position.wrapping_sub(1)).ok_or_else(missing)?.1.clone().settle())
+    /// Adds an item to a `list`, with the name of its column.
+    fn list_item<'e>(&mut self, item: &'e SelectItem, list: &mut Vec<(String, Item<'e>)>) -> Result<()> {
+        let column =
+            |level, name: &Name| (name.column.clone(), Item::Column(Found { level, value: name.value.clone() }));
+        match item {
+            SelectItem::UnnamedExpr(expr) => {
+                list.push((column_name(expr).map_or("?column?".into(), |name| name.0), Item::Expr(expr)))
             }
-            Expr::Identifier(name) => {
-                let mut found =
-                    outputs.iter().filter(|output| output.0 == fold(name)).map(|output| output.1.clone().settle());
-                match found.next() {
-                    None => self.scalar(expr),
-                    Some(first) if found.all(|other| other == first) => Ok(first),
-                    Some(_) => Err(self.at(
-                        name.span.start,
-                        AMBIGUOUS_COLUMN.error(format!("{clause} \"{}\" is ambiguous", fold(name))),
-                    )),
-                }
+            SelectItem::ExprWithAlias { expr, alias } => list.push((fold(alias), Item::Expr(expr))),
+            SelectItem::Wildcard(_) if self.scope().names.is_empty() => {
+                return Err(SqlState::SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
             }
-            _ => {
-                let own = self.scalar(expr)?;
-                let mut listed = outputs.iter().map(|output| output.1.clone().settle());
-                Ok(listed.find(|output| output.is_written_like(&own)).unwrap_or(own))
+            SelectItem::Wildcard(_) => {
+                let level = self.scopes.len() - 1;
+                list.extend(self.scope().names.iter().filter(|name| !name.merged).map(|name| column(level, name)));
             }
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                let (level, item) = self.find_item(table)?;
+                list.extend(
+                    self.scopes[level].names.iter().filter(|name| name.is_of(&item)).map(|name| column(level, name)),
+                );
+            }
+            _ => return Err(unsupported("this kind of item in a select list")),
         }
+        Ok(())
+    }
+
+    pub(super) fn item(&mut self, item: &Item) -> Result<Value> {
+        match item {
+            Item::Expr(expr) => self.expr(expr),
+            Item::Column(column) => Ok(self.read(column.clone()).into()),
+        }
+    }
+
+    /// An item's value. The first call of `generate_series` on constants leaves its rows in `series`.
+    fn item_or_series(&mut self, item: &Item, series: &mut Option<Rel>) -> Result<Value> {
+        if let Item::Expr(Expr::Function(call)) = item
+            && let ast::Function { name, args: ast::FunctionArguments::List(list), over: None, .. } = call
+            && series.is_none()
+            && self.function_name(name)?.0 == "generate_series"
+            && let ends = self.exprs(arguments(&list.args)?)?
+            && let Some((rel, value)) = self.series(ends)?
+        {
+            *series = Some(rel);
+            return Ok(value.into());
+        }
+        self.item(item)
+    }
+
+    /// The indices of the items of the `list` that `expr`, in this `clause`, refers to by number or by name.
+    pub(super) fn places_in_list<T>(&self, expr: &Expr, list: &[(String, T)], clause: &str) -> Result<Vec<usize>> {
+        let (at, number) = match unnest(expr) {
+            Expr::Identifier(name) => {
+                return Ok((0..list.len()).filter(|&place| list[place].0 == fold(name)).collect());
+            }
+            Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_) | ast::Value::Boolean(_)) => {
+                (literal.span.start, literal.value.to_string())
+            }
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if let Some(number) = negated_literal(expr) => {
+                (Location::empty(), number)
+            }
+            _ => return Ok(Vec::new()),
+        };
+        let error = match number.parse::<i32>() {
+            Ok(position) if (1..=list.len() as i32).contains(&position) => return Ok(vec![position as usize - 1]),
+            Ok(position) => {
+                INVALID_COLUMN_REFERENCE.error(format!("{clause} position {position} is not in select list"))
+            }
+            Err(_) => SqlState::SYNTAX_ERROR.error(format!("non-integer constant in {clause}")),
+        };
+        Err(self.at(at, error))
+    }
+
+    /// The one value of all the items that `name` refers to.
+    pub(super) fn one_of(&self, mut values: Vec<Scalar>, name: &Expr, clause: &str) -> Result<Scalar> {
+        match unnest(name) {
+            Expr::Identifier(name) if values.iter().any(|other| *other != values[0]) => {
+                Err(self
+                    .at(name.span.start, AMBIGUOUS_COLUMN.error(format!("{clause} \"{}\" is ambiguous", fold(name)))))
+            }
+            _ => Ok(values.swap_remove(0)),
+        }
+    }
+
+    /// An item of a `clause` that may refer to the `outputs` by number or by name, or repeat one of the `list` that they are of.
+    pub(super) fn output_or_expr(
+        &mut self,
+        expr: &Expr,
+        list: &[(String, Item)],
+        outputs: &Outputs,
+        clause: &str,
+    ) -> Result<Scalar> {
+        let value = |place: usize| outputs[place].1.clone().settle();
+        if let places @ [_, ..] = &self.places_in_list(expr, outputs, clause)?[..] {
+            return self.one_of(places.iter().copied().map(value).collect(), expr, clause);
+        }
+        let spelling = Spelling::of(unnest(expr));
+        if let Some(place) = list.iter().position(|(_, item)| item.expr().is_some_and(|item| spelling.is(item))) {
+            return Ok(value(place));
+        }
+        let own = self.scalar(expr)?;
+        Ok((0..outputs.len()).map(value).find(|output| output.is_written_like(&own)).unwrap_or(own))
     }
 }
 

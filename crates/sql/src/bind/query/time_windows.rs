@@ -36,7 +36,12 @@ fn invalid(name: &str) -> seamline_core::Error {
 
 impl Binder<'_> {
     /// The rows with their windows, and the name of the relation, which they keep unless they get an alias.
-    pub(super) fn time_windows(&mut self, name: &str, arguments: &[&Expr], has_alias: bool) -> Result<(Table, String)> {
+    pub(super) fn time_windows(
+        &mut self,
+        name: &str,
+        arguments: &[&Expr],
+        has_alias: bool,
+    ) -> Result<(Table, ObjectName)> {
         let (relation, column, intervals) = match arguments {
             [Expr::Identifier(relation), Expr::Identifier(column), rest @ ..] => (vec![relation.clone()], column, rest),
             [Expr::CompoundIdentifier(relation), Expr::Identifier(column), rest @ ..] => {
@@ -58,9 +63,9 @@ impl Binder<'_> {
             return Err(SqlState::INVALID_ARGUMENT.error(rule));
         }
 
-        let own_name = fold(relation.last().expect("a name has parts"));
+        let own_name = ObjectName::from(relation);
         let earlier = self.references.as_ref().map_or(0, Vec::len);
-        let Table { mut rel, mut columns } = self.relation(&ObjectName::from(relation), has_alias)?;
+        let Table { mut rel, mut columns } = self.relation(&own_name, has_alias)?;
         for (reference, _) in self.references.iter_mut().flatten().skip(earlier) {
             reference.alias_at = reference.alias_at.map(|at| end_of_call(self.text, at));
         }

@@ -1,11 +1,13 @@
 //! Tables and views, as they are defined and shown. A constraint that would not be enforced is refused.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ColumnDef, ColumnOption, Expr, GeneratedAs, ObjectName, PrimaryKeyConstraint, TableConstraint,
+    self, ColumnDef, ColumnOption, Expr, GeneratedAs, ObjectName, PrimaryKeyConstraint, Spanned, TableConstraint,
 };
+use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
@@ -14,11 +16,12 @@ use seamline_core::index::Index;
 use seamline_core::{RelationId, Result, SqlState};
 
 use crate::bind::Table;
+use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::sql_type;
 use crate::bind::{Binder, MAX_COLUMNS, Output, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
-use crate::parse::{NewIndex, NewView, fold, offset, quote, reparse};
+use crate::parse::{NewIndex, NewView, fold, offset, quote, quote_string, reparse};
 use crate::read::Query;
 use crate::rel::{Rel, Source, Ties};
 use crate::scalar::{Scalar, Var};
@@ -76,6 +79,25 @@ fn scanned_columns(rel: &Rel, relation: RelationId) -> Vec<usize> {
     match rel {
         Rel::Scan(Source::Relation(id, _), columns) if *id == relation => columns.iter().map(|it| it.1).collect(),
         _ => rel.inputs().into_iter().flat_map(|input| scanned_columns(input, relation)).collect(),
+    }
+}
+
+/// Where a name is in the `text`.
+fn bytes_of(written: &ObjectName, text: &str) -> Range<usize> {
+    offset(text, written.span().start)..offset(text, written.span().end)
+}
+
+/// A reference to a relation as it is now, which uses no column yet.
+fn reference(id: RelationId, relation: &Relation, at: Range<usize>, has_alias: bool) -> Reference {
+    Reference {
+        relation: id,
+        name: split(&relation.name).1.into(),
+        alias_at: (!has_alias).then_some(at.end),
+        at,
+        is_literal: false,
+        qualifiers: Vec::new(),
+        columns: shown_columns(relation),
+        used: BTreeSet::new(),
     }
 }
 
@@ -203,8 +225,9 @@ impl<'a> Binder<'a> {
             Reference { used: named.chain(scanned_columns(&query.rel, reference.relation)).collect(), ..reference }
         };
         let mut references = Vec::from_iter(references.into_iter().map(with_used));
-        for Reference { at, alias_at, .. } in &mut references {
-            [&mut at.start, &mut at.end].into_iter().chain(alias_at).for_each(|byte| *byte -= view.at.start);
+        for Reference { at, alias_at, qualifiers, .. } in &mut references {
+            let ends = qualifiers.iter_mut().chain([at]).flat_map(|at| [&mut at.start, &mut at.end]);
+            ends.chain(alias_at).for_each(|byte| *byte -= view.at.start);
         }
         // Some expressions are bound twice.
         references.sort_by_key(|reference| reference.at.start);
@@ -243,13 +266,32 @@ impl<'a> Binder<'a> {
         if self.references.is_some() {
             self.rely_on(id, relation);
         }
-        let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident()));
-        if let Some((references, (first, last))) = self.references.as_mut().zip(parts.first().zip(parts.last())) {
-            let at = offset(self.text, first.span.start)..offset(self.text, last.span.end);
-            let (columns, used) = (shown_columns(relation), BTreeSet::new());
-            let alias_at = (!has_alias).then_some(at.end);
-            references.push((Reference { relation: id, name: fold(last), at, alias_at, columns, used }, vars));
+        if let Some(references) = &mut self.references {
+            references.push((reference(id, relation, bytes_of(written, self.text), has_alias), vars));
         }
+    }
+
+    /// Notes that the view being defined, if any, names an item of `FROM` here, before a column or a `*`.
+    pub(in crate::bind) fn refer_to_item(&mut self, item: &FromItem, written: &ObjectName) {
+        let (Some(_), ItemKind::Relation(schema)) = (&self.references, &item.kind) else { return };
+        let (id, at) =
+            (self.context.catalog.find(&qualify(schema, &item.name)).map(|it| it.0), bytes_of(written, self.text));
+        let mut references = self.references.iter_mut().flatten().map(|(reference, _)| reference);
+        if let Some(first) = references.find(|it| Some(it.relation) == id && it.alias_at.is_some()) {
+            first.qualifiers.push(at);
+        }
+    }
+
+    /// Notes that the view being defined, if any, has a string here that is the name of a relation, as a `regclass`.
+    pub(in crate::bind) fn refer_by_string(&mut self, name: &str, at: Location) -> Result<()> {
+        let written = self.references.as_ref().and_then(|_| reparse(name, |it| it.parse_object_name(false)).ok());
+        let found = written.and_then(|written| self.existing(&written).ok()).filter(|(_, it)| it.index().is_none());
+        let Some((id, relation)) = found else { return Ok(()) };
+        let (start, string) = (offset(self.text, at), quote_string(name));
+        refuse([(!self.text[start..].starts_with(&string), "in a view, a regclass that is not in plain quotes")])?;
+        let reference = Reference { is_literal: true, ..reference(id, relation, start..start + string.len(), true) };
+        self.references.as_mut().expect("a view").push((reference, Vec::new()));
+        Ok(())
     }
 
     /// The query of a view, with one output for each of the view's stored columns.
@@ -287,14 +329,9 @@ impl<'a> Binder<'a> {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a table or a materialized view", from.name)));
         }
         let (text, visible) = (format!("{START}{}", quote(&from.name)), from.visible());
-        let reference = Reference {
-            relation: id,
-            name: from.name.clone(),
-            at: START.len()..text.len(),
-            alias_at: Some(text.len()),
-            columns: shown_columns(from),
-            used: visible.iter().copied().collect(),
-        };
+        let used = visible.iter().copied().collect();
+        let reference =
+            Reference { name: from.name.clone(), used, ..reference(id, from, START.len()..text.len(), false) };
         let sql = Sql { text, references: vec![reference], ..Sql::default() };
         let columns = visible.iter().map(|&index| from.columns[index].clone()).collect();
         Ok(Relation::new(self.new_name(name)?, columns, Kind::PlainView(sql)))

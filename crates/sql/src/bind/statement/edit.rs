@@ -13,6 +13,7 @@ use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Result, SqlState};
 
 use crate::bind::Table;
+use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, shown_columns};
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
@@ -120,16 +121,14 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Brings a row of the table into scope.
-    fn row(&mut self, target: &Target, alias: String) -> Vec<Var> {
+    /// Brings a row of the table into scope, under its own name or an `alias`.
+    fn row(&mut self, target: &Target, alias: Option<String>) -> Vec<Var> {
+        let (schema, name) = split(&target.relation.name);
+        let item = alias
+            .map_or_else(|| FromItem { name: name.into(), kind: ItemKind::Relation(schema.into()) }, FromItem::alias);
         let row = Vec::from_iter(target.relation.columns.iter().map(|column| self.ids.var(Type::of(column))));
         for (index, column) in shown_columns(&target.relation) {
-            self.scope().names.push(Name {
-                table: Some(alias.clone()),
-                column,
-                value: row[index].into(),
-                merged: false,
-            });
+            self.scope().names.push(Name::new(Some(item.clone()), column, row[index]));
         }
         row
     }
@@ -154,8 +153,7 @@ impl Binder<'_> {
         }
         target.columns.truncate(table.columns.len());
         self.add_defaults(&mut target)?;
-        let alias =
-            insert.table_alias.as_ref().map_or(split(&target.relation.name).1.into(), |alias| fold(&alias.alias));
+        let alias = insert.table_alias.as_ref().map(|alias| fold(&alias.alias));
         let on_conflict = match &insert.on {
             None => OnConflict::Replace,
             Some(OnInsert::OnConflict(clause)) => self.on_conflict(&target, alias.clone(), clause)?,
@@ -196,7 +194,7 @@ impl Binder<'_> {
         self.table(rel, values)
     }
 
-    fn on_conflict(&mut self, target: &Target, alias: String, clause: &ast::OnConflict) -> Result<OnConflict> {
+    fn on_conflict(&mut self, target: &Target, alias: Option<String>, clause: &ast::OnConflict) -> Result<OnConflict> {
         let key = target.key();
         match &clause.conflict_target {
             Some(ConflictTarget::Columns(columns)) => {
@@ -224,7 +222,7 @@ impl Binder<'_> {
         let OnConflictAction::DoUpdate(update) = &clause.action else {
             return Ok(if key.is_empty() { OnConflict::Replace } else { OnConflict::Skip });
         };
-        let both = [self.row(target, alias), self.row(target, "excluded".into())].concat();
+        let both = [self.row(target, alias), self.row(target, Some("excluded".into()))].concat();
         let filter = Scalar::selection(self.tests(update.selection.as_ref())?, &both)?.filter;
         let row = self.new_row(target, &update.assignments, &both)?.iter().map(|value| value.encode(&both)).collect();
         Ok(OnConflict::Update(ConflictUpdate { filter, row }))
@@ -238,8 +236,7 @@ impl Binder<'_> {
             return Err(unsupported("changing anything but one table"));
         };
         let target = self.target(name, [])?;
-        let row =
-            self.row(&target, alias.as_ref().map_or(split(&target.relation.name).1.into(), |alias| fold(&alias.name)));
+        let row = self.row(&target, alias.as_ref().map(|alias| fold(&alias.name)));
         Ok((target, row))
     }
 

@@ -88,9 +88,10 @@ fn bits(units: &[Unit]) -> u32 {
 fn with_units(text: &str, qualifier: Qualifier) -> Parsed<Sum> {
     let seconds = bits(&[Unit::Second, Unit::Millisecond, Unit::Microsecond]);
     let (mut sum, mut seen, mut is_ago, mut unit) = (Sum::default(), 0, false, Some(qualifier.last));
-    let clock_micros = |text| {
+    let clock_micros = |sign: i64, text| {
         let [hours, minutes, micros] = clock(text, qualifier.first == Some(Unit::Minute))?;
-        hours.checked_mul(HOUR).and_then(|it| it.checked_add(minutes * MINUTE + micros)).ok_or(Problem::Overflow)
+        let length = i128::from(hours) * i128::from(HOUR) + i128::from(minutes * MINUTE + micros);
+        i64::try_from(i128::from(sign) * length).map_err(|_| Problem::Overflow)
     };
     for token in tokenize(text, is_keyword)?.into_iter().rev() {
         let (sign, text) = match token {
@@ -105,9 +106,9 @@ fn with_units(text: &str, qualifier: Qualifier) -> Parsed<Sum> {
             Token::Signed(sign, text) => (sign, text),
             Token::Number(text) | Token::Joined(text) | Token::Clock(text) => (1, text),
         };
-        let set = match (token, text.contains(':').then(|| clock_micros(text))) {
+        let set = match (token, text.contains(':').then(|| clock_micros(sign, text))) {
             (Token::Clock(_), Some(micros)) | (Token::Signed(..), Some(micros @ Ok(_))) => {
-                (sum.micros, unit) = (sign * micros?, Some(Unit::Day));
+                (sum.micros, unit) = (micros?, Some(Unit::Day));
                 seconds | bits(&[Unit::Hour, Unit::Minute])
             }
             _ => {

@@ -232,7 +232,9 @@ impl Fields {
             self.fraction = fraction_micros(&mut Cursor(fraction));
         } else if may_be_date && !self.has(DATE) && digits.len() >= 6 {
             let (year, rest) = digits.split_at(digits.len() - 4);
-            (self.year, self.month, self.day) = (part(year)?, part(&rest[..2])?, part(&rest[2..])?);
+            // A year that is too large is found out last, as all that are out of range are.
+            (self.year, self.month, self.day) =
+                (part(year).unwrap_or(i32::MAX.into()), part(&rest[..2])?, part(&rest[2..])?);
             self.has_short_year |= year.len() == 2;
             return self.set(DATE);
         }

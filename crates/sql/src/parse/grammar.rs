@@ -1,0 +1,203 @@
+//! Where `sqlparser` would read PostgreSQL's SQL as something else, its tokens are changed into some that it reads rightly.
+
+use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
+
+/// The tokens so far, and one of their open parentheses for each level.
+#[derive(Default)]
+struct Adapter {
+    tokens: Vec<TokenWithSpan>,
+    open: Vec<Parenthesis>,
+}
+
+enum Parenthesis {
+    /// One that another has been added around.
+    Doubled,
+    /// That of `trim(LEADING` or its kin, with the index of the word `trim`.
+    Trim(usize),
+    /// That of `GROUPING SETS`, within which `()` becomes `rollup()`.
+    Sets,
+    Other,
+}
+
+pub fn adapt(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let (mut adapter, mut tokens) = (Adapter::default(), tokens.into_iter().peekable());
+    while let Some(token) = tokens.next() {
+        adapter.add(token, tokens.peek().map_or(&Token::EOF, |next| &next.token));
+    }
+    adapter.tokens
+}
+
+fn keyword(token: &Token) -> Keyword {
+    if let Token::Word(word) = token { word.keyword } else { NoKeyword }
+}
+
+fn is_string(token: &Token) -> bool {
+    matches!(token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_))
+}
+
+/// Whether an operator after this token has a left operand.
+fn ends_operand(token: &Token) -> bool {
+    match token {
+        Token::Word(word) => !matches!(word.keyword, SELECT | WHERE | AND | OR | NOT | WHEN | THEN | ELSE | BY | ON),
+        Token::Number(..)
+        | Token::Placeholder(_)
+        | Token::UnicodeStringLiteral(_)
+        | Token::RParen
+        | Token::RBracket => true,
+        other => is_string(other),
+    }
+}
+
+impl Adapter {
+    /// The last tokens, with `EOF` for those before the first.
+    fn last<const N: usize>(&self) -> [&Token; N] {
+        std::array::from_fn(|index| {
+            (self.tokens.len() + index).checked_sub(N).map_or(&Token::EOF, |at| &self.tokens[at].token)
+        })
+    }
+
+    fn add(&mut self, TokenWithSpan { mut token, span }: TokenWithSpan, next: &Token) {
+        use Token::*;
+        let (here, count) = (|token| TokenWithSpan::new(token, span), self.tokens.len());
+        match (&token, self.last().map(keyword)) {
+            // It would drop the precision of `interval(0) '1.6 s'`, but not that of `'1.6 s'::interval(0)`.
+            _ if is_string(&token)
+                && matches!(self.last(), [word, LParen, Number(..), RParen] if keyword(word) == INTERVAL) =>
+            {
+                self.tokens.splice(count - 4..count - 4, [here(token), here(DoubleColon)]);
+                return;
+            }
+            // It would take an offset of a frame that starts with a plain string for an interval.
+            (
+                SingleQuotedString(text),
+                [_, _, ROWS | RANGE | GROUPS]
+                | [_, ROWS | RANGE | GROUPS, BETWEEN]
+                | [_, PRECEDING | FOLLOWING, AND]
+                | [CURRENT, ROW, AND],
+            ) => {
+                token = EscapedStringLiteral(text.clone());
+            }
+            // These would bind as `=` does, and not as `||` and all other operators do.
+            (
+                Tilde
+                | TildeAsterisk
+                | ExclamationMarkTilde
+                | ExclamationMarkTildeAsterisk
+                | DoubleTilde
+                | DoubleTildeAsterisk
+                | ExclamationMarkDoubleTilde
+                | ExclamationMarkDoubleTildeAsterisk,
+                _,
+            ) if ends_operand(self.last::<1>()[0]) && !matches!(keyword(next), ANY | ALL | SOME) => {
+                token = CustomBinaryOperator(token.to_string());
+            }
+            // No table inherits from another.
+            (Word(word), [.., before])
+                if word.keyword == ONLY
+                    && matches!(next, Word(_))
+                    && (matches!(before, FROM | JOIN | UPDATE) || matches!(self.last(), [Comma | LParen])) =>
+            {
+                return;
+            }
+            // It would bind this `NOT` more tightly than anything.
+            (LParen, [before, NOT, EXISTS]) if before != IF => {
+                self.tokens.insert(count - 1, here(LParen));
+                self.open.push(Parenthesis::Doubled);
+            }
+            // It would take an operator that follows `= ANY (SELECT ...)` for one on the subquery.
+            (LParen, [.., ANY | ALL | SOME])
+                if matches!(keyword(next), SELECT | WITH)
+                    && matches!(self.last(), [Eq | Neq | Lt | LtEq | Gt | GtEq, _]) =>
+            {
+                self.tokens.push(here(LParen));
+                self.open.push(Parenthesis::Doubled);
+            }
+            // It takes no `COLLATE` after `::`. That of all text here changes nothing.
+            (Word(word), [_, TEXT | VARCHAR, COLLATE])
+                if word.quote_style.is_some() && word.value == "C" && self.last::<3>()[0] == &DoubleColon =>
+            {
+                return self.tokens.truncate(count - 1);
+            }
+            // It would take the `ON` of `SELECT 1 ON CONFLICT` for an alias.
+            (Word(word), _) if word.keyword == ON && keyword(next) == CONFLICT && self.is_in_select_list() => {
+                self.tokens.extend(["WHERE", "TRUE"].map(|word| here(Token::make_keyword(word))));
+            }
+            (LParen, [.., TRIM]) if matches!(keyword(next), LEADING | TRAILING | BOTH) => {
+                self.open.push(Parenthesis::Trim(count - 1))
+            }
+            // It would take any element that starts with a parenthesis for a list. So this is read as a call, as `ROLLUP` is.
+            (LParen, [_, GROUPING, SETS]) => {
+                self.tokens.pop();
+                self.rename(count - 2, "grouping sets");
+                self.open.push(Parenthesis::Sets);
+            }
+            (LParen, _)
+                if *next == RParen
+                    && matches!((self.open.last(), self.last()), (Some(Parenthesis::Sets), [LParen | Comma])) =>
+            {
+                self.tokens.push(here(EOF));
+                self.rename(count, "rollup");
+                self.open.push(Parenthesis::Other);
+            }
+            (LParen | LBracket, _) => self.open.push(Parenthesis::Other),
+            // With a list of arguments, it would forget which end to trim. Without characters before `FROM`, it would fail.
+            (Comma, _) => self.trim_as_function(),
+            (Word(word), [.., LEADING | TRAILING | BOTH]) if word.keyword == FROM => return self.trim_as_function(),
+            (RParen | RBracket, _) => match self.open.pop() {
+                Some(Parenthesis::Doubled) => self.tokens.push(here(RParen)),
+                // It would bind `OPERATOR(pg_catalog.~)` as `LIKE` does.
+                _ if let Some((length, symbol)) = self.operator_so_far() => {
+                    self.tokens.truncate(count - length);
+                    token = CustomBinaryOperator(symbol);
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+        self.tokens.push(here(token));
+    }
+
+    /// Whether the last clause outside all parentheses is the list of a `SELECT`.
+    fn is_in_select_list(&self) -> bool {
+        let mut depth = 0;
+        let outermost = self.tokens.iter().rev().filter(|it| {
+            depth += i32::from(it.token == Token::RParen) - i32::from(it.token == Token::LParen);
+            depth == 0
+        });
+        let clauses =
+            [SELECT, INTO, FROM, WHERE, GROUP, HAVING, ORDER, LIMIT, OFFSET, FETCH, VALUES, UNION, INTERSECT, EXCEPT];
+        outermost.map(|it| keyword(&it.token)).find(|word| clauses.contains(word)) == Some(SELECT)
+    }
+
+    /// If the last tokens are `OPERATOR(` and a symbol of `pg_catalog`: how many they are, and the symbol.
+    fn operator_so_far(&self) -> Option<(usize, String)> {
+        let (length, symbol) = match self.last() {
+            [word, Token::LParen, Token::Word(schema), Token::Period, symbol]
+                if keyword(word) == OPERATOR && schema.value.eq_ignore_ascii_case("pg_catalog") =>
+            {
+                (5, symbol)
+            }
+            [.., word, Token::LParen, symbol] if keyword(word) == OPERATOR => (3, symbol),
+            _ => return None,
+        };
+        (!ends_operand(symbol)).then(|| (length, symbol.to_string()))
+    }
+
+    /// Turns the `trim(LEADING` that is open, if one is, into `ltrim(`.
+    fn trim_as_function(&mut self) {
+        let Some(innermost @ &mut Parenthesis::Trim(at)) = self.open.last_mut() else { return };
+        *innermost = Parenthesis::Other;
+        let name = match keyword(&self.tokens.remove(at + 2).token) {
+            LEADING => "ltrim",
+            TRAILING => "rtrim",
+            _ => "btrim",
+        };
+        self.rename(at, name);
+    }
+
+    /// Makes a token a word that is no keyword.
+    fn rename(&mut self, at: usize, name: &str) {
+        self.tokens[at].token = Token::Word(Word { value: name.into(), quote_style: None, keyword: NoKeyword });
+    }
+}
