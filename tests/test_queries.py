@@ -5,7 +5,7 @@ crates/sql/tests/postgres/cases has many more forms of each, with recorded answe
 
 import pytest
 
-from harness import outcome
+from harness import known_issue, outcome
 
 ITEMS = [
     """CREATE TABLE items (id int PRIMARY KEY, name text, price numeric(8,2), quantity int, code text, weight real,
@@ -162,3 +162,35 @@ def test_a_filter_crosses_an_equality_only_between_values_of_its_type(items):
 )
 def test_small_differences(items, query):
     items.same_as_read_and_view(query, may_refuse=any(part in query for part in ["s::text", "now()", "has_table"]))
+
+
+@pytest.mark.parametrize(
+    "shared, columns",
+    [
+        ("SELECT id, name FROM items LIMIT 2", "id"),
+        ("SELECT id, row_number() OVER (PARTITION BY lower(name)) AS place FROM items", "id, place"),
+        ("SELECT DISTINCT ON (lower(name)) id FROM items", "id"),
+        ("SELECT string_agg(name, '') AS names, array_agg(id) AS ids FROM items", "names, ids"),
+    ],
+)
+def test_all_references_to_a_with_query_break_its_ties_alike(items, shared, columns):
+    items.same_as_read_and_view(f"WITH c AS ({shared}) SELECT count(*) FROM c a JOIN c b USING ({columns})")
+
+
+FAILING = "(SELECT max(code::int) FROM items)"
+NO_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = -o.id)"
+
+
+@known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, in four unusual places.")
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT CASE WHEN random() > 2 THEN {FAILING} END FROM items",
+        f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > 9 THEN b.id > {FAILING} END",
+        f"SELECT coalesce({', '.join([NO_ROW] * 4)}, (SELECT 12 / i.id FROM items i WHERE i.id = o.id), {FAILING}) FROM items o",
+        "SELECT CASE WHEN id > 9 THEN day > now() - interval '9999999 days' END FROM items",
+    ],
+    ids=["beside random()", "across an outer join", "after five that guard each other", "the time in a view"],
+)
+def test_a_guard_holds_wherever_it_stands(items, query):
+    items.same_as_read_and_view(query, may_refuse=True)

@@ -108,13 +108,70 @@ impl Rel {
             return Ok(self);
         } else if self.free().is_disjoint(&outer.ids()) {
             let (is_open, columns) = (ids.define(Scalar::boolean(true)), keep(self.columns()));
-            self.depend_on(is_open.0);
+            self.depend_on(is_open.0, outer, ids)?;
             return Ok(self.decorrelate(&outer.clone().project(vec![is_open]), ids)?.0.project(columns));
         }
         for input in self.row_inputs() {
             *input = std::mem::replace(input, Self::unit()).only_while(outer, ids)?;
         }
-        Ok(self)
+        self.gate_joins(outer, ids).map(|()| self)
+    }
+
+    /// The same for the one row of a comparison's bound. It is NULL while `outer`, which is not correlated, has no rows.
+    pub fn row_only_while(self, outer: &Self, ids: &mut Ids) -> Result<Self> {
+        Ok(Self::unit().join(JoinKind::Left, self.only_while(outer, ids)?, Vec::new()))
+    }
+
+    /// Has those parts of this operator that no test can hold back computed only while `outer` has rows: the bound of a
+    /// comparison, the keys of a join, and the tests of a full join.
+    fn gate_joins(&mut self, outer: &Self, ids: &mut Ids) -> Result<()> {
+        let (columns, own) = (self.columns(), Vec::from_iter(self.inputs().into_iter().flat_map(Self::columns)));
+        let (tests, is_full) = match self {
+            Self::Join { right, kind: JoinKind::Compare(_), .. } => {
+                if right.can_fail() && outer.free().is_empty() {
+                    **right = std::mem::replace(&mut **right, Self::unit()).row_only_while(outer, ids)?;
+                }
+                return Ok(());
+            }
+            Self::Join { tests, kind, .. } => (tests, *kind == JoinKind::Full),
+            Self::Filter(_, tests) => (tests, false),
+            _ => return Ok(()),
+        };
+        let mut copies = Vec::<(Var, Var)>::new();
+        for test in tests.iter_mut().filter(|test| is_full || test.may_be_key()) {
+            let Node::Call(_, sides) = &mut test.node else { continue };
+            let read = BTreeSet::from_iter(sides.iter().flat_map(Scalar::columns));
+            let failing = BTreeSet::from_iter(sides.iter().filter(|side| side.can_fail()).flat_map(Scalar::columns));
+            let gated = if is_full && test.can_fail() && !test.may_be_key() { read } else { failing };
+            for &var in own.iter().filter(|var| gated.contains(&var.id)) {
+                let known = copies.iter().find(|known| known.0 == var).map(|known| known.1);
+                let copy = known.unwrap_or_else(|| ids.var(var.ty));
+                copies.extend(known.is_none().then_some((var, copy)));
+                test.inline(&[(var, copy.into())]);
+            }
+        }
+        if !copies.is_empty() {
+            self.inputs_mut().into_iter().for_each(|input| input.gate(&copies, outer, ids));
+            *self = std::mem::replace(self, Self::unit()).project(keep(columns));
+        }
+        Ok(())
+    }
+
+    /// Adds those `copies` of columns that it has the originals of, as far below its inner joins as they can be. A copy is
+    /// computed from rows that are there only while `outer` has any, and so nothing that reads it can be moved to other rows.
+    #[recursive]
+    fn gate(&mut self, copies: &[(Var, Var)], outer: &Self, ids: &mut Ids) {
+        if let Self::Filter(..) | Self::Join { kind: JoinKind::Inner, .. } = self {
+            return self.inputs_mut().into_iter().for_each(|input| input.gate(copies, outer, ids));
+        }
+        let (columns, computed) =
+            (self.columns(), |var: Var| Scalar::call(Function::Coalesce, vec![var.into()], var.ty));
+        let own = Vec::from_iter(copies.iter().filter(|it| columns.contains(&it.0)).map(|it| (it.1, computed(it.0))));
+        if !own.is_empty() {
+            let any = outer.clone().aggregate(vec![ids.define(Scalar::boolean(true))], Vec::new());
+            let rows = std::mem::replace(self, Self::unit()).join(JoinKind::Inner, any, Vec::new());
+            *self = rows.project([keep(columns), own].concat());
+        }
     }
 
     /// Its inputs, less the bound of a comparison, which must have one row and be uncorrelated.
@@ -125,10 +182,11 @@ impl Rel {
         }
     }
 
-    /// Makes each expression that can fail read `column`, so that it is evaluated only above a join to that.
+    /// Makes each expression that can fail read `column`, so that it is evaluated only above a join to that. It has a row
+    /// while `outer` has any.
     #[recursive]
-    fn depend_on(&mut self, column: Var) {
-        self.row_inputs().into_iter().for_each(|input| input.depend_on(column));
+    fn depend_on(&mut self, column: Var, outer: &Self, ids: &mut Ids) -> Result<()> {
+        self.row_inputs().into_iter().try_for_each(|input| input.depend_on(column, outer, ids))?;
         match self {
             Self::Filter(..) | Self::Join { .. } => {
                 self.hold_tests(column);
@@ -144,6 +202,7 @@ impl Rel {
             Self::Window(_, windows) => hold(windows.iter_mut().flat_map(|(_, call)| call.operands()), column),
             Self::Values(..) | Self::Scan(..) | Self::Union(..) | Self::Sort { .. } => {}
         }
+        self.gate_joins(outer, ids)
     }
 
     /// Keeps this operator's tests that can fail from being pushed below a join to `column`. The keys of joins are left

@@ -40,6 +40,16 @@ impl Subquery {
         self.tests.iter().flat_map(Scalar::columns).chain(self.rel.free()).collect()
     }
 
+    /// If it is a comparison with a bound, makes it a subquery like any other with the same result.
+    fn compare_row_by_row(&mut self) {
+        let JoinKind::Compare(sign) = self.kind else { return };
+        let sides = self.tests.remove(0).arguments().to_vec();
+        let holds = |comparison| sides[0].clone().compare(comparison, sides[1].clone());
+        let otherwise = holds(Comparison::Greater).choose(number(1), number(0).only_if(holds(Comparison::Equal)));
+        let value = holds(Comparison::Less).choose(number(-1), otherwise);
+        (self.rel, self.kind) = (self.rel.clone().project(vec![(sign, value)]), JoinKind::Left);
+    }
+
     fn join_to(&self, outer: Rel) -> Rel {
         outer.join(self.kind, self.rel.clone(), self.tests.clone())
     }
@@ -381,6 +391,11 @@ impl Binder<'_> {
             unknown.extend(earlier.iter().filter(|it| it.depth >= MAX_GUARD_DEPTH).flat_map(|it| it.subquery.ids()));
             let guard = uses.guard(&pending, next, &unknown);
             let mut subquery = pending.remove(next);
+            // The bound of a comparison can't depend on a query further out, as whether it is reached then does.
+            let is_correlated = |guard: &Scalar| !joined.clone().filter(vec![guard.clone()]).free().is_empty();
+            if subquery.rel.can_fail() && guard.as_ref().is_some_and(is_correlated) {
+                subquery.compare_row_by_row();
+            }
             let reads = subquery.rel.free().into_iter().chain(guard.iter().flat_map(Scalar::columns));
             let (outer, depth) = with_those_read(&rel, &earlier, reads.collect());
             let (own, same) = match guard {
@@ -408,11 +423,7 @@ impl Binder<'_> {
         let (rel, reached) = (rel.clone(), outer.clone().filter(vec![guard]));
         match kind {
             _ if !rel.can_fail() => self.decorrelate(rel, outer),
-            JoinKind::Compare(_) if !reached.free().is_empty() => Ok((rel, Vec::new())),
-            JoinKind::Compare(_) | JoinKind::Inner => {
-                let rel = rel.only_while(&reached, &mut self.ids)?;
-                Ok((Rel::unit().join(JoinKind::Left, rel, Vec::new()), Vec::new()))
-            }
+            JoinKind::Compare(_) | JoinKind::Inner => Ok((rel.row_only_while(&reached, &mut self.ids)?, Vec::new())),
             _ => rel.only_while(&reached, &mut self.ids)?.decorrelate(&reached, &mut self.ids),
         }
     }
