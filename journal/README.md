@@ -71,6 +71,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
 | [upstream-schemas](upstream-schemas.md) | PostgreSQL's answer or an error: types that we lack, values that we can't hold, and DDL that isn't logged |
 | [schema-evolution](schema-evolution.md) | `ALTER TABLE`, `TRUNCATE` and replacing a view under its readers, without rewriting rows |
+| [bindings](bindings.md) | how a statement takes effect only on what it was bound to; every command and write, gone through; the size of the catalog |
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
 | [security](security.md) | who gets in |
 | [console](console.md) | the console, and what a view costs |

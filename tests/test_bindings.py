@@ -236,6 +236,15 @@ def test_definitions_in_a_block_see_those_before_them(cluster, name):
         assert connection.execute(query).fetchall() == rows
 
 
+def test_a_prepared_statement_in_a_block_is_described_by_its_own_definitions(cluster):
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE SCHEMA s; CREATE TABLE s.t (a int)")
+        connection.execute("CREATE VIEW s.v AS SELECT a FROM s.t", prepare=True)
+        assert connection.execute("SELECT 's.v'::regclass::text", prepare=True).fetchall() == [("s.v",)]
+        connection.execute("COMMIT")
+    assert cluster.sql("SELECT * FROM s.v") == []
+
+
 def test_a_block_refuses_what_would_need_the_rows_of_its_own_relations(cluster):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS a")
     reads = ["TABLE t", "EXPLAIN SELECT * FROM t", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t JOIN t u USING (a)"]
@@ -301,7 +310,7 @@ def test_a_block_is_refused_whole_if_one_of_its_names_has_come_to_mean_something
 def test_blocks_that_make_the_same_idempotent_change_all_commit(cluster):
     changes = ["CREATE SCHEMA IF NOT EXISTS s", "CREATE TABLE IF NOT EXISTS s.t (a int)", "ALTER TABLE s.t ADD IF NOT EXISTS b int"]
     with cluster.connect() as connection:
-        for change in [*changes, "CREATE OR REPLACE VIEW v AS SELECT * FROM s.t", "DROP TABLE IF EXISTS s.t CASCADE"]:
+        for change in [*changes, "DROP TABLE IF EXISTS s.t CASCADE"]:
             run_block(connection, change, lambda: cluster.sql(change))
 
 
@@ -348,6 +357,13 @@ def test_a_replacement_is_not_fitted_to_one_view_and_put_in_the_place_of_another
     with cluster.connect() as connection, refused("40001"):
         run_block(connection, REPLACE, lambda: cluster.sql(*RENAMES))
     assert cluster.value("SELECT * FROM on_w") == cluster.value("SELECT sum(n) FROM v") == 2100
+
+
+def test_a_plain_view_doesnt_replace_another_that_has_taken_the_name_since(cluster):
+    cluster.sql("CREATE VIEW t AS SELECT 1", "CREATE VIEW u AS SELECT 2")
+    with cluster.connect() as connection, refused("40001"):
+        run_block(connection, "CREATE OR REPLACE VIEW t AS SELECT 3", lambda: cluster.sql(SWAP))
+    assert cluster.value("SELECT * FROM t") == 2
 
 
 def test_a_replacement_that_meets_a_rename_never_drops_a_view_that_has_readers(cluster):

@@ -23,7 +23,7 @@ use seamline_core::{
 };
 
 pub use catalog::commands::try_out;
-pub use catalog::indexes;
+pub use catalog::{indexes, size as catalog_size};
 pub use garbage::{Garbage, Holdings, Horizon, Reads};
 pub use leader::Leader;
 use message::{FromLeader, Introduction, ToLeader};
@@ -121,6 +121,8 @@ pub enum Action {
     Send(Vec<LinkId>, FromLeader),
     /// Closes a link.
     Close(LinkId),
+    /// Tells the operator of something that should never happen.
+    Alarm(String),
     /// Gives up the room that the store has kept in reserve.
     FreeReserve,
     /// Records in the log that no earlier generation may commit.

@@ -20,6 +20,8 @@ pub struct Introduction {
     pub role: Role,
     /// Where it is reached.
     pub addresses: Addresses,
+    /// Its `--memory`, if it is a worker.
+    pub memory_bytes: Option<u64>,
 }
 
 /// The kinds of node that follow a leader.

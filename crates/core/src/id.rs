@@ -16,5 +16,5 @@ impl RelationId {
     pub const CLOCK: Self = Self(u32::MAX);
     pub(crate) const FIRST_OF_USERS: Self = Self(2);
     /// The first of the provisional ids, which a block's new relations have until the leader gives them real ones.
-    pub(crate) const FIRST_PROVISIONAL: Self = Self(1 << 30);
+    pub(crate) const FIRST_PROVISIONAL: Self = Self(1 << 28);
 }

@@ -10,7 +10,7 @@ use seamline_core::subscription::Retention;
 use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
-use super::{alter, validate};
+use super::{alter, size, validate};
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
 
@@ -31,14 +31,13 @@ pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
     remove(catalog, catalog.get(id).map(|_| id).into_iter().collect(), true, Vec::new())
 }
 
-/// The definitions that carry `command` out, and what to tell the client once they are committed. They leave the catalog valid.
-pub(crate) fn accept(catalog: &Catalog, mut command: Command) -> Result<Decision> {
+/// The definitions that carry `command` out, and what to tell the client once they are committed. They leave the catalog sound,
+/// and don't take it past `max_bytes`.
+pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) -> Result<Decision> {
     command.assign_ids(catalog.next_id());
     let (definitions, outcome) = decide(catalog, command)?;
     if !definitions.is_empty() {
-        let mut after = catalog.clone();
-        definitions.iter().for_each(|definition| after.apply(definition));
-        validate::check_integrity(&after)?;
+        validate::check_command(catalog, &definitions, max_bytes)?;
     }
     Ok((definitions, outcome))
 }
@@ -277,10 +276,17 @@ fn truncate(catalog: &Catalog, name: &str) -> Result<Decision> {
 /// Each is decided against the catalog as those before it leave it.
 fn together(catalog: &Catalog, commands: Vec<Command>) -> Result<Decision> {
     let (mut catalog, (mut all, mut outcome)) = (catalog.clone(), Decision::default());
+    let mut bytes = 0;
     for command in commands {
         let (definitions, own) = decide(&catalog, command)?;
-        definitions.iter().for_each(|definition| catalog.apply(definition));
-        all.extend(definitions);
+        for definition in definitions {
+            catalog.apply(&definition);
+            // Each of these has all of a table's columns, so the last of a series stands for them all.
+            let is_outdone = |last: &mut Definition| matches!((&*last, &definition), (Definition::SetColumns(a, ..), Definition::SetColumns(b, ..)) if a == b);
+            bytes = bytes + size::of(&definition) - all.pop_if(is_outdone).map_or(0, |last| size::of(&last));
+            size::check_change(bytes, size::MAX_BYTES)?;
+            all.push(definition);
+        }
         outcome.relations.extend(own.relations);
         outcome.notices.extend(own.notices);
     }

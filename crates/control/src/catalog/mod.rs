@@ -4,4 +4,5 @@ mod alter;
 pub mod commands;
 pub mod indexes;
 pub(crate) mod seeds;
+pub mod size;
 pub(crate) mod validate;

@@ -5,9 +5,27 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::catalog::{Relation, name};
+use seamline_core::catalog::{Definition, Relation, name};
 use seamline_core::source::{SourceState, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
+
+use super::size;
+
+/// Fails unless a command's definitions leave the catalog sound, and within `max_bytes` if they add to it. What the cluster
+/// notes by itself, such as a source's state, can't be refused for its size, and is bounded for each relation.
+pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_bytes: usize) -> Result<()> {
+    use Definition::{Create, SetColumns, SetSchema, SetUser};
+    let mut after = catalog.clone();
+    definitions.iter().for_each(|definition| after.apply(definition));
+    if definitions.iter().any(|it| matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..))) {
+        size::check_change(size::of(&definitions), max_bytes)?;
+        let bytes = size::of(&after);
+        if bytes > max_bytes && bytes > size::of(catalog) {
+            return Err(size::too_large("the catalog", max_bytes, "drop some views, or give the workers more"));
+        }
+    }
+    check_integrity(&after)
+}
 
 /// Fails unless all that a relation refers to exists, no relation needs itself, and no two share a name.
 pub(crate) fn check_integrity(catalog: &Catalog) -> Result<()> {

@@ -17,7 +17,7 @@ use seamline_core::{
 
 use crate::builds::governor::Governor;
 use crate::builds::{self, Builds, Conditions, Steps};
-use crate::catalog::{commands, indexes, seeds, validate};
+use crate::catalog::{commands, indexes, seeds, size, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
 use crate::message::{FromLeader, Need, Start, Ticket};
@@ -212,7 +212,7 @@ impl LiveGeneration {
         out.push(Action::Send(self.links, FromLeader::Stop));
     }
 
-    pub(crate) fn command(&mut self, asker: Asker, command: Command, out: &mut Vec<Action>) {
+    pub(crate) fn command(&mut self, asker: Asker, command: Command, roster: &Roster, out: &mut Vec<Action>) {
         // What was sent before a `FLUSH`, or before the end of a source's transaction, belongs in the next commit.
         if matches!(command, Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..)) {
             self.cadence.force_intake();
@@ -239,7 +239,7 @@ impl LiveGeneration {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
                 commands::cancel(&self.catalog, view)
             }
-            command => commands::accept(&self.catalog, command),
+            command => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
         };
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
@@ -434,9 +434,8 @@ impl LiveGeneration {
             && self.uncommitted.catalog_changed
             && let Err(flaw) = validate::check_integrity(&self.catalog)
         {
-            debug_assert!(false, "{flaw}");
             self.abandon();
-            return None;
+            return Some(Action::Alarm(format!("epoch {epoch} is not committed: {flaw}")));
         }
         if commit {
             self.committing = Some(Committing {

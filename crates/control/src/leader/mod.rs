@@ -424,7 +424,9 @@ impl Leader {
         }
         match &mut self.phase {
             Phase::Running(live) if live.goes_on() => {
-                take(&mut self.commands).into_iter().for_each(|(_, asker, command)| live.command(asker, command, out));
+                for (_, asker, command) in take(&mut self.commands) {
+                    live.command(asker, command, &self.roster, out);
+                }
                 out.extend(live.barrier(now, self.clock.read(now.elapsed, now.wall), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}

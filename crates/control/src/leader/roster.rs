@@ -232,6 +232,11 @@ impl Roster {
         self.nodes.values().filter_map(scanner).collect()
     }
 
+    /// The `--memory` of the smallest worker.
+    pub(crate) fn least_memory_bytes(&self) -> u64 {
+        self.nodes.values().filter_map(|node| node.introduction.memory_bytes).min().unwrap_or(u64::MAX)
+    }
+
     /// The workers that should own partitions, in the order of their names.
     pub(crate) fn candidates(&self, now: Duration) -> Vec<LinkId> {
         self.reachability.connected(&self.eligible(now), |link| self.nodes[&link].is_member)

@@ -242,6 +242,7 @@ impl Story {
             match action {
                 Action::Send(to, message) => events.extend(self.deliver(&to, message)),
                 Action::Close(link) => self.trace.push(format!("close link {}", link.0)),
+                Action::Alarm(message) => panic!("{message}"),
                 Action::FreeReserve => self.trace.push("free reserve".into()),
                 Action::Raise(_) => events.push(Event::Raised),
                 Action::Publish(proposal) => {
@@ -362,7 +363,7 @@ impl Story {
 
 fn introduce(name: &str, role: Role) -> Introduction {
     let peer = PeerAddress { host_port: name.into(), ..PeerAddress::default() };
-    Introduction { name: name.into(), role, addresses: Addresses { peer, ..Addresses::default() } }
+    Introduction { name: name.into(), role, addresses: Addresses { peer, ..Addresses::default() }, memory_bytes: None }
 }
 
 fn describe(state: &ViewState) -> String {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use arrow::compute::concat_batches;
 use futures::{TryStreamExt, stream};
+use seamline_control::{catalog_size, try_out};
 use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read};
 use seamline_core::user::Role;
@@ -87,7 +88,7 @@ impl Held {
         let command = |change: &Change| if let Change::Command(it) = change { Some(it.clone()) } else { None };
         let commands = Vec::from_iter(self.changes[tried..].iter().filter_map(command));
         let catalog = compute(move || {
-            commands.into_iter().for_each(|command| seamline_control::try_out(Arc::make_mut(&mut catalog), command));
+            commands.into_iter().for_each(|command| try_out(Arc::make_mut(&mut catalog), command));
             Ok(catalog)
         })
         .await?;
@@ -120,7 +121,8 @@ impl Held {
                     .sum::<Result<usize, _>>()?
                     + size_of::<Change>()
             }
-            _ => size_of::<Change>(),
+            Change::Command(command) | Change::CreateView(command) => catalog_size::of(command) + size_of::<Change>(),
+            Change::Write(_) => size_of::<Change>(),
         };
         self.claim.grow_to(self.bytes).await?;
         self.changes.push(change);

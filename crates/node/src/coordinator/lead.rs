@@ -94,6 +94,7 @@ impl Coordinator {
                         to.iter().filter_map(|link| links.get(link)).for_each(|to| to.post_encoded(message.clone()));
                     }
                     Action::Close(link) => links.get(&link).into_iter().for_each(Sender::break_off),
+                    Action::Alarm(message) => tracing::error!("{message}"),
                     Action::FreeReserve => self.bucket.free_reserve(),
                     Action::Raise(generation) => record(Record::Generation(generation)),
                     Action::Publish(proposal) => record(Record::Commit(Box::new(proposal))),

@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use seamline_control::catalog_size;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
 use seamline_core::cluster::{
@@ -90,13 +91,22 @@ impl Worker {
     /// Starts a worker, which finds the leader and joins in the background, and lasts as long as its runtimes. Its
     /// peers' requests are served on the runtime that this is called in.
     pub fn start(name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
-        Self::start_as(Introduction { name, role: Role::Worker, addresses }, host, environment)
+        Self::start_as(
+            Introduction { name, role: Role::Worker, addresses, memory_bytes: Some(host.memory_bytes) },
+            host,
+            environment,
+        )
     }
 
     /// Starts one that owns no partitions, and takes scans.
     pub fn start_backfill_only(name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
         Self::start_as(
-            Introduction { name, role: Role::Scanner { threads: host.threads }, addresses },
+            Introduction {
+                name,
+                role: Role::Scanner { threads: host.threads },
+                addresses,
+                memory_bytes: Some(host.memory_bytes),
+            },
             host,
             environment,
         )
@@ -250,6 +260,8 @@ impl Shared {
     }
 
     async fn command(&self, mut command: Command) -> Result<Outcome> {
+        // The leader would refuse it too, but only after it had been lowered here and decoded there.
+        catalog_size::check_change(catalog_size::of(&command), catalog_size::limit(self.host.memory_bytes))?;
         let binding = if let Command::Bound(binding, _) = &command { binding.clone() } else { Default::default() };
         if let Some(relation) = command.created_mut()
             && let Kind::View(view) = &mut relation.kind

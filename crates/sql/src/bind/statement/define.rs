@@ -214,7 +214,7 @@ impl<'a> Binder<'a> {
             .map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
         let (table, in_place) =
-            match (view.replace && self.in_view).then(|| self.replaced_under_readers(&name)).flatten() {
+            match view.replace.then(|| self.replaced_under_readers(&name)).flatten().filter(|_| self.in_view) {
                 Some(old) => self.in_place_of(old, table).map(|(table, relation)| (table, Some(relation)))?,
                 None => (table, None),
             };
@@ -240,6 +240,9 @@ impl<'a> Binder<'a> {
             Some(evolved) => Relation { kind, ..evolved },
             None => Relation::new(name, columns, kind),
         };
+        // These include what it reads through plain views.
+        let upstream = relation.upstream().into_iter().filter_map(|id| Some((id, self.context.catalog.get(id)?)));
+        upstream.for_each(|(id, upstream)| self.assume(Premise::columns(id, upstream)));
         let if_not_exists = view.if_not_exists;
         let command =
             if view.replace { Command::Replace(relation) } else { Command::Create { relation, if_not_exists } };

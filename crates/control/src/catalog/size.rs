@@ -1,0 +1,58 @@
+//! How large the catalog may grow.
+//!
+//! Every node holds all of it, and reads it whole before it can do anything else, even a `DROP`. So a command is refused
+//! if it would take the catalog past a share of the smallest worker's memory. One that makes it no larger never is.
+
+use postcard::ser_flavors::Flavor;
+use seamline_core::{Error, Result, SqlState};
+use serde::Serialize;
+
+/// The catalog's share of `--memory`, as a divisor. A node holds it several times over: encoded, decoded, and as flows.
+const MEMORY_SHARE: u64 = 16;
+/// The most bytes whatever the memory, as a commit may have to wait for the whole catalog to be stored.
+pub(super) const MAX_BYTES: usize = 256 << 20;
+const MIN_BYTES: usize = 4 << 20;
+/// About what a field takes in memory beyond its encoding: its full width, or its pointer and its allocation.
+const BYTES_PER_FIELD: usize = 16;
+
+/// The most bytes that the catalog may take on a worker with this much memory.
+pub fn limit(memory_bytes: u64) -> usize {
+    ((memory_bytes / MEMORY_SHARE) as usize).clamp(MIN_BYTES, MAX_BYTES)
+}
+
+/// About how many bytes a catalog or a command takes in memory. It is the same on every node.
+pub fn of(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, Counter(0)).expect("counting can't fail")
+}
+
+/// Fails unless a command, or its definitions, of so many `bytes` are within `limit` by themselves.
+pub fn check_change(bytes: usize, limit: usize) -> Result<()> {
+    if bytes <= limit { Ok(()) } else { Err(too_large("this change", limit, "keep large constants in a table")) }
+}
+
+pub(super) fn too_large(what: &str, limit: usize, advice: &str) -> Error {
+    SqlState::LIMIT_EXCEEDED.error(format!(
+        "{what} would take more than the {} MiB that all definitions may have with this --memory; {advice}",
+        limit >> 20
+    ))
+}
+
+/// Adds up an encoding instead of writing it. It is given one field at a time.
+struct Counter(usize);
+
+impl Flavor for Counter {
+    type Output = usize;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 += bytes.len() + BYTES_PER_FIELD;
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.0)
+    }
+}
