@@ -51,3 +51,15 @@ copied in rather than installed with apt, and systemd ran in a namespace, as tho
 Then `seamline chaos --connect` ran for 180 s over TLS. Meanwhile a fourth worker joined and left, each machine restarted with a new
 certificate, and all of one machine's services were frozen for 20 s and then killed. No promise was broken in 6,721 reads and 2,055
 statements, and the longest time without a commit was 5.3 s. That mode doesn't judge the two promises about time.
+
+## Rights are checked where a change takes effect
+
+A statement's role used to be checked only as it was planned, and a client can put any time between that and its effect. Now the role is a
+premise of the statement's binding (`core/binding`), which the leader, the epoch or the producer's home checks in the catalog of that moment. What
+goes on reading an old commit (a `READ ONLY` transaction, a cursor, a portal) asks for the latest at each statement.
+
+| option | why it lost |
+| --- | --- |
+| End a dropped user's connections | A worker that is cut off wouldn't hear of the drop. |
+| Let a snapshot serve for a second at most | One more timer, and still a window. |
+| Refuse connections while the log is down | Drivers report that without a SQLSTATE, so an open cluster's clients couldn't tell an outage from a mistake. They are connected, and none of their requests is read. |

@@ -9,18 +9,22 @@ import socket
 import ssl
 import struct
 import subprocess
+import time
+import urllib.request
 from urllib.parse import urlsplit
 
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Cluster, refused, until
-from harness.bucket import free_ports
+from harness import Cluster, Upstream, in_background, refused, until
+from harness.bucket import etcd, free_ports
 from harness.cluster import BINARY
 from harness.keys import Keys
+from harness.memory import within_memory
 from harness.postgres import program
 from harness.processes import spawn
 from pyarrow import flight
+from test_hostile_clients import bare_socket, message
 
 SCHEMA = pa.schema([("id", pa.int64())])
 
@@ -195,6 +199,139 @@ def test_a_transaction_doesnt_outlast_its_users_role(locked):
         with refused("42501"):
             will.execute("COMMIT")
     assert locked.value("SELECT count(*) FROM seamline.users") == 3
+
+
+@pytest.fixture
+def closed(launch, monkeypatch):
+    """Without TLS, so that a test can send what no driver would. `eve` is a second admin."""
+    monkeypatch.setenv("PGPASSWORD", "secret")
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 3)")
+    cluster.sql("CREATE USER seamline PASSWORD 'secret' ROLE admin")
+    cluster.sql("CREATE USER eve PASSWORD 'secret' ROLE admin")
+    return cluster
+
+
+def test_a_dropped_admin_cant_create_another(closed):
+    """Its request has begun before the drop, and waits for as long as it doesn't read the first statement's rows."""
+    with connect(closed, "eve", "secret") as eve, bare_socket(eve) as bare:
+        eve.execute("DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 1000) FROM generate_series(1, 100000)")
+        later = b"FETCH ALL FROM c; CREATE USER backdoor PASSWORD 'secret' ROLE admin\0"
+        bare.sendall(message(b"P", b"\0SELECT 1\0\0\0") + message(b"S") + message(b"Q", later) + message(b"X"))
+        until(lambda: b"xxx" in bare.recv(4096), "the rows have begun")
+        closed.sql("DROP USER eve")
+        assert b"has been dropped" in drained(bare)[-1000:]
+    assert closed.sql("SELECT name FROM seamline.users") == [("seamline",)]
+
+
+def test_a_copy_doesnt_outlast_its_user(closed):
+    with connect(closed, "eve", "secret") as eve, refused("28P01"), eve.cursor().copy("COPY t FROM STDIN") as copy:
+        closed.sql("DROP USER eve")
+        copy.write("4\n")
+    assert closed.value("SELECT count(*) FROM t") == 3
+
+
+def test_a_stream_takes_no_batch_once_its_user_is_dropped(closed):
+    stream = open_stream(flight.connect(closed.workers[1].flight), (b"authorization", basic("eve", "secret").encode()))
+    put(stream, 1)
+    closed.sql("DROP USER eve")
+    with pytest.raises(flight.FlightUnauthenticatedError):
+        put(stream, 2)
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM t", "FETCH ALL FROM c"), ("BEGIN READ ONLY; SELECT 1", "SELECT * FROM t")],
+    ids=["cursor", "block"],
+)
+def test_a_dropped_user_cant_fetch(closed, before, after):
+    with contextlib.closing(connect(closed, "eve", "secret")) as eve:
+        eve.execute(before)
+        closed.sql("DROP USER eve")
+        with refused("28P01"):
+            eve.execute(after)
+
+
+def test_a_dropped_user_cant_go_on_with_a_portal(closed):
+    one_row = message(b"E", b"p\0" + struct.pack("!i", 1)) + message(b"S")
+    with contextlib.closing(connect(closed, "eve", "secret")) as eve, bare_socket(eve) as bare:
+        eve.execute("BEGIN")
+        bare.sendall(message(b"P", b"\0SELECT * FROM t\0\0\0") + message(b"B", b"p" + bytes(8)) + one_row)
+        until(lambda: bare.recv(4096).endswith(message(b"Z", b"T")), "it has its first row")
+        closed.sql("DROP USER eve")
+        bare.sendall(one_row + message(b"X"))
+        assert drained(bare).startswith(b"E")
+
+
+def test_a_former_admin_cant_end_anothers_session_from_its_block(closed):
+    with contextlib.closing(connect(closed, "eve", "secret")) as eve, closed.connect() as admin:
+        eve.execute("BEGIN READ ONLY; SELECT 1")
+        admin.execute("ALTER USER eve ROLE reader")
+        with refused("42501"):
+            eve.execute(f"SELECT pg_terminate_backend({admin.info.backend_pid})")
+
+
+def test_a_writer_cant_drop_a_sink_by_cascade(closed):
+    with Upstream() as receiver:
+        receiver.sql("CREATE TABLE copy (id bigint PRIMARY KEY)")
+        closed.sql("CREATE MATERIALIZED VIEW v AS SELECT id FROM t", f"CREATE SINK out FROM v {receiver.source('copy')}")
+        closed.sql("ALTER USER eve ROLE writer")
+        with connect(closed, "eve", "secret") as writer:
+            for statement in "DROP SINK out", "DROP MATERIALIZED VIEW v CASCADE", "BEGIN; DROP MATERIALIZED VIEW v CASCADE; COMMIT":
+                with refused("42501"):
+                    writer.execute(statement)
+            assert closed.sql("SELECT name FROM seamline.sinks") == [("out",)]
+            closed.sql("DROP SINK out")
+            writer.execute("CREATE VIEW w AS SELECT * FROM v; DROP MATERIALIZED VIEW v CASCADE")
+
+
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "open"])
+def test_nobody_logs_in_without_a_password_while_the_log_is_down(stack, launch, is_closed):
+    """The second worker has had no client, and so has never looked for users."""
+    log = stack.enter_context(etcd())
+    cluster = launch(workers=2, meta=f"etcd://127.0.0.1:{log.port}/cluster")
+    cluster.sql("CREATE USER seamline PASSWORD 'secret' ROLE admin" if is_closed else "FLUSH")
+    with cluster.paused(log):
+        scraping = in_background(urllib.request.urlopen, f"{cluster.workers[1].http}/metrics")
+        stranger = stack.enter_context(contextlib.closing(connect(cluster, "stranger", None)))
+        for statement, parameters in ("SET app.name = 'stranger'", None), ("SELECT %s", ["x" * 5_000_000]):
+            with refused("57P03"):
+                stranger.execute(statement, parameters)
+        assert scraping.exception().code == 503
+
+    def answer():
+        with contextlib.suppress(psycopg.errors.CannotConnectNow):
+            return stranger.execute("SHOW TimeZone")
+
+    with refused("28P01") if is_closed else contextlib.nullcontext():
+        until(answer, "the log answers again")
+
+
+def frame(kind, flags, stream, payload):
+    """One of HTTP/2."""
+    return len(payload).to_bytes(3, "big") + struct.pack("!BBI", kind, flags, stream) + payload
+
+
+@pytest.mark.parametrize("way", ["unfinished_frames", "calls_at_the_gate"])
+def test_a_stranger_cant_fill_a_workers_memory_through_the_flight_port(stack, launch, way):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    log = stack.enter_context(etcd())
+    cluster = launch(workers=1, memory="256MiB", meta=f"etcd://127.0.0.1:{log.port}/cluster")
+    cluster.sql("CREATE USER seamline PASSWORD 'secret' ROLE admin")
+    greeting = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"") + frame(4, 1, 0, b"")
+    call = lambda id: frame(1, 4, id, b"\x83\x86\x84") + frame(0, 0, id, bytes(16000)) * 4  # noqa: E731
+    count, sent = (1200, frame(250, 0, 0, bytes(1 << 20))[:-1]) if way == "unfinished_frames" else (60, b"".join(map(call, range(1, 500, 2))))
+
+    def flood(stranger):
+        with contextlib.suppress(OSError):
+            stranger.sendall(greeting + sent)
+
+    # While the log is silent, each call waits for seconds to be refused.
+    with within_memory(cluster.workers[0], 256), cluster.paused(log):
+        strangers = [stack.enter_context(socket.create_connection(address(cluster.workers[0].flight), 5)) for _ in range(count)]
+        for flooding in [in_background(flood, stranger) for stranger in strangers]:
+            flooding.result()
+        time.sleep(0.5)
 
 
 def test_the_first_user_closes_an_open_cluster_for_good(launch, monkeypatch):

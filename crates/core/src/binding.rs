@@ -8,6 +8,8 @@
 //! The leader checks a command's as it decides it, an epoch checks a statement's write as it applies it, and a producer's home
 //! checks a batch as it gives it its offset. What fails has done nothing, and is bound again or refused with `40001`.
 //!
+//! That its client has the role for it is a premise too. So nothing that a user has sent takes effect after `DROP USER`.
+//!
 //! A premise is only as strong as its statement needs. So an `INSERT` outlasts an `ADD COLUMN`, and the `DROP` of a table that
 //! has gone meanwhile gets the leader's ordinary answer.
 
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::catalog::{Expiry, Relation};
+use crate::user::{Login, Role};
 use crate::{Catalog, RelationId, Result, SqlState};
 
 /// One thing that was so in the catalog that a statement was bound against.
@@ -111,12 +114,16 @@ fn digest(relation: &Relation) -> [u8; 16] {
 
 /// All the premises of one command or write. By default there are none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Binding(BTreeSet<Premise>);
+pub struct Binding {
+    premises: BTreeSet<Premise>,
+    /// The client that asks for it, and the role that this takes. The engine's own work has none.
+    client: Option<(Login, Role)>,
+}
 
 impl Binding {
     /// Adds a premise.
     pub fn add(&mut self, premise: Premise) {
-        self.0.insert(premise);
+        self.premises.insert(premise);
     }
 
     /// The same binding with one more premise.
@@ -127,25 +134,37 @@ impl Binding {
 
     /// Adds the premises of another.
     pub fn merge(&mut self, other: Self) {
-        self.0.extend(other.0);
+        self.premises.extend(other.premises);
+        self.client = other.client.or(self.client.take());
     }
 
-    /// Fails with `CONFLICT` unless all its premises are true in `catalog`.
+    /// The premise that a client still has a role.
+    pub fn to_role(login: &Login, role: Role) -> Self {
+        Self { client: Some((login.clone(), role)), ..Self::default() }
+    }
+
+    /// The client that asks for it, if any.
+    pub fn login(&self) -> Option<&Login> {
+        self.client.as_ref().map(|(login, _)| login)
+    }
+
+    /// Fails if its client lacks the role in `catalog`; or with `CONFLICT`, unless all its premises are true there.
     pub fn check(&self, catalog: &Catalog) -> Result<()> {
-        let refutation = self.0.iter().find_map(|premise| premise.refutation(catalog));
+        self.client.iter().try_for_each(|(login, role)| login.require(catalog, *role))?;
+        let refutation = self.premises.iter().find_map(|premise| premise.refutation(catalog));
         refutation.map_or(Ok(()), |what| Err(SqlState::CONFLICT.error(format!("{what}; try again"))))
     }
 
     /// Changes the id of each relation that it names.
     pub(crate) fn renumber(&mut self, renumber: impl Fn(&mut RelationId)) {
-        let mut premises = Vec::from_iter(std::mem::take(&mut self.0));
+        let mut premises = Vec::from_iter(std::mem::take(&mut self.premises));
         premises.iter_mut().filter_map(Premise::relation_mut).for_each(renumber);
-        self.0.extend(premises);
+        self.premises.extend(premises);
     }
 }
 
 impl FromIterator<Premise> for Binding {
     fn from_iter<T: IntoIterator<Item = Premise>>(premises: T) -> Self {
-        Self(BTreeSet::from_iter(premises))
+        Self { premises: BTreeSet::from_iter(premises), client: None }
     }
 }

@@ -41,6 +41,15 @@ impl Write {
             Self::Edit(edit) => &edit.binding,
         }
     }
+
+    /// The same write, on the further condition that `binding` holds.
+    pub fn bound(mut self, binding: Binding) -> Self {
+        match &mut self {
+            Self::Put(put) | Self::Replay(Replay { put, .. }) => put.binding.merge(binding),
+            Self::Edit(edit) => edit.binding.merge(binding),
+        }
+        self
+    }
 }
 
 /// Rows that each replace, or remove, whatever has their key. They apply in order.

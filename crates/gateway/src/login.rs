@@ -1,8 +1,6 @@
-//! Who a client is, and whether it may do what it asks.
+//! Who a client is. A password is checked once, for a [`Login`]; what that may do is looked up for each statement.
 //!
-//! A password is checked once, for a [`Login`]. What that may do is looked up for each statement, in the catalog that
-//! the statement is planned against. So a change of users holds on all workers from its commit, for connections that
-//! are open too.
+//! A cluster counts as open only on the word of its latest commit. While that can't be read, nobody is let in.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,59 +11,14 @@ use base64::prelude::BASE64_STANDARD_NO_PAD;
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
 use seamline_core::cluster::{Cluster, Command};
-use seamline_core::user::{Role, User, UserChange, Verifier};
-use seamline_core::{Catalog, Error, Result, SqlState};
-use tokio::time::{sleep, timeout};
+use seamline_core::user::{FIRST_ADMIN, Login, Role, User, UserChange, Verifier};
+use seamline_core::{Error, Result, SqlState};
+use tokio::time::sleep;
 
 use crate::counters::COUNTERS;
 use crate::guard::compute;
 
-/// The user that a node's own password file is for.
-const FIRST_ADMIN: &str = "seamline";
-/// How long a client of a cluster that was open waits to learn whether it still is.
-const OPEN_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-
-/// A client that has been let in.
-#[derive(Clone)]
-pub enum Login {
-    /// Without a password, by a cluster that seemed open.
-    Anonymous,
-    User {
-        name: String,
-        id: u64,
-    },
-}
-
-impl Login {
-    pub fn name(&self) -> &str {
-        match self {
-            Self::Anonymous => FIRST_ADMIN,
-            Self::User { name, .. } => name,
-        }
-    }
-
-    pub fn require(&self, catalog: &Catalog, needed: Role) -> Result<()> {
-        let (name, id) = match self {
-            Self::Anonymous if catalog.users().is_empty() => return Ok(()),
-            Self::Anonymous => {
-                return Err(
-                    SqlState::UNAUTHENTICATED.error("this cluster has users now: connect again, as one of them")
-                );
-            }
-            Self::User { name, id } => (name, *id),
-        };
-        match catalog.users().get(name).filter(|user| user.id == id) {
-            Some(user) if user.role >= needed => Ok(()),
-            Some(user) => {
-                let (needed, role) = (needed.name(), user.role.name());
-                Err(SqlState::FORBIDDEN
-                    .error(format!("permission denied: it takes the role {needed}, and \"{name}\" has {role}")))
-            }
-            None => Err(SqlState::UNAUTHENTICATED.error(format!("user \"{name}\" has been dropped"))),
-        }
-    }
-}
 
 /// What a client has to meet, to get its login.
 pub struct Challenge {
@@ -110,18 +63,19 @@ impl Gate {
         Self { cluster, is_closed }
     }
 
-    /// None if the cluster is open. While that can't be learnt, one that was open is taken to be so still: a client can
-    /// then connect to a recovering cluster, and if this is wrong its statements are refused.
+    /// Whether the cluster has no users, for all that this worker knows.
+    pub fn may_be_open(&self) -> bool {
+        !self.is_closed.load(Relaxed)
+    }
+
+    /// None if the cluster is open.
     pub async fn challenge(&self, name: &str) -> Result<Option<Challenge>> {
-        let snapshot = match self.is_closed.load(Relaxed) {
-            true => self.cluster.snapshot().await?,
-            false => match timeout(OPEN_PATIENCE, self.cluster.snapshot()).await {
-                Ok(Ok(snapshot)) if !snapshot.catalog().users().is_empty() => snapshot,
-                _ => return Ok(None),
-            },
-        };
-        self.is_closed.store(true, Relaxed);
+        let snapshot = self.cluster.snapshot().await?;
         let users = snapshot.catalog().users();
+        if users.is_empty() && self.may_be_open() {
+            return Ok(None);
+        }
+        self.is_closed.store(true, Relaxed);
         let any = users.values().next().ok_or_else(|| SqlState::UNAVAILABLE.error("the cluster is still starting"))?;
         let user = users.get(name);
         let verifier = user.map_or_else(|| any.verifier.decoy(name), |user| user.verifier.clone());
@@ -152,7 +106,7 @@ fn credentials(headers: &HeaderMap) -> Option<(String, String)> {
     text.split_once(':').map(|(name, password)| (name.into(), password.into()))
 }
 
-fn missing() -> Error {
+pub fn missing() -> Error {
     SqlState::UNAUTHENTICATED.error("this cluster needs a user's name and password")
 }
 

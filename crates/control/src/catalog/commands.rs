@@ -7,7 +7,7 @@ use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, Vie
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::source::{Slot, SourceState, rejects_of};
 use seamline_core::subscription::Retention;
-use seamline_core::user::{Role, User, UserChange};
+use seamline_core::user::{Login, Role, User, UserChange};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
 use super::{alter, size, validate};
@@ -92,7 +92,12 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                 Outcome::default(),
             ))
         }
-        Command::Bound(binding, command) => binding.check(catalog).and_then(|()| decide(catalog, *command)),
+        Command::Bound(binding, command) => {
+            binding.check(catalog)?;
+            let (definitions, outcome) = decide(catalog, *command)?;
+            binding.login().map_or(Ok(()), |login| check_may_drop(catalog, login, &definitions))?;
+            Ok((definitions, outcome))
+        }
         Command::Fenced(_, command) => decide(catalog, *command),
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
@@ -153,6 +158,18 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
     }
+}
+
+/// Fails unless the client may drop all that `definitions` do, which by a cascade is more than it has named.
+fn check_may_drop(catalog: &Catalog, login: &Login, definitions: &[Definition]) -> Result<()> {
+    let dropped =
+        definitions.iter().filter_map(|it| if let Definition::Drop(id) = it { catalog.get(*id) } else { None });
+    dropped.filter(|it| !it.is_staging).try_for_each(|relation| {
+        let explain = |error: Error| {
+            error.state.error(format!("cannot drop {} {}: {}", relation.noun(), relation.name, error.message))
+        };
+        login.require(catalog, Role::to_define(relation.noun())).map_err(explain)
+    })
 }
 
 /// Puts each view that a commit has had whole in the place of the one that it replaces. Until then it may yet be

@@ -144,7 +144,14 @@ pub enum Command {
 impl Command {
     /// The same command, on condition that `binding` holds. One that changes nothing needs no condition.
     pub fn bound(self, binding: Binding) -> Self {
-        if let Self::Flush | Self::HoldCommits(_) = self { self } else { Self::Bound(binding, Box::new(self)) }
+        match self {
+            Self::Flush | Self::HoldCommits(_) => self,
+            Self::Bound(mut first, command) => {
+                first.merge(binding);
+                Self::Bound(first, command)
+            }
+            _ => Self::Bound(binding, Box::new(self)),
+        }
     }
 
     /// The command within any binding.
@@ -185,25 +192,20 @@ impl Command {
         }
     }
 
-    /// The least role with which `user` may ask for it. A view can be built again, which a table can't.
+    /// The least role with which `user` may ask for it.
     pub fn role(&self, user: &str) -> Role {
         match self {
             Self::Flush | Self::Retain(..) => Role::Reader,
             Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
-            Self::Create { relation, .. } if !matches!(relation.noun(), Noun::Table | Noun::Sink) => Role::Writer,
-            Self::Drop { noun: Noun::Table | Noun::Sink, .. } | Self::Rename { noun: Noun::Table | Noun::Sink, .. } => {
-                Role::Admin
-            }
+            Self::Create { relation, .. } => Role::to_define(relation.noun()),
+            Self::Drop { noun, .. } | Self::Rename { noun, .. } => Role::to_define(*noun),
             Self::Bound(_, command) => command.role(user),
             Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
-            Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
-                Role::Writer
-            }
+            Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,
             Self::AdvanceSerial { .. } | Self::Refresh(_) | Self::Truncate(_) | Self::Stage(_) | Self::Load { .. } => {
                 Role::Writer
             }
-            Self::Create { .. }
-            | Self::AlterTable { .. }
+            Self::AlterTable { .. }
             | Self::SetExpiry(..)
             | Self::CreateSchema { .. }
             | Self::DropSchema { .. }

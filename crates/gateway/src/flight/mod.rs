@@ -8,6 +8,7 @@
 mod decode;
 mod mapping;
 mod messages;
+mod turnstile;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -28,22 +29,22 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
+use seamline_core::binding::Binding;
 use seamline_core::catalog::name;
 use seamline_core::cluster::{Acknowledgement, Cluster};
-use seamline_core::user::Role;
+use seamline_core::user::{Login, Role};
 use seamline_core::{Error, Result, SqlState};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status, Streaming};
 
 use self::decode::{Batch, Decoder};
 use self::messages::{Budget, Messages};
+use self::turnstile::Turnstile;
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::joined;
-use crate::login::Login;
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 
 /// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
@@ -52,12 +53,11 @@ const MAX_UNACKNOWLEDGED: usize = 1 << 18;
 const MAX_GROUP: (usize, usize) = (256, 1 << 20);
 /// gRPC clients put all their streams on one connection, where those that are held back must not starve the rest.
 const MAX_STREAMS: u32 = 256;
-const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// The most that a batch's columns may take, as sent and once unpacked.
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_PRODUCER_NAME_BYTES: usize = 1024;
-/// How long a stream may outlast its user's right to write.
-const RECHECK_EVERY: Duration = Duration::from_secs(5);
+/// How long an idle stream may outlast its user's right to write.
+const RECHECK_EVERY: Duration = Duration::from_secs(4);
 /// Ends the connection of a producer that has vanished, within twice this.
 const PING_EVERY: Duration = Duration::from_secs(300);
 
@@ -72,15 +72,15 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, budget:
     let Ok(socket) = tls.secure(socket).await else { return };
     let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
     let ingest = TowerToHyperService::new(ingest);
-    let is_known = CancellationToken::new();
+    let turnstile = Turnstile::default();
     let service = service_fn(|mut call: hyper::Request<Incoming>| {
-        let (gateway, budget, ingest, is_known) = (gateway.clone(), budget.clone(), ingest.clone(), is_known.clone());
+        let (gateway, budget, ingest, turn) = (gateway.clone(), budget.clone(), ingest.clone(), turnstile.enter());
         async move {
             match gateway.gate.admit(call.headers()).await {
                 Ok(login) => call.extensions_mut().insert(login),
                 Err(error) => return Ok(status_of(error).into_http()),
             };
-            is_known.cancel();
+            turn.pass();
             let mut call = call.map(Body::new);
             if call.uri().path().ends_with("/DoPut") {
                 let messages = Messages::new(budget, std::mem::take(call.body_mut()));
@@ -96,11 +96,10 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, budget:
         .initial_stream_window_size(budget.window_bytes)
         .initial_connection_window_size(budget.window_bytes * MAX_STREAMS)
         .max_concurrent_streams(MAX_STREAMS)
-        .max_frame_size(MAX_FRAME_BYTES)
-        .serve_connection(TokioIo::new(socket), service);
+        .serve_connection(TokioIo::new(turnstile.guard(socket)), service);
     tokio::select! {
         _ = connection => {}
-        Some(()) = is_known.run_until_cancelled(sleep(LOGIN_TIMEOUT)) => {}
+        Err(_) = timeout(LOGIN_TIMEOUT, turnstile.passed()) => {}
     }
 }
 
@@ -130,10 +129,12 @@ async fn receive(
         let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
         while let Some(first) = batches.front().map(|batch| batch.offset) {
             let group = batches.iter().zip(first..).take_while(|(batch, offset)| batch.offset == *offset);
-            let mut admitted = producer.send_all(group.map(|(batch, offset)| (offset, batch.put.clone())).collect());
+            let mut group = Vec::from_iter(group.map(|(batch, offset)| (offset, batch.put.clone())));
+            group.iter_mut().for_each(|(_, put)| put.binding.merge(Binding::to_role(login, Role::Writer)));
+            let mut admitted = producer.send_all(group);
             while let Some(acknowledgement) = admitted.next().await {
                 if acknowledgement.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) {
-                    remap(cluster, &mut decoder, &mut batches).await?;
+                    remap(cluster, login, &mut decoder, &mut batches).await?;
                     break;
                 }
                 let Batch { offset, put, .. } = batches.pop_front().expect("one for each answer");
@@ -151,8 +152,14 @@ async fn receive(
 }
 
 /// Makes the writes of `batches` anew, as the binding of the first no longer holds.
-async fn remap(cluster: &dyn Cluster, decoder: &mut Decoder, batches: &mut VecDeque<Batch>) -> Result<()> {
+async fn remap(
+    cluster: &dyn Cluster,
+    login: &Login,
+    decoder: &mut Decoder,
+    batches: &mut VecDeque<Batch>,
+) -> Result<()> {
     let (epoch, catalog) = cluster.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
+    login.require(&catalog, Role::Writer)?;
     if !decoder.rebind(&catalog)? {
         // The change is yet to be committed.
         let _ = timeout(RECHECK_EVERY, cluster.commit_after(epoch)).await;

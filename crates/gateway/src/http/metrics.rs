@@ -18,9 +18,8 @@ use seamline_core::user::Role;
 use seamline_sql::{rejected, unreadable};
 use tokio::time::timeout;
 
-use super::{PROBE_TIMEOUT, Refusal, Site, refusal};
+use super::{Admitted, PROBE_TIMEOUT, Refusal, Site, refusal};
 use crate::counters::COUNTERS;
-use crate::login::Login;
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Throughput is measured over the commits of this long.
@@ -28,7 +27,10 @@ const RECENT: Duration = Duration::from_secs(10);
 
 type Labels = Vec<(&'static str, String)>;
 
-pub(super) async fn scrape(State(site): State<Arc<Site>>, login: Login) -> Result<impl IntoResponse, Refusal> {
+pub(super) async fn scrape(
+    State(site): State<Arc<Site>>,
+    Admitted(login): Admitted,
+) -> Result<impl IntoResponse, Refusal> {
     let (cluster, mut metrics) = (&site.gateway.cluster, Metrics(Registry::default()));
     metrics.of_process();
     metrics.of_caches(cluster.cache_stats());

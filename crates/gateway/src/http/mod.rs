@@ -25,16 +25,16 @@ use futures::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use seamline_core::user::Login;
 use seamline_core::{Error, Result, SqlState};
 use tokio::time::timeout;
 
 use crate::gateway::Gateway;
-use crate::login::Login;
 use crate::port::Port;
 
 /// A probe or a scraper should hear "no" before its own patience ends.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_HEAD_BYTES: usize = 64 << 10;
+const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_BODY_BYTES: usize = 1 << 20;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
@@ -127,8 +127,10 @@ fn refusal(error: Error) -> Refusal {
     (status, error.message + "\n")
 }
 
-/// A handler that takes a login is reached only by those who have one.
-impl FromRequestParts<Arc<Site>> for Login {
+/// A handler that takes this is reached only by those who have a login.
+struct Admitted(Login);
+
+impl FromRequestParts<Arc<Site>> for Admitted {
     type Rejection = Refusal;
 
     async fn from_request_parts(Parts { headers, .. }: &mut Parts, site: &Arc<Site>) -> Result<Self, Refusal> {
@@ -138,12 +140,12 @@ impl FromRequestParts<Arc<Site>> for Login {
             return Err(refusal(SqlState::FORBIDDEN.error("pages from elsewhere can't use this node")));
         }
         match site.gateway.gate.admit(headers).await.map_err(refusal)? {
-            Self::Anonymous if !site.goes_by(host) => {
+            Login::Anonymous if !site.goes_by(host) => {
                 let message =
                     format!("a cluster without users answers only to an IP address, localhost or {}", site.host);
                 Err(refusal(SqlState::FORBIDDEN.error(message)))
             }
-            login => Ok(login),
+            login => Ok(Self(login)),
         }
     }
 }

@@ -11,9 +11,8 @@ use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::{Refusal, Site, refusal, text};
+use super::{Admitted, Refusal, Site, refusal, text};
 use crate::guard::compute;
-use crate::login::Login;
 use crate::session::{Block, Interrupt, Response, Rows, Session, Settings, counted};
 
 const JSON: &str = "application/json";
@@ -55,7 +54,7 @@ struct Failure {
 
 pub(super) async fn run(
     State(site): State<Arc<Site>>,
-    login: Login,
+    Admitted(login): Admitted,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<impl IntoResponse, Refusal> {

@@ -8,21 +8,24 @@ mod wire;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pgwire::messages::response::{GssEncResponse, SslResponse};
 use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
+use seamline_core::user::Login;
 use seamline_core::{Result, SqlState};
 use tokio::time::timeout;
 
 use self::connection::Connection;
 use self::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
-use crate::login::Login;
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 use crate::registry::Registry;
 use crate::session::{Notice, Settings, WARNING};
 
+/// How long a connection waits to learn whether the cluster is open.
+const OPEN_PATIENCE: Duration = Duration::from_millis(500);
 const INVALID_AUTHORIZATION: SqlState = SqlState::new("28000");
 const OPEN: &str = "this cluster has no users, so anyone on its network is an admin: CREATE USER closes it, and so does \
     starting its workers with --admin-password-file";
@@ -41,6 +44,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, is_exposed: bool, gateway: Arc
             Ok::<_, Failure>((log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?))
         });
         let (login, settings) = greeted.await.map_err(|_| Failure::Disconnected)??;
+        let (gate, login) = (login.is_none().then_some(&gateway.gate), login.unwrap_or(Login::Anonymous));
         let registration = gateway.sessions.register(login.name())?;
         wire.welcome();
         wire.send(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret())));
@@ -50,7 +54,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, is_exposed: bool, gateway: Arc
         tokio::select! {
             biased;
             error = registration.terminated() => Err(Failure::Fatal(error)),
-            served = Connection::new(&mut wire, &gateway, login, settings, registration).serve() => served,
+            served = Connection::new(&mut wire, &gateway, login, settings, registration).serve(gate) => served,
         }
     };
     if let Err(Failure::Fatal(error) | Failure::Statement(error, _)) = served.await {
@@ -94,10 +98,19 @@ async fn greet(wire: &mut Wire, tls: &Tls, registry: &Registry) -> Result<Startu
     }
 }
 
-async fn log_in(wire: &mut Wire, gateway: &Gateway, startup: &Startup) -> Result<Login, Failure> {
-    match gateway.gate.challenge(startup.parameters.get("user").map_or("", String::as_str)).await? {
-        Some(challenge) => scram::authenticate(wire, challenge).await,
-        None => Ok(Login::Anonymous),
+/// None if the cluster may be open, but doesn't say so soon. The client is then connected without being let in, as drivers
+/// try a statement again more readily than a connection.
+async fn log_in(wire: &mut Wire, gateway: &Gateway, startup: &Startup) -> Result<Option<Login>, Failure> {
+    let asking = gateway.gate.challenge(startup.parameters.get("user").map_or("", String::as_str));
+    let challenge = if gateway.gate.may_be_open() {
+        let Ok(Ok(challenge)) = timeout(OPEN_PATIENCE, asking).await else { return Ok(None) };
+        challenge
+    } else {
+        asking.await?
+    };
+    match challenge {
+        Some(challenge) => scram::authenticate(wire, challenge).await.map(Some),
+        None => Ok(Some(Login::Anonymous)),
     }
 }
 

@@ -101,13 +101,41 @@ impl Wire {
             if let Some(message) = self.buffered()? {
                 return Ok(message);
             }
-            self.input.reserve(READ_BYTES);
-            if !self.ahead.is_empty() {
-                self.input.unsplit(std::mem::take(&mut self.ahead));
-            } else if !matches!(self.socket.read_buf(&mut self.input).await, Ok(1..)) {
-                return Err(Failure::Disconnected);
+            self.read().await?;
+        }
+    }
+
+    async fn read(&mut self) -> Result<(), Failure> {
+        self.input.reserve(READ_BYTES);
+        if !self.ahead.is_empty() {
+            self.input.unsplit(std::mem::take(&mut self.ahead));
+        } else if !matches!(self.socket.read_buf(&mut self.input).await, Ok(1..)) {
+            return Err(Failure::Disconnected);
+        }
+        self.last_heard = Instant::now();
+        Ok(())
+    }
+
+    /// Waits until the next message has begun to arrive.
+    pub async fn await_input(&mut self) -> Result<(), Failure> {
+        if self.input.is_empty() { self.read().await } else { Ok(()) }
+    }
+
+    /// Discards messages through the next `Query` or `Sync`, as they arrive and without holding any.
+    pub async fn skip_request(&mut self) -> Result<(), Failure> {
+        loop {
+            while self.input.len() < 5 {
+                self.read().await?;
             }
-            self.last_heard = Instant::now();
+            let (kind, mut left) = (self.input.get_u8(), (self.input.get_u32() as usize).saturating_sub(4));
+            while left > self.input.len() {
+                left -= self.input.split().len();
+                self.read().await?;
+            }
+            self.input.advance(left);
+            if matches!(kind, b'Q' | b'S') {
+                return Ok(());
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringArray};
 use futures::{StreamExt, stream};
+use seamline_core::user::Role;
 use seamline_core::{Result, SqlState, ipc};
 use seamline_sql::{Control, Field, Type};
 
@@ -25,6 +26,7 @@ impl Session {
                 self.cursors.close(None)?;
             }
             Control::Fetch { ref cursor, count, ref timeout } => {
+                interrupt.guard(self.confirm(Role::Reader)).await?;
                 return self.cursors.fetch(cursor, count, timeout.as_deref()).map(Response::Rows);
             }
             Control::Close(ref cursor) => self.cursors.close(cursor.as_deref())?,

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use seamline_core::cluster::{SessionStatus, Signal};
 use seamline_core::ipc::batch_of;
 use seamline_core::user::Role;
-use seamline_core::{Catalog, Result, SqlState};
+use seamline_core::{Result, SqlState};
 use seamline_sql::Effect;
 
 use super::{Session, WARNING};
@@ -22,12 +22,7 @@ type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 impl Session {
     /// The same rows, with the result of each of `effects` in place of its arguments, in the column at that index.
-    pub(super) async fn run_effects(
-        &mut self,
-        mut batches: Batches,
-        effects: &[(usize, Effect)],
-        catalog: &Catalog,
-    ) -> Result<Batches> {
+    pub(super) async fn run_effects(&mut self, mut batches: Batches, effects: &[(usize, Effect)]) -> Result<Batches> {
         let (mut all, mut bytes) = (Vec::new(), 0);
         while let Some(batch) = batches.try_next().await? {
             bytes += batch.get_array_memory_size();
@@ -44,7 +39,7 @@ impl Session {
                 let mut results = Vec::new();
                 for row in 0..batch.num_rows() {
                     let arguments = Effect::arguments(&columns[index], row)?;
-                    results.push(self.run_effect(effect, &arguments, &sessions, catalog).await?);
+                    results.push(self.run_effect(effect, &arguments, &sessions).await?);
                 }
                 let results = effect.result_type().parse(results.iter().map(Option::as_deref));
                 columns[index] = results.map_err(|(_, error)| error)?;
@@ -60,7 +55,6 @@ impl Session {
         effect: Effect,
         arguments: &[Option<String>],
         sessions: &[SessionStatus],
-        catalog: &Catalog,
     ) -> Result<Option<String>> {
         Ok(Some(match (effect, arguments) {
             (Effect::SetConfig, [Some(name), value, is_local]) => {
@@ -75,7 +69,7 @@ impl Session {
             (Effect::Signal(signal), [Some(pid)]) => {
                 let target = sessions.iter().find(|session| session.pid.to_string() == *pid);
                 let is_sent = match target {
-                    Some(target) => self.signal(target, signal, catalog).await?,
+                    Some(target) => self.signal(target, signal).await?,
                     None => false,
                 };
                 if !is_sent {
@@ -87,9 +81,9 @@ impl Session {
         }))
     }
 
-    async fn signal(&mut self, target: &SessionStatus, signal: Signal, catalog: &Catalog) -> Result<bool> {
+    async fn signal(&mut self, target: &SessionStatus, signal: Signal) -> Result<bool> {
         if target.user != self.login.name() {
-            self.login.require(catalog, Role::Admin)?;
+            self.confirm(Role::Admin).await?;
         }
         self.cluster.signal(target, signal).await
     }

@@ -13,7 +13,6 @@ use futures::{TryStreamExt, stream};
 use seamline_control::{catalog_size, try_out};
 use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read};
-use seamline_core::user::Role;
 use seamline_core::write::{Action, Edit, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState};
 use seamline_sql::{Claim, Parsed, Statement};
@@ -31,8 +30,6 @@ pub enum Change {
 #[derive(Default)]
 pub struct Held {
     pub changes: Vec<Change>,
-    /// The most that any of them takes.
-    pub role: Option<Role>,
     bytes: usize,
     claim: Claim,
     draft: Option<Draft>,
@@ -192,10 +189,6 @@ impl Session {
             return Ok(());
         }
         let catalog = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
-        // Or else an admin could keep a `CREATE USER` at hand, for the day that it is dropped.
-        if let Some(role) = held.role {
-            self.login.require(&catalog, role)?;
-        }
         match held.merged(&catalog)? {
             Change::Write(write) => self.write(write, held.claim, 1, interrupt).await.map(drop),
             Change::Command(command) => self.command(command, interrupt).await.map(drop),

@@ -26,7 +26,7 @@ use seamline_connectors::Vault;
 use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
-use seamline_core::user::Role;
+use seamline_core::user::{Login, Role};
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{
@@ -47,7 +47,6 @@ use self::transaction::{Pin, Transaction};
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::{compute, joined};
-use crate::login::Login;
 use crate::progress::Progress;
 use crate::registry::Registration;
 
@@ -165,9 +164,14 @@ impl Session {
         });
     }
 
-    /// Must be called before more is read from the client, who may by then know of newer commits.
+    /// Must be called before any wait for the client, to read or to write. There may be newer commits afterwards.
     pub fn await_client(&mut self) {
         self.recent = None;
+    }
+
+    /// Fails unless the client has `role` as of the latest commit. For what goes on reading an earlier one.
+    pub async fn confirm(&mut self, role: Role) -> Result<()> {
+        self.login.require(self.cluster.snapshot().await?.catalog(), role)
     }
 
     /// The types of a statement's parameters and results.
@@ -212,6 +216,7 @@ impl Session {
         let tag = parsed.tag();
         self.admit(parsed)?;
         if let Some(control) = parsed.control() {
+            self.recent = None;
             return self.control(control, tag, interrupt).await;
         }
         let (Planned { statement, binding, bytes: plan_bytes }, snapshot) =
@@ -320,11 +325,10 @@ impl Session {
             }
             _ => unreachable!("nothing else returns rows"),
         };
-        let (fields, effects, catalog) =
-            (query.fields().to_vec(), query.effects().to_vec(), snapshot.catalog().clone());
+        let (fields, effects) = (query.fields().to_vec(), query.effects().to_vec());
         let mut batches = interrupt.guard(self.evaluate(query.run(self.cluster.clone(), snapshot))).await?;
         if !effects.is_empty() {
-            batches = interrupt.guard(self.run_effects(batches, &effects, &catalog)).await?;
+            batches = interrupt.guard(self.run_effects(batches, &effects)).await?;
         }
         let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
         Ok(Rows::new(fields, batches, expires))
@@ -356,7 +360,7 @@ impl Session {
             drop(claim);
             return interrupt.guard(self.hold(write)).await;
         }
-        let cluster = self.cluster.clone();
+        let (cluster, write) = (self.cluster.clone(), write.bound(Binding::to_role(&self.login, Role::Writer)));
         self.apply(async move { cluster.write(write).await }, statements, interrupt).await
     }
 
@@ -424,7 +428,8 @@ impl Session {
 
     async fn snapshot(&mut self) -> Result<Arc<dyn Snapshot>> {
         if let Some(pin) = &self.transaction().pin {
-            return pin.snapshot();
+            let pinned = pin.snapshot()?;
+            return self.confirm(Role::Reader).await.map(|()| pinned);
         }
         let snapshot = match self.recent.take() {
             Some(recent) => recent,
@@ -442,9 +447,6 @@ impl Session {
         COUNTERS.statements.inc();
         let ((planned, snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
         self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
-        let role = planned.statement.role(self.login.name());
-        let held = &mut self.transaction().held;
-        held.role = held.role.max(Some(role));
         if !planned.statement.only_reads() {
             self.transaction().allow_write(tag)?;
         }
@@ -480,7 +482,8 @@ impl Session {
         let outcome = if let Command::Flush = command {
             interrupt.guard(self.cluster.command(command)).await?
         } else {
-            let cluster = self.cluster.clone();
+            let rights = Binding::to_role(&self.login, command.role(self.login.name()));
+            let (cluster, command) = (self.cluster.clone(), command.bound(rights));
             self.apply(async move { cluster.command(command).await }, 1, interrupt).await?
         };
         outcome.notices.into_iter().for_each(|notice| self.notice(notice));

@@ -17,13 +17,12 @@ use futures::{StreamExt, TryStreamExt};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::subscription::{News, Retention};
-use seamline_core::user::Role;
+use seamline_core::user::{Login, Role};
 use seamline_core::{Catalog, Changes, Epoch, RelationId, Result, SqlState, ipc};
 use seamline_sql::{Field, Subscription};
 use tokio::time::timeout;
 
 use super::{Rows, Session};
-use crate::login::Login;
 
 /// A worker that is cut off hears of no commits, so after this long it asks the log.
 const QUIET: Duration = Duration::from_secs(5);

@@ -13,6 +13,7 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::EmptyQueryResponse;
 use seamline_core::memory::{Reservation, metered};
+use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Control, Description, Field, Parsed, Type};
 
@@ -208,7 +209,11 @@ impl Connection<'_> {
                 None
             }
             (Some(parsed), Progress::Bound(parameters)) => self.start(parsed, parameters, &interrupt).await?,
-            (_, Progress::Fetching(rows)) => self.settle().await.map(|()| Some(rows))?,
+            (_, Progress::Fetching(rows)) => {
+                self.settle().await?;
+                interrupt.guard(self.session.confirm(Role::Reader)).await?;
+                Some(rows)
+            }
             (_, Progress::Done) => return Err(SqlState::NOT_READY.error(format!("portal \"{name}\" has run")).into()),
         };
         let mut progress = Progress::Done;

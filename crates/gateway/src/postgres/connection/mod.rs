@@ -19,6 +19,7 @@ use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use seamline_core::memory::measured;
+use seamline_core::user::Login;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Result, SqlState};
 use seamline_sql::{Claim, CopyIn, Parsed};
@@ -31,7 +32,7 @@ use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
 use crate::guard::{compute, panicked};
-use crate::login::Login;
+use crate::login::{self, Gate};
 use crate::registry::Registration;
 use crate::session::{Block, Interrupt, MAX_REPLANS, Notice, Parameter, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
@@ -100,8 +101,12 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub async fn serve(mut self) -> Result<(), Failure> {
+    /// Serves the client. If the `gate` has yet to let it in, no request is read until it has.
+    pub async fn serve(mut self, gate: Option<&Gate>) -> Result<(), Failure> {
         self.end_request().await?;
+        if let Some(gate) = gate {
+            self.await_admission(gate).await?;
+        }
         loop {
             let message = match self.wire.buffered()? {
                 Some(message) => message,
@@ -127,6 +132,7 @@ impl<'a> Connection<'a> {
             }
             if flushes || handled.is_err() || self.wire.is_full() {
                 let settled = self.settle().await.map_err(Failure::from);
+                self.session.await_client();
                 self.send_notices();
                 if let Err(Failure::Statement(error, place)) = settled.and(handled) {
                     let detail = self.session.fail(&error);
@@ -135,6 +141,21 @@ impl<'a> Connection<'a> {
                 }
                 if ends_request { self.end_request().await? } else { self.wire.flush().await? }
             }
+        }
+    }
+
+    /// Answers each request with the reason why the cluster isn't known to be open, until it is.
+    async fn await_admission(&mut self, gate: &Gate) -> Result<(), Failure> {
+        loop {
+            self.wire.await_input().await?;
+            match gate.challenge("").await {
+                Ok(None) => return Ok(()),
+                Ok(Some(_)) => return Err(Failure::Fatal(login::missing())),
+                Err(error) => self.wire.send_error(error, None, None),
+            }
+            self.wire.flush().await?;
+            self.wire.skip_request().await?;
+            self.end_request().await?;
         }
     }
 
