@@ -76,9 +76,9 @@ def address(url):
 
 def drained(connection):
     """All that comes until the other end closes."""
-    received = b""
+    received = bytearray()
     with contextlib.suppress(ConnectionResetError, ssl.SSLError):
-        while data := connection.recv(4096):
+        while data := connection.recv(1 << 20):
             received += data
     return received
 
@@ -389,8 +389,8 @@ def test_peers_need_tls_and_the_secret(locked, keys, tmp_path):
             assert b"SNET" not in drained(plain)
         with socket.create_connection(address(node.peer)) as plain:
             secure = ssl.create_default_context(cafile=keys.ca).wrap_socket(plain, server_hostname="127.0.0.1")
-            version = secure.recv(24)[:8]
-            secure.sendall(version + os.urandom(16 + 32))
+            greeting = secure.recv(4096)
+            secure.sendall(greeting[:8] + os.urandom(len(greeting) - 8 + 32))
             assert drained(secure) == bytes(32), "a stranger gets no proof to guess the secret from"
 
     other, strangers = Keys(tmp_path / "other"), []
