@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::catalog::{Expiry, Relation};
-use crate::user::{Login, Role};
+use crate::login::Login;
+use crate::user::Role;
 use crate::{Catalog, RelationId, Result, SqlState};
 
 /// One thing that was so in the catalog that a statement was bound against.

@@ -17,6 +17,7 @@ pub mod expr;
 pub mod index;
 pub mod inlet;
 pub mod ipc;
+pub mod login;
 pub mod memory;
 pub mod plan;
 pub mod seed;

@@ -12,61 +12,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
-use crate::catalog::Noun;
-use crate::{Catalog, Result, SqlState};
-
-/// The user that a node's own password file is for, and the name of all clients of an open cluster.
-pub const FIRST_ADMIN: &str = "seamline";
-
 /// PostgreSQL's number. Flight and HTTP pay it for each call, which takes about a millisecond.
 const ITERATIONS: u32 = 4096;
 const MAX_ITERATIONS: u32 = 1_000_000;
-
-/// A client that has been let in.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Login {
-    /// Without a password, by a cluster that was open.
-    Anonymous,
-    /// With a user's password.
-    User {
-        /// The user's name.
-        name: String,
-        /// Its [`User::id`].
-        id: u64,
-    },
-}
-
-impl Login {
-    /// The name that it goes by.
-    pub fn name(&self) -> &str {
-        match self {
-            Self::Anonymous => FIRST_ADMIN,
-            Self::User { name, .. } => name,
-        }
-    }
-
-    /// Fails unless it has the `needed` role in `catalog`.
-    pub fn require(&self, catalog: &Catalog, needed: Role) -> Result<()> {
-        let (name, id) = match self {
-            Self::Anonymous if catalog.users().is_empty() => return Ok(()),
-            Self::Anonymous => {
-                return Err(
-                    SqlState::UNAUTHENTICATED.error("this cluster has users now: connect again, as one of them")
-                );
-            }
-            Self::User { name, id } => (name, *id),
-        };
-        match catalog.users().get(name).filter(|user| user.id == id) {
-            Some(user) if user.role >= needed => Ok(()),
-            Some(user) => {
-                let (needed, role) = (needed.name(), user.role.name());
-                Err(SqlState::FORBIDDEN
-                    .error(format!("permission denied: it takes the role {needed}, and \"{name}\" has {role}")))
-            }
-            None => Err(SqlState::UNAUTHENTICATED.error(format!("user \"{name}\" has been dropped"))),
-        }
-    }
-}
 
 /// What a user may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,11 +30,6 @@ pub enum Role {
 impl Role {
     /// All of them.
     pub const ALL: [Self; 3] = [Self::Reader, Self::Writer, Self::Admin];
-
-    /// The least that may create, rename or drop such a relation. A view can be built again, which a table or a sink can't.
-    pub fn to_define(noun: Noun) -> Self {
-        if matches!(noun, Noun::Table | Noun::Sink) { Self::Admin } else { Self::Writer }
-    }
 
     /// As it is written in SQL.
     pub fn name(self) -> &'static str {

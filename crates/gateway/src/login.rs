@@ -11,7 +11,8 @@ use base64::prelude::BASE64_STANDARD_NO_PAD;
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
 use seamline_core::cluster::{Cluster, Command};
-use seamline_core::user::{FIRST_ADMIN, Login, Role, User, UserChange, Verifier};
+use seamline_core::login::{FIRST_ADMIN, Login};
+use seamline_core::user::{Role, User, UserChange, Verifier};
 use seamline_core::{Error, Result, SqlState};
 use tokio::time::sleep;
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, ViewState, name};
 use seamline_core::cluster::{Command, Outcome};
+use seamline_core::login::Login;
 use seamline_core::source::{Slot, SourceState, rejects_of};
 use seamline_core::subscription::Retention;
-use seamline_core::user::{Login, Role, User, UserChange};
+use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
 use super::{alter, size, validate};
@@ -168,7 +169,7 @@ fn check_may_drop(catalog: &Catalog, login: &Login, definitions: &[Definition]) 
         let explain = |error: Error| {
             error.state.error(format!("cannot drop {} {}: {}", relation.noun(), relation.name, error.message))
         };
-        login.require(catalog, Role::to_define(relation.noun())).map_err(explain)
+        login.require(catalog, relation.noun().role()).map_err(explain)
     })
 }
 

@@ -12,6 +12,7 @@ use crate::RelationId;
 use crate::index::Index;
 use crate::plan::Plan;
 use crate::source::{Sink, Source, SourceState};
+use crate::user::Role;
 
 /// A column of a table or a view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +87,13 @@ pub enum Noun {
     Index,
     /// `SINK`.
     Sink,
+}
+
+impl Noun {
+    /// The least role that may create, rename or drop one. A view can be built again, which a table or a sink can't.
+    pub fn role(self) -> Role {
+        if matches!(self, Self::Table | Self::Sink) { Role::Admin } else { Role::Writer }
+    }
 }
 
 impl fmt::Display for Noun {

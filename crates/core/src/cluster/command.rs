@@ -197,8 +197,8 @@ impl Command {
         match self {
             Self::Flush | Self::Retain(..) => Role::Reader,
             Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
-            Self::Create { relation, .. } => Role::to_define(relation.noun()),
-            Self::Drop { noun, .. } | Self::Rename { noun, .. } => Role::to_define(*noun),
+            Self::Create { relation, .. } => relation.noun().role(),
+            Self::Drop { noun, .. } | Self::Rename { noun, .. } => noun.role(),
             Self::Bound(_, command) => command.role(user),
             Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
             Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,

@@ -25,7 +25,7 @@ use futures::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use seamline_core::user::Login;
+use seamline_core::login::Login;
 use seamline_core::{Error, Result, SqlState};
 use tokio::time::timeout;
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use pgwire::messages::response::{GssEncResponse, SslResponse};
 use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
-use seamline_core::user::Login;
+use seamline_core::login::Login;
 use seamline_core::{Result, SqlState};
 use tokio::time::timeout;
 

@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
 use pgwire::messages::startup::{Authentication, PasswordMessageFamily};
-use seamline_core::user::Login;
+use seamline_core::login::Login;
 
 use super::wire::{Failure, Wire, violation};
 use crate::login::Challenge;

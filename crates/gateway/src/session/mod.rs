@@ -26,7 +26,8 @@ use seamline_connectors::Vault;
 use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
-use seamline_core::user::{Login, Role};
+use seamline_core::login::Login;
+use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{
