@@ -302,6 +302,23 @@ def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
             stream.await_offset(offset)
 
 
+@known_issue("a recovery can't go on without each manifest of the last commit", strict=False)
+def test_a_damaged_manifest_costs_no_more_than_what_it_lists(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int PRIMARY KEY)", "INSERT INTO harmed VALUES (1)")
+    cluster.pass_commits(3)
+    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
+    # The last that a worker names for a commit is its manifest, and the last one of all may not have been committed.
+    objects = (cluster.folder / "store/objects").glob("*-0-*[0-9]")
+    for manifest in sorted(objects, key=lambda path: [int(number) for number in re.findall(r"\d+", path.name)])[-2:]:
+        truncate(manifest)
+    shutil.rmtree(worker.dir)
+    worker.pid = cluster.spawn_node(worker.argv, worker.name).pid
+    cluster.nodes.append(worker)
+    assert_goes_through(15, cluster, "DROP TABLE IF EXISTS harmed")
+    assert_goes_through(15, cluster, "CREATE TABLE other (id int)")
+
+
 @pytest.fixture
 def small_disk():
     """A folder with room for 32 MiB."""

@@ -251,6 +251,30 @@ def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
         pulse.assert_fresh(60, [in_background(insert, range(500_000, 2_500_000), 2_000_000)])
 
 
+@known_issue("nothing commits while a TRUNCATE from upstream deletes its table's rows", strict=False)
+def test_a_truncation_upstream_leaves_unrelated_views_fresh(launch):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 4000000)")
+        cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE {hashed(8, 'id::text')} < '1'")
+        pulse = Pulse(cluster)
+        pulse.control()
+        upstream.sql("TRUNCATE t")
+        pulse.assert_fresh(30, [in_background(catch_up, cluster, upstream)])
+
+
+@known_issue("a DELETE or an UPDATE whose condition calls random() scans its table inside the epoch", strict=False)
+def test_deletions_at_random_from_a_large_table_leave_unrelated_views_fresh(launch):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    fill(cluster, "t", "id", range(8_000_000), step=500_000)
+    pulse = Pulse(cluster)
+    pulse.control()
+    delete = f"DELETE FROM t WHERE {hashed(1, '(id + random())::text')} < '0000'"
+    pulse.assert_fresh(30, [in_background(run_or_be_refused, cluster, delete) for _ in range(4)])
+
+
 # Through a join or a drain
 
 SCHEMA = pa.schema([("id", pa.int64()), ("v", pa.string())])

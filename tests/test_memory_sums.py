@@ -2,17 +2,14 @@
 
 import pytest
 
-from harness import in_background, known_issue, outcome
+from harness import in_background, known_issue, until
+from harness.kafka import Mock
+from harness.loads import run_or_be_refused
 from harness.memory import within_memory
 from test_memory import MEMORY_MIB, load
 
 #: A cluster as users have it, but for its size.
 SMALL = {"barrier_interval": "250ms", "partitions": 1024, "workers": 1, "memory": f"{MEMORY_MIB}MiB"}
-
-
-def run_or_be_refused(cluster, statement):
-    with cluster.connect() as connection:
-        assert outcome(connection, statement).sqlstate in {"53000", "53200", "54000", None}
 
 
 @known_issue("each view's output in an epoch has a limit, and their sum has none")
@@ -51,3 +48,15 @@ def test_backfills_on_many_threads_stay_within_memory(launch):
     with within_memory(cluster.workers[0], MEMORY_MIB):
         for creating in [in_background(run_or_be_refused, cluster, create) for create in creates]:
             creating.result()
+
+
+@known_issue("each Kafka table has a consumer on every worker, whose memory isn't counted", strict=False)
+def test_many_kafka_tables_stay_within_memory(launch):
+    cluster = launch(**SMALL)
+    with Mock() as broker, within_memory(cluster.workers[0], MEMORY_MIB):
+        broker.create("t", 4)
+        for table in range(60):
+            run_or_be_refused(cluster, f"CREATE TABLE t{table} (n int) {broker.source('t')}")
+        for partition in range(4):
+            broker.send("t", [{"n": 1, "ignored": "x" * 20_000}] * 2000, partition)
+        until(lambda: cluster.value("SELECT count(*) FROM t0") == 8000, "all have arrived")

@@ -6,9 +6,10 @@ import subprocess
 import sys
 
 import pytest
-from harness import refused, until
+from harness import known_issue, refused, until
 from harness.cluster import BINARY, patiently
 from harness.processes import spawn
+from harness.staleness import answers_within
 from shop import ORDERS, WITNESSES
 
 #: Ten billion pairs.
@@ -113,3 +114,19 @@ def test_a_backfill_competes_with_other_programs_that_fill_the_machine(launch):
         hog.kill()
         hog.wait()
     until(lambda: os.sched_getscheduler(background[0]) == os.SCHED_IDLE, "it is lowered again")
+
+
+@pytest.mark.timed
+@known_issue("a worker without privileges can't raise its background threads, which then get almost no time", strict=False)
+def test_a_backfill_competes_with_other_programs_without_privileges_too(launch):
+    cluster = launch(workers=2, threads=1)
+    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
+    worker.argv = ["setpriv", "--bounding-set=-sys_nice", *worker.argv] if os.geteuid() == 0 else worker.argv
+    cluster.revive(worker)
+    patiently(cluster.sql, "FLUSH")
+    load_hot_key(cluster, 1_000_000)
+    threads = [int(thread) for thread in os.listdir(f"/proc/{worker.pid}/task")]
+    hog = cluster.spawn_node([sys.executable, "-c", "while True: pass"], "hog")
+    for thread in [hog.pid, *threads]:
+        os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
+    assert answers_within(20, cluster, "CREATE MATERIALIZED VIEW v AS SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
