@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import subprocess
+import time
 
 import psycopg
 import pytest
@@ -15,6 +16,7 @@ from harness import Upstream, in_background, patiently, refused, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
+from harness.relay import Relay
 
 BIG = "(SELECT string_agg(md5(({} + i)::text), '') FROM generate_series(1, 300) i)"
 
@@ -353,16 +355,47 @@ def test_a_restart_of_upstream_has_no_table_copied_again(cluster, upstream):
 
 @pytest.mark.parametrize("encoding", ["SQL_ASCII", "WIN1252"])
 def test_a_byte_that_has_no_utf8_form_does_not_hold_up_the_whole_database_for_good(cluster, upstream, encoding):
-    """Its own table stops, if it still has the byte."""
+    """It is a value that its column can't hold, and no other table is disturbed."""
     upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app ENCODING '{encoding}' TEMPLATE template0")
+    upstream.url += "?client_encoding=UTF8"
     for name in ["t", "other"]:
-        mirror(cluster, upstream, name, "id int PRIMARY KEY, note text")
-    upstream.sql(r"INSERT INTO t VALUES (1, E'\x81'); DELETE FROM t", "INSERT INTO other VALUES (1)")
-    agree(cluster, upstream, "SELECT id FROM t", "SELECT id FROM other")
-    upstream.sql(r"INSERT INTO t VALUES (1, E'\x81')", "INSERT INTO other VALUES (2)")
-    assert "0x81" in await_error(cluster, "t", "stopped")
-    upstream.sql(r"INSERT INTO t VALUES (2, E'\x81')", "INSERT INTO other VALUES (3)")
-    agree(cluster, upstream, "SELECT id FROM other")
+        upstream.sql(f'CREATE TABLE {name} (id text PRIMARY KEY, "é" text, unfollowed text)')
+        cluster.sql(f"""CREATE TABLE {name} (id text PRIMARY KEY, "é" text) {upstream.source(name, url=upstream.url.split("?")[0])}""")
+    upstream.sql(r"INSERT INTO t VALUES ('1', E'\x81'), (E'\x8d', '€')", r"INSERT INTO other VALUES ('€', 'é', E'\x81')")
+    agree(cluster, upstream, 'SELECT id, "é" FROM other')
+    with refused("22000", "has no form in UTF-8"):
+        cluster.sql("SELECT * FROM t")
+    upstream.sql("""UPDATE t SET "é" = 'ß' WHERE id = '1'; DELETE FROM t WHERE id <> '1'""")
+    agree(cluster, upstream, 'SELECT id, "é" FROM t')
+    assert not cluster.logged("copied again")
+
+
+@pytest.mark.parametrize(
+    "encoding, change",
+    [("EUC_KR", r"INSERT INTO t (id, note) VALUES (1, E'\xfe\xfe')"), ("WIN1252", r"ALTER TYPE mood ADD VALUE E'\x81'")],
+    ids=["row", "label"],
+)
+def test_what_upstream_cannot_send_stops_only_its_own_table(cluster, upstream, encoding, change):
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app ENCODING '{encoding}' TEMPLATE template0")
+    upstream.sql("CREATE TYPE mood AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, note text, m mood)")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+    mirror(cluster, upstream, "other", "id int PRIMARY KEY")
+    upstream.sql(change, "INSERT INTO other VALUES (1)")
+    assert "UTF8" in await_error(cluster, "t", "stopped")
+    upstream.sql("INSERT INTO other VALUES (2)")
+    agree(cluster, upstream, "SELECT * FROM other")
+
+
+def test_a_stream_that_falls_silent_is_opened_anew(cluster, upstream):
+    """Neither end is told, and the other connections go on working."""
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    with Relay(upstream.port) as relay:
+        cluster.sql(f"CREATE TABLE t {upstream.source('t', url=upstream.url.replace(f'127.0.0.1:{upstream.port}', relay.address))}")
+        cut = time.monotonic()
+        # Only a replication stream has answers of the type `d`.
+        relay.drops = lambda connection, data, is_request: not is_request and connection.opened < cut and data[:1] == b"d"
+        upstream.sql("INSERT INTO t VALUES (1)")
+        agree(cluster, upstream, "SELECT * FROM t")
 
 
 def test_a_lock_on_a_table_that_has_stopped_holds_up_no_other(cluster, upstream):

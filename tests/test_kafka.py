@@ -162,24 +162,30 @@ UNAVAILABLE = "__debezium_unavailable_value"
 @pytest.mark.parametrize(
     "before, after, expected",
     [
-        (None, {"note": UNAVAILABLE}, None),
-        (None, {"list": [UNAVAILABLE]}, None),
-        (None, {"bytes": "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="}, None),
-        (None, {"numbers": list(UNAVAILABLE.encode())}, None),
+        (None, {"note": UNAVAILABLE}, (1, "long", 2)),
+        ({"id": 1}, {"id": 2, "note": UNAVAILABLE}, (2, "long", 2)),
+        (None, {"id": 2, "note": UNAVAILABLE}, None),
+        (None, {"list": [UNAVAILABLE]}, (1, None, 2)),
+        (None, {"bytes": "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="}, (1, None, 2)),
+        (None, {"numbers": list(UNAVAILABLE.encode())}, (1, None, 2)),
         ({"id": 1, "note": "long"}, {"note": UNAVAILABLE}, (1, "long", 2)),
         ({"id": 1, "note": "long"}, {"id": 2, "note": "long"}, (2, "long", 2)),
         ({"id": 1}, {"id": 2, "n": "no number"}, None),
     ],
-    ids=["text", "array", "bytes", "numbers", "known-value", "changed-key", "changed-key-rejected"],
+    ids=["text", "text-and-key", "unknown-row", "array", "bytes", "numbers", "known-value", "changed-key", "changed-key-rejected"],
 )
-def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, expected):
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, expected, is_stored):
     """Whole, either way. The placeholder for a value that the log omits is never stored."""
     columns = "id int PRIMARY KEY, note text, n int, list text[], bytes bytea, numbers int[]"
     cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
     update = {"op": "u", "before": before, "after": {"id": 1, "n": 2} | after}
-    mock.send("t", [{"op": "c", "after": {"id": 1, "note": "long", "n": 1}}, update])
-    await_offsets(cluster, {"t/0": 1})
-    assert cluster.sql("SELECT id, note, n FROM t") == [expected or (1, "long", 1)]
+    create = {"op": "c", "after": {"id": 1, "note": "long", "n": 1}}
+    for last, messages in enumerate([[create], [update]]) if is_stored else [(1, [create, update])]:
+        mock.send("t", messages)
+        await_offsets(cluster, {"t/0": last})
+    query = "SELECT id, note, n FROM t WHERE list IS NULL AND bytes IS NULL AND numbers IS NULL"
+    assert cluster.sql(query) == [expected or (1, "long", 1)]
     assert cluster.sql("SELECT source_offset FROM t_rejected") == ([] if expected else [(1,)])
 
 

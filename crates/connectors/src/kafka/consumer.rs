@@ -23,6 +23,7 @@ use tokio::sync::mpsc;
 
 use super::decode::{Decoder, Message};
 use super::native::topic_id;
+use super::omitted::Incomplete;
 use super::settings::Settings;
 use super::witness::{self, Position, Positions};
 use crate::job::{DOWN, panicked};
@@ -42,7 +43,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub enum News {
     /// The topic's id, if it has one. It comes before any batch.
     Found(Option<String>),
-    Batch(Batch, Positions),
+    Batch(Batch, Positions, Incomplete),
     /// Why the topic can't be read, or that it can.
     Trouble(Option<Error>),
     /// The topic is not the one that the offsets were taken from.
@@ -239,7 +240,7 @@ impl Consumer {
                 confirm(self.id(broker)?)?;
                 if !has_id {
                     let reached =
-                        read.iter().filter_map(|it| if let News::Batch(_, at) = it { Some(at) } else { None });
+                        read.iter().filter_map(|it| if let News::Batch(_, at, _) = it { Some(at) } else { None });
                     let mut before = Positions::new();
                     for (&partition, &position) in reached.flatten() {
                         before.entry(partition).or_insert(passed_on.insert(partition, position).unwrap_or(position));
@@ -288,8 +289,8 @@ impl Consumer {
             if is_out_of_range && let Some(reason) = self.find_gaps(&assigned, &mut offsets, &mut decoder)? {
                 let _ = news.send(News::Replaced(reason));
             }
-            if let Some((batch, offsets)) = decoder.finish()? {
-                let _ = news.send(News::Batch(batch, offsets));
+            if let Some((batch, offsets, incomplete)) = decoder.finish()? {
+                let _ = news.send(News::Batch(batch, offsets, incomplete));
             }
             // After an error, librdkafka may go on behind messages that it never delivered.
             polled.map_err(|error| self.down(error))?;

@@ -16,6 +16,7 @@ use seamline_core::write::{RowSizes, Write};
 use seamline_sql::{Target, Type};
 
 use super::json::{self, Reason};
+use super::omitted::Incomplete;
 use super::settings::{Format, Settings};
 use super::witness::{Position, Positions};
 use crate::rows::{Reject, Rows, write_rejects};
@@ -111,7 +112,7 @@ impl Decoder {
     }
 
     /// All that has been taken since the last call, if anything has.
-    pub fn finish(&mut self) -> Result<Option<(Batch, Positions)>> {
+    pub fn finish(&mut self) -> Result<Option<(Batch, Positions, Incomplete)>> {
         if self.offsets.is_empty() {
             return Ok(None);
         }
@@ -121,6 +122,11 @@ impl Decoder {
         let rejected = faults.iter().rev().map(|(&(row, column), reason)| (first_row(row), (column, reason)));
         let rejected = BTreeMap::from_iter(rejected);
         let replay = self.rows.replay(columns, &faults, |row| !rejected.contains_key(&first_row(row)))?;
+        let kept = Vec::from_iter((0..self.rows.len()).filter(|&row| !rejected.contains_key(&first_row(row))));
+        let mut incomplete = Incomplete::new();
+        for &(row, column) in &replay.unchanged {
+            incomplete.entry(row).or_insert_with(|| self.reject(&self.origins[kept[row]], self.omission(column)));
+        }
         for (row, (column, reason)) in rejected {
             let reason = format!("column \"{}\": {reason}", self.rows.target().relation.columns[column].name);
             self.rejects.push(self.reject(&self.origins[row], reason));
@@ -129,10 +135,11 @@ impl Decoder {
         self.origins.clear();
         self.raw.clear();
         self.expanded_bytes = 0;
-        let writes = [Write::Put(replay.put)].into_iter().chain(write_rejects(table, &mut self.rejects)).collect();
+        let rows = if incomplete.is_empty() { Write::Put(replay.put) } else { Write::Replay(replay) };
+        let writes = [rows].into_iter().chain(write_rejects(table, &mut self.rejects)).collect();
         let offsets =
             self.offsets.iter().map(|(&it, &offset)| (table, self.settings.producer(it), offset.into())).collect();
-        Ok(Some((Batch { writes, offsets }, take(&mut self.offsets))))
+        Ok(Some((Batch { writes, offsets }, take(&mut self.offsets), incomplete)))
     }
 
     fn reject(&self, origin: &Origin, reason: Reason) -> Reject {
@@ -158,32 +165,44 @@ impl Decoder {
 
     fn event(&mut self, event: &str, may_be_wrapped: bool) -> Result<(), Reason> {
         match json::pick(event, ["op", "before", "after", "payload"])? {
-            [Some(r#""c""# | r#""r""# | r#""u""#), before, Some(after), _] => self.change(before, after),
+            [Some(op @ (r#""c""# | r#""r""# | r#""u""#)), before, Some(after), _] => {
+                self.change(before, after, op == r#""u""#)
+            }
             [Some(r#""d""#), Some(before), ..] => self.row(before, true),
             [None, None, None, Some(payload)] if may_be_wrapped => self.event(payload, false),
             _ => Err(r#"expected an "op" of c, r or u with an "after", or of d with a "before""#.into()),
         }
     }
 
-    /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits.
-    fn change(&mut self, before: Option<&str>, after: &str) -> Result<(), Reason> {
-        let (old, mut new) = (self.values(before.unwrap_or("{}"))?, self.values(after)?);
+    /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits. Failing that,
+    /// an update leaves those as they are stored.
+    fn change(&mut self, before: Option<&str>, after: &str, is_update: bool) -> Result<(), Reason> {
+        let (old, mut new, mut omitted) = (self.values(before.unwrap_or("{}"))?, self.values(after)?, Vec::new());
         for (column, value) in new.iter_mut().enumerate().filter(|(_, value)| value.is_some_and(is_unavailable)) {
-            *value = Some(old[column].filter(|old| !is_unavailable(old)).ok_or_else(|| {
-                format!(
-                    "column \"{}\": Debezium has omitted its value; give the table upstream REPLICA IDENTITY FULL, \
-                     or have Debezium reselect the column",
-                    self.columns[column].0
-                )
-            })?);
+            *value = old[column].filter(|old| !is_unavailable(old));
+            match value {
+                Some(_) => {}
+                None if is_update && !self.rows.identifies(column) => omitted.push(column),
+                None => return Err(self.omission(column)),
+            }
         }
         let key = self.rows.target().key();
-        if key.iter().all(|&it| old[it].is_some()) && key.iter().any(|&it| old[it] != new[it]) {
+        let has_moved = key.iter().all(|&it| old[it].is_some()) && key.iter().any(|&it| old[it] != new[it]);
+        if has_moved || !omitted.is_empty() {
             self.rows.push(true);
-            self.set_all(&old, true)?;
+            self.set_all(if has_moved { &old } else { &new }, true)?;
         }
         self.rows.push(false);
+        omitted.into_iter().for_each(|column| self.rows.set_unchanged(column));
         self.set_all(&new, false)
+    }
+
+    fn omission(&self, column: usize) -> Reason {
+        format!(
+            "column \"{}\": Debezium has omitted its value, and no earlier row has it; give the table upstream REPLICA \
+             IDENTITY FULL, or have Debezium reselect the column",
+            self.columns[column].0
+        )
     }
 
     fn row(&mut self, object: &str, delete: bool) -> Result<(), Reason> {

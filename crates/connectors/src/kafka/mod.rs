@@ -10,6 +10,7 @@ mod consumer;
 mod decode;
 mod json;
 mod native;
+mod omitted;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -87,6 +88,7 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
     drop(snapshot);
 
     let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
+    let key = relation.key().to_vec();
     let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
     let read = move |consumer: &Consumer| consumer.run(own, offsets, decoder, sender, to_tell);
     let reading = with_consumer(settings, job.inlet.epoch_bytes(), read)?;
@@ -105,7 +107,7 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
                     }
                     found = id;
                 }
-                Some(News::Batch(batch, offsets)) => {
+                Some(News::Batch(mut batch, offsets, incomplete)) => {
                     if let (None, Some(id)) = (&bound, &found) {
                         job.set_state(table, SourceState::Bound(id.clone())).await?;
                         // Another worker may have come first, with another id. Then the next session will say so.
@@ -114,6 +116,7 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
                             return Ok(());
                         }
                     }
+                    omitted::account_for(job, &key, &mut batch, incomplete).await?;
                     let acknowledgement = job.admit(batch).await?;
                     unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
                 }

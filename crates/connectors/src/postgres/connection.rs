@@ -31,7 +31,7 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 
 /// It is not among the [`SETTINGS`], which would replace the user's own path as the session's default.
 const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
-const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
+const LOCK_NOT_AVAILABLE: &str = "55P03";
 
 /// They make every value print exactly, and print and parse in the one way that is used here, whatever the server's defaults are.
 const SETTINGS: [(&str, &str); 17] = [
@@ -177,9 +177,15 @@ impl Connection {
 
     /// Runs a statement outside a transaction, unless it would wait for a lock for longer than this. Returns whether it has.
     pub async fn run_unless_locked(&mut self, sql: &str, wait: Duration) -> Result<bool> {
-        match self.query(&format!("SET LOCAL lock_timeout = {}; {sql}", wait.as_millis())).await {
-            Err(error) if error.state == LOCK_NOT_AVAILABLE => self.row().await.map(|_| false),
-            rows => rows.map(|_| true),
+        let sql = format!("SET LOCAL lock_timeout = {}; {sql}", wait.as_millis());
+        Ok(self.query_unless(&sql, &[LOCK_NOT_AVAILABLE]).await?.is_some())
+    }
+
+    /// The rows of a query outside a transaction; or none for an error with one of these codes, which spares the connection.
+    pub async fn query_unless(&mut self, sql: &str, codes: &[&str]) -> Result<Option<Vec<Vec<String>>>> {
+        match self.query(sql).await {
+            Err(error) if codes.contains(&error.state.as_str()) => self.row().await.map(|_| None),
+            rows => rows.map(Some),
         }
     }
 

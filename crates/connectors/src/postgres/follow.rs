@@ -1,6 +1,7 @@
 //! Reads a slot's log into batches of whole transactions, and tells the slot what has been committed.
 
 use std::convert::Infallible;
+use std::mem::{replace, take};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,19 +15,21 @@ use seamline_core::{RelationId, Result};
 use tokio::sync::{Mutex, Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
-use super::connection::{Connection, Purpose, Reader, Writer};
+use super::connection::{Connection, Purpose, Reader, Writer, within};
+use super::encoding::Encoding;
 use super::log::{Log, Misfit};
 use super::settings::Database;
 use super::spool::Spool;
 use super::validate::Validator;
-use super::wire::{Event, Lsn};
-use crate::job::Job;
+use super::wire::{self, Event, Lsn};
+use crate::job::{DOWN, Job};
 
 const BATCH_BYTES: usize = 2 << 20;
 const BATCH_TIME: Duration = Duration::from_millis(50);
 const CONFIRM_EVERY: Duration = Duration::from_millis(250);
-/// The classes of PostgreSQL's errors for a row that it can't send: one with no form in UTF-8, or one that is too large.
-const UNSENDABLE: [&str; 2] = ["22", "54"];
+/// How long the stream may be silent before the server is asked whether it is busy.
+const SILENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A batch that has been admitted, and the place that the slot may move to once it is committed.
 type Admitted = (Shared<Acknowledgement>, Option<Lsn>);
@@ -34,6 +37,8 @@ type Admitted = (Shared<Acknowledgement>, Option<Lsn>);
 pub struct Follow<'a, 'session> {
     pub job: &'a Job,
     pub scratch: &'a Path,
+    /// That of the stream, unless it is UTF-8.
+    pub encoding: Option<Encoding>,
     pub validator: &'a Mutex<Validator<'session>>,
     /// The tables that have been copied, and become readable once they are level.
     pub unready: Vec<RelationId>,
@@ -45,12 +50,13 @@ pub struct Follow<'a, 'session> {
 
 impl Follow<'_, '_> {
     /// Asks for the log from where it is needed.
-    pub async fn connect(database: &Database, slot: &str, log: &Log) -> Result<Connection> {
+    pub async fn connect(database: &Database, slot: &str, log: &Log) -> Result<(Connection, Option<Encoding>)> {
         let mut connection = Connection::open(database, Purpose::Replication).await?;
+        let encoding = Encoding::take_over(&mut connection).await?;
         let (from, name, publication) = (log.position(), escape_identifier(slot), escape_literal(slot));
         let options = format!("proto_version '1', publication_names {publication}");
         let start = format!("START_REPLICATION SLOT {name} LOGICAL {:X}/{:X} ({options})", from >> 32, from as u32);
-        connection.query(&start).await.map(|_| connection)
+        connection.query(&start).await.map(|_| (connection, encoding))
     }
 
     /// Goes on until a table can't.
@@ -93,6 +99,7 @@ impl Follow<'_, '_> {
     ) -> Result<Vec<Misfit>> {
         let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
         let row_sizes = self.job.inlet.row_sizes();
+        let (mut silence, mut has_heard, mut was_idle) = (pin!(sleep(SILENCE)), false, false);
         loop {
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
                 level.notify_one();
@@ -104,13 +111,10 @@ impl Follow<'_, '_> {
                 () = std::future::ready(()), if is_due => {}
                 () = &mut due, if may_cut => {}
                 message = reader.event() => {
-                    let message = match message {
-                        // It would fail at this place every time, and doesn't say in which table.
-                        Err(error) if UNSENDABLE.contains(&&error.state.as_str()[..2]) => {
-                            return Ok(log.doubt_all(&format!("the log can't be read any further: {}", error.message)));
-                        }
-                        message => message?,
-                    };
+                    let (message, encoding) = (message?, self.encoding.as_ref());
+                    let recoded = encoding.map(|it| wire::recoded(&message, |bytes| it.decode(bytes))).transpose()?;
+                    let message = recoded.map_or(message, Into::into);
+                    (has_heard, was_idle) = (true, false);
                     let event = Event::parse(&message)?;
                     if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
                         return Ok(misfits);
@@ -121,6 +125,15 @@ impl Follow<'_, '_> {
                     } else if log.in_transaction() && log.bytes() >= spool.part_bytes() {
                         spool.push(log.cut()?).await?;
                     }
+                    continue;
+                }
+                () = &mut silence => {
+                    // A server that isn't busy answers each confirmation at once. It may just have become idle, but not twice.
+                    let is_idle = !take(&mut has_heard) && self.is_server_idle().await?;
+                    if replace(&mut was_idle, is_idle) && is_idle {
+                        return Err(DOWN.error("the replication stream has fallen silent"));
+                    }
+                    silence.as_mut().reset(Instant::now() + SILENCE);
                     continue;
                 }
             }
@@ -135,6 +148,10 @@ impl Follow<'_, '_> {
             let _ = admitted.send((spool.apply(last).await?, log.is_level().then(|| log.position())));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
         }
+    }
+
+    async fn is_server_idle(&self) -> Result<bool> {
+        within(PATIENCE, self.validator.lock().await.keeper().is_sender_idle()).await
     }
 
     /// Checks all that the log has brought so far against upstream's catalog.

@@ -126,11 +126,6 @@ impl Log {
         Position { offset: self.position, witness: self.last }
     }
 
-    /// Has all its tables copied again.
-    pub fn doubt_all(&self, reason: &str) -> Vec<Misfit> {
-        self.followers.iter().map(|follower| Misfit::recopy(follower.mirror.table(), reason.into())).collect()
-    }
-
     pub fn is_level(&self) -> bool {
         self.followers.iter().all(Follower::is_under_way)
     }

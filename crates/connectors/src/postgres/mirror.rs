@@ -6,6 +6,7 @@ use seamline_core::write::{Replay, Write};
 use seamline_core::{RelationId, Result};
 use seamline_sql::{Target, Type};
 
+use super::encoding;
 use super::rejects::Rejects;
 use super::wire::Value;
 use crate::rows::{Faults, Rows};
@@ -75,6 +76,9 @@ impl Mirror {
         }
         let (rows, truncates) = (&self.rows, take(&mut self.truncates));
         let (columns, mut faults) = rows.parse();
+        for (&(row, column), reason) in &mut faults {
+            rows.get(row, column).and_then(encoding::flaw).into_iter().for_each(|flaw| *reason = flaw);
+        }
         reject_inexact(rows, &mut faults);
         // A row whose key can't be held isn't stored, so its successor can't get unchanged values from it.
         let mut is_stored = vec![true; rows.len()];

@@ -11,6 +11,7 @@
 mod connection;
 mod copy;
 mod difference;
+mod encoding;
 mod follow;
 mod link;
 mod log;

@@ -10,13 +10,14 @@ use seamline_core::binding::Premise;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
 use seamline_core::source::SourceState;
-use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 use seamline_sql::Target;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::connection::within;
 use super::copy::TableCopy;
+use super::encoding::UNCONVERTIBLE;
 use super::follow::Follow;
 use super::link::Link;
 use super::log::{Evidence, Log, Misfit};
@@ -33,9 +34,9 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECK_PATIENCE: Duration = Duration::from_secs(10);
 /// A new slot waits for the transactions that are open.
 const SETUP_PATIENCE: Duration = Duration::from_secs(60);
-/// PostgreSQL's errors that another attempt at a copy would meet again: a missing privilege, table or column (a class), and
-/// text that has no form in UTF-8.
-const LASTING_ERRORS: [&str; 3] = ["42", "22021", "22P05"];
+/// The class of PostgreSQL's errors for a missing privilege, table or column.
+const ACCESS_RULE_VIOLATION: &str = "42";
+const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 
 struct Table {
     target: Target,
@@ -92,7 +93,14 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
             drop(keeper);
             return session.outdated(None).await;
         }
-        misfits if misfits.is_empty() => session.work(&mut keeper, scratch).await?,
+        misfits if misfits.is_empty() => match session.work(&mut keeper, scratch).await {
+            // It would fail at the same place every time, and doesn't say in which table.
+            Err(error) if is_unsendable(&error) => {
+                let reason = format!("the log can't be read any further: {}", error.message);
+                session.copied().map(|(table, _)| Misfit::recopy(table.target.table, reason.clone())).collect()
+            }
+            misfits => misfits?,
+        },
         misfits => misfits,
     };
     // Nothing more is admitted until this is committed, so the other tables never move on without one that is read.
@@ -110,6 +118,11 @@ async fn check_not_in_others_use(job: &Job, slot: &str, database: &Database) -> 
     let Some((table, _)) = session.copied().find(|(_, position)| confirmed > position.offset) else { return Ok(()) };
     job.inlet.detach(table.target.table, job.vault.owner().await?).await?;
     Err(SqlState::NOT_READY.error(format!("the slot {slot} is in use by another cluster")))
+}
+
+/// Whether it is about something that upstream has and can't send: text with no form in UTF-8, or too large a row.
+fn is_unsendable(error: &Error) -> bool {
+    UNCONVERTIBLE.contains(&error.state.as_str()) || error.state.as_str() == PROGRAM_LIMIT_EXCEEDED
 }
 
 fn followers(catalog: &Catalog, slot: &str) -> BTreeSet<RelationId> {
@@ -199,11 +212,11 @@ impl<'a> Session<'a> {
         }
         let mirror = |table: &Table| Mirror::new(table.target.clone(), table.rejects.clone());
         let log = Log::new(start, self.copied().map(|(table, position)| (mirror(table), table.link.clone(), position)));
-        let connection = within(CHECK_PATIENCE, Follow::connect(&self.database, self.slot, &log)).await?;
+        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(&self.database, self.slot, &log)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
         let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
         let unready = unready.map(|target| target.table).collect();
-        Follow { job: self.job, scratch, validator, unready, keeps_log, busy }.run(connection, log).await
+        Follow { job: self.job, scratch, encoding, validator, unready, keeps_log, busy }.run(connection, log).await
     }
 
     /// Tries these tables in turn, until one has been copied or never will be, or the session is outdated. That doesn't trouble
@@ -218,7 +231,7 @@ impl<'a> Session<'a> {
             };
             match copied {
                 Ok(copied) => return Ok(copied.err().map(|reason| Misfit::stop(target.table, reason))),
-                Err(error) if LASTING_ERRORS.iter().any(|code| error.state.as_str().starts_with(code)) => {
+                Err(error) if error.state.as_str().starts_with(ACCESS_RULE_VIOLATION) || is_unsendable(&error) => {
                     return Ok(Some(Misfit::stop(target.table, error.message)));
                 }
                 Err(error) => self.job.report(target.table, Some(&error)),

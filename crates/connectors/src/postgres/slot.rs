@@ -75,6 +75,16 @@ impl Keeper {
         self.connection.column(&sql).await?.first().map(|text| wire::lsn(text)).transpose()
     }
 
+    /// Whether the process that sends the slot's log is gone, or waits for more log or for its client.
+    pub async fn is_sender_idle(&mut self) -> Result<bool> {
+        let busy = format!(
+            "SELECT FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+                WHERE slot_name = {} AND coalesce(wait_event_type, '') NOT IN ('Client', 'Activity')",
+            self.literal
+        );
+        Ok(self.connection.query(&busy).await?.is_empty())
+    }
+
     pub async fn remove(&mut self) -> Result<()> {
         let (literal, identifier) = (&self.literal, &self.identifier);
         let slot =

@@ -158,6 +158,7 @@ fn no_message_makes_it_panic() {
             let _ = (
                 wire::row(&message),
                 wire::error(&message),
+                wire::recoded(&message, |bytes| String::from_utf8_lossy(bytes).into()),
                 Event::parse(&message).and_then(|event| log.take(event, &Default::default())),
             );
         }

@@ -61,6 +61,46 @@ impl<'a> Event<'a> {
     }
 }
 
+/// The same message of a replication stream, with its names and values in UTF-8.
+pub fn recoded(message: &[u8], decode: impl Fn(&[u8]) -> String) -> Result<Vec<u8>> {
+    const HEADER_BYTES: usize = 25;
+    let (mut cursor, mut out) = (Cursor(message), Vec::with_capacity(message.len()));
+    let name = |cursor: &mut Cursor, out: &mut Vec<u8>| {
+        out.extend(decode(cursor.until_zero()?).replace('\0', "\\x").bytes().chain([0]));
+        Ok::<_, Error>(())
+    };
+    match (message.first(), message.get(HEADER_BYTES)) {
+        (Some(b'w'), Some(b'R')) => {
+            out.extend(cursor.take(HEADER_BYTES + 5)?);
+            (0..2).try_for_each(|_| name(&mut cursor, &mut out))?;
+            out.extend(cursor.take(3)?);
+            while !cursor.0.is_empty() {
+                out.push(cursor.byte()?);
+                name(&mut cursor, &mut out)?;
+                out.extend(cursor.take(8)?);
+            }
+        }
+        (Some(b'w'), Some(b'I' | b'U' | b'D')) => {
+            out.extend(cursor.take(HEADER_BYTES + 5)?);
+            while !cursor.0.is_empty() {
+                let kind = cursor.byte()?;
+                out.push(kind);
+                match kind {
+                    // The start of a row, with the number of its values.
+                    b'N' | b'O' | b'K' => out.extend(cursor.take(2)?),
+                    b't' => {
+                        let text = decode(cursor.word().and_then(|length| cursor.take(length as usize))?);
+                        out.extend((text.len() as u32).to_be_bytes().into_iter().chain(text.into_bytes()));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        _ => out.extend(message),
+    }
+    Ok(out)
+}
+
 /// The values of a `DataRow`.
 pub fn row(message: &[u8]) -> Result<Vec<Option<&str>>> {
     let mut cursor = Cursor(message);
@@ -169,7 +209,11 @@ impl<'a> Cursor<'a> {
     }
 
     fn name(&mut self) -> Result<&'a str> {
-        let name = self.text(self.0.iter().position(|&byte| byte == 0).ok_or_else(violation)?)?;
-        self.byte().map(|_| name)
+        str::from_utf8(self.until_zero()?).map_err(|_| violation())
+    }
+
+    fn until_zero(&mut self) -> Result<&'a [u8]> {
+        let bytes = self.take(self.0.iter().position(|&byte| byte == 0).ok_or_else(violation)?)?;
+        self.byte().map(|_| bytes)
     }
 }
