@@ -36,7 +36,7 @@ marks! {
 
     ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects
 
-    DiallingCut CommonNodeBlamed MisfitCame LogRestored LogRebuilt
+    DiallingCut CommonNodeBlamed MisfitCame WentAstray LogRestored LogRebuilt
 
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionSwept RowSwept ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill

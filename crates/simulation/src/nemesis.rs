@@ -39,6 +39,8 @@ enum Fault {
     DiallingCut,
     /// A misconfigured worker comes.
     Misfit,
+    /// A worker's store is swapped for a copy, under it.
+    Astray,
 }
 
 /// These cost time, but give no cause for a recovery, with the exceptions in [`crate::causes`].
@@ -98,13 +100,13 @@ pub struct Nemesis {
 impl Nemesis {
     pub fn random(is_extended: bool) -> Self {
         let harsh = if dice::chance(0.12) { &[][..] } else { &HARSH };
-        let extended = [Fault::Misfit, Fault::DiallingCut, Fault::DiallingCut];
+        let extended = [Fault::Misfit, Fault::DiallingCut, Fault::DiallingCut, Fault::Astray];
         let extended = &extended[..if !is_extended {
             0
         } else if harsh.is_empty() {
             1
         } else {
-            3
+            extended.len()
         }];
         let faults = GENTLE.iter().chain(harsh).chain(extended).copied().filter(|_| dice::chance(0.5)).collect();
         let longest_gap_ms = dice::pick(&[3_000, 6_000, 10_000]);
@@ -226,6 +228,7 @@ impl Nemesis {
             // A new cluster would take it for one of the workers that it waits for.
             Fault::Misfit if world.audit().latest().is_none() => {}
             Fault::Misfit => cluster.join(dice::pick(&MISFITS)),
+            Fault::Astray => afflict(Trouble::Ailing(Service::Bucket, Some(dice::pick(&WORKERS)), Ailment::Astray)),
             Fault::Lag => afflict(Trouble::Lagging(name)),
             Fault::Starvation => afflict(Trouble::Starved(dice::pick(&WORKERS))),
             Fault::Skew => afflict(Trouble::Skewed(name, dice::pick(&[-1, 1]))),

@@ -24,7 +24,7 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let is_only_there = |line: &&str| only_there.iter().any(|mark| line.ends_with(mark));
     assert!(counts.lines().filter(is_only_there).all(|line| line.trim().starts_with("0 ")), "{counts}");
     let extended = String::from_utf8(simulate(&["2000000..2000100"]).stdout).unwrap();
-    let only_extended = ["DiallingCut", "CommonNodeBlamed", "MisfitCame", "LogRestored", "LogRebuilt"];
+    let only_extended = ["DiallingCut", "CommonNodeBlamed", "MisfitCame", "WentAstray", "LogRestored", "LogRebuilt"];
     let is_only_extended = |line: &&str| only_extended.iter().any(|mark| line.ends_with(mark));
     let aimed = String::from_utf8(simulate(&["3000000..3000100"]).stdout).unwrap();
     let is_aimed = |line: &&str| line.ends_with("AimedFault");

@@ -99,10 +99,8 @@ impl Bucket {
             let objects = Arc::new(object_store::prefix::PrefixStore::new(s3, prefix));
             return Ok(Self { location: url.trim_end_matches('/').into(), ..Self::new(objects) });
         }
-        let folder = url.strip_prefix("file://").unwrap_or(url);
-        if folder.contains("://") {
-            return Err(SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix")));
-        }
+        let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
+        let folder = folder_at(url).ok_or_else(unknown)?;
         std::fs::create_dir_all(folder).map_err(unavailable)?;
         let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         let location = std::fs::canonicalize(folder).map_err(unavailable)?.to_string_lossy().into();
@@ -427,6 +425,12 @@ impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(self.1, Ordering::Relaxed);
     }
+}
+
+/// The folder that `location` names. Any other kind of URL names none, and nor does one that lacks a slash, as `s3:/backups`.
+pub fn folder_at(location: &str) -> Option<&str> {
+    let has_scheme = location.split_once('/').is_some_and(|(first, _)| first.ends_with(':'));
+    location.strip_prefix("file://").or((!has_scheme).then_some(location))
 }
 
 fn damaged(Extent { object, offset, .. }: Extent) -> Error {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "cluster.json";
@@ -32,8 +32,13 @@ pub struct Entry {
 }
 
 impl Listing {
+    /// Fails in a copy of a cluster's folder, where the file still lists the original's nodes.
     pub fn read(dir: &Path) -> Result<Self> {
-        Ok(serde_json::from_slice(&fs::read(dir.join(FILE))?)?)
+        let listing: Self = serde_json::from_slice(&fs::read(dir.join(FILE))?)?;
+        if let Some(original) = listing.nodes.first().and_then(|node| node.dir.parent()?.canonicalize().ok()) {
+            ensure!(original == dir.canonicalize()?, "its {FILE} is that of the cluster in {}", original.display());
+        }
+        Ok(listing)
     }
 
     /// Replaces the file in one step, so that a reader never sees half of it.

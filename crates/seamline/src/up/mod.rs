@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use listing::{Entry, Listing};
 use seamline_client::Target;
+use seamline_store::folder_at;
 use supervised::Supervised;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
@@ -124,7 +125,7 @@ impl Options {
 
 /// A URL as it is, or a folder in a form that holds from any working directory.
 fn location(text: &str) -> Result<String> {
-    Ok(if text.contains("://") { text.to_owned() } else { absolute(text)?.display().to_string() })
+    Ok(folder_at(text).map_or_else(|| Ok(text.into()), absolute)?.display().to_string())
 }
 
 /// Returns once every worker serves SQL. A node that gives up before then won't do better a second time.

@@ -140,9 +140,11 @@ impl Audit {
                 entry.generation,
                 last.generation
             );
-            Mark::GenerationReplaced.hit_if(was_leading && !self.is_claim);
-            self.is_claim = !was_leading;
-            if !was_leading {
+            let is_claim = entry.timeline != last.timeline;
+            assert!(is_claim || was_leading, "{by:?} has taken over its predecessor's timeline");
+            Mark::GenerationReplaced.hit_if(!is_claim && !self.is_claim);
+            self.is_claim = is_claim;
+            if is_claim {
                 Mark::LeaderReplaced.hit();
                 self.objects.leader_replaced();
             }
@@ -152,6 +154,9 @@ impl Audit {
         assert!(was_leading, "{by:?} changed the commit after it was deposed");
         assert_eq!([entry.generation, commit.generation], [last.generation; 2], "a commit of another generation");
         assert!(last.commit.is_none_or(|last| last.epoch < commit.epoch), "the epoch went back to {}", commit.epoch);
+        let mut earlier =
+            self.history.values().map(|it| it.commit.lineage.position().expect("a commit has a position"));
+        assert!(earlier.all(|it| commit.lineage.contains(it)), "epoch {} has lost its history", commit.epoch);
         self.check_commit(commit);
     }
 

@@ -17,6 +17,7 @@ use super::{Ailment, Node, Service};
 use crate::audit::at_once;
 use crate::dice;
 use crate::marks::Mark;
+use crate::names::COORDINATORS;
 
 #[derive(Clone, Copy)]
 pub(super) struct Objects(pub &'static Node);
@@ -32,6 +33,10 @@ impl Objects {
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let (world, actor, path) = (self.0.world, self.0.actor(), path.clone());
+        if world.ails(Service::Bucket, self.0.name, Ailment::Astray) {
+            Mark::WentAstray.hit();
+            return self.request(move || at_once(world.elsewhere.put_opts(&path, payload, options))).await;
+        }
         let put = move || {
             let bytes = Bytes::from(payload.clone());
             match name(&path) {
@@ -45,7 +50,12 @@ impl ObjectStore for Objects {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let (world, path) = (self.0.world, path.clone());
-        let mut got = self.request(move || at_once(world.objects.get_opts(&path, options))).await?;
+        let is_worker = !COORDINATORS.contains(&self.0.name);
+        let get = move || match at_once(world.objects.get_opts(&path, options.clone())) {
+            Err(_) if is_worker => at_once(world.elsewhere.get_opts(&path, options)),
+            got => got,
+        };
+        let mut got = self.request(get).await?;
         if world.ails(Service::Bucket, self.0.name, Ailment::Garbling) && dice::chance(0.3) {
             Mark::ReadGarbled.hit();
             let garble = |bytes: Bytes| {

@@ -69,6 +69,8 @@ pub enum Ailment {
     Flaky,
     /// Some reads of the bucket return wrong bytes.
     Garbling,
+    /// What a worker writes to the bucket goes to a copy of it, which only workers can read.
+    Astray,
 }
 
 /// One process, as the world knows it.
@@ -89,6 +91,8 @@ pub struct World {
     troubles: Mutex<Vec<(Trouble, Duration)>>,
     listeners: Mutex<BTreeMap<Name, &'static Node>>,
     objects: Arc<InMemory>,
+    /// What has gone [astray](Ailment::Astray).
+    elsewhere: InMemory,
     register: Arc<Memory>,
     audit: Mutex<Audit>,
 }
@@ -97,8 +101,8 @@ impl World {
     pub fn new(window: usize) -> &'static Self {
         let (objects, register) = (Arc::new(InMemory::new()), Arc::new(Memory::default()));
         let audit = Mutex::new(Audit::new(objects.clone(), register.clone()));
-        let (agenda, troubles, listeners) = Default::default();
-        Box::leak(Box::new(Self { window, agenda, troubles, listeners, objects, register, audit }))
+        let (agenda, troubles, listeners, elsewhere) = Default::default();
+        Box::leak(Box::new(Self { window, agenda, troubles, listeners, objects, elsewhere, register, audit }))
     }
 
     pub fn audit(&self) -> MutexGuard<'_, Audit> {
@@ -124,6 +128,7 @@ impl World {
             Trouble::Isolated(name) | Trouble::Paused(name) | Trouble::Ailing(Service::Log, Some(name), _) => {
                 audit.out_of_touch(name, duration)
             }
+            Trouble::Ailing(_, Some(name), Ailment::Astray) => audit.out_of_touch(name, duration),
             Trouble::Ailing(Service::Log, None, _) => {
                 self.listeners.lock().keys().for_each(|name| audit.out_of_touch(name, duration));
             }

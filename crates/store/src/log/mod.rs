@@ -20,6 +20,7 @@ use rustls::ClientConfig;
 use seamline_core::{ClusterId, Commit, Error, Generation, PeerAddress, Result, SqlState, Timeline};
 use serde::{Deserialize, Serialize};
 
+use crate::folder_at;
 pub use memory::Memory;
 pub use mirror::{Mirror, Rebuilt};
 
@@ -100,10 +101,8 @@ impl CommitLog {
             return Err(SqlState::INVALID_ARGUMENT.error("an S3 store needs etcd: --meta etcd://host:port/prefix"));
         }
         let url = meta.unwrap_or(store);
-        let folder = url.strip_prefix("file://").unwrap_or(url);
-        if folder.contains("://") {
-            return Err(SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor etcd://host:port")));
-        }
+        let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor etcd://host:port"));
+        let folder = folder_at(url).ok_or_else(unknown)?;
         let folder = if meta.is_some() { folder.into() } else { Path::new(folder).join("meta") };
         Ok(Self::new(Arc::new(folder::Folder::open(&folder).map_err(unavailable)?)))
     }

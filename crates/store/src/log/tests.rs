@@ -173,6 +173,19 @@ async fn a_log_that_lacks_only_its_last_commit_gets_it_from_the_mirror() {
 }
 
 #[tokio::test]
+async fn no_log_of_another_cluster_or_history_is_rebuilt() {
+    let mut forked = committing(3, 3);
+    let commit = forked.commit.as_mut().unwrap();
+    commit.lineage = commit.lineage.clone().then(Position { timeline: Timeline(7), epoch: Epoch(4) });
+    for foreign in [forked, Entry { cluster: ClusterId(7), ..committing(3, 3) }] {
+        let (log, mirror) = mirrored(2, 20).await;
+        assert!(log.append(&foreign).await);
+        assert_eq!(mirror.rebuild().await.unwrap_err().state, SqlState::INVALID_ARGUMENT);
+        assert_eq!(log.latest().await, Ok(Some(foreign)));
+    }
+}
+
+#[tokio::test]
 async fn a_log_that_lacks_more_is_refused_until_it_is_rebuilt() {
     for kept in [0, 18] {
         let (log, mirror) = mirrored(kept, 20).await;
