@@ -39,6 +39,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [dead-rows](dead-rows.md) | `min` and top N under retention |
 | [paged-storage](paged-storage.md) | small checksummed blocks and a cache of our own, instead of mapped files |
 | [commit-log](commit-log.md) | where commits are decided |
+| [identity](identity.md) | telling a cluster from its copies, and a process from its namesakes: every link and stored position |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |
 | [clocks](clocks.md) | which clock may decide what |

@@ -32,9 +32,7 @@ doesn't wait for that; if its guess was wrong it is given up when the answer com
 | all workers probe each other all the time | a dial for each pair, for ever, to prepare for something rare |
 | try the worker again in a generation, every 15 s | that was the old way, and stalled commits each time; a check costs the others nothing |
 
-A newcomer makes the same check, and must also find the log's latest entry in its store's [mirror](commit-log.md#when-the-log-loses-entries).
-That tells the live store from an empty one, from another cluster's and from a copy, which a cluster id in the store would not. It is asked of every process,
-as a member that restarts with a mistyped `--store` and a warm cache would write objects where nobody looks.
+A newcomer makes the same check, and like every node must first [show that its store is the leader's](identity.md).
 
 The leader also tells all workers which peers are worth dialling. Reads of an older commit went to its members, and waited out a dial's
 timeout in each statement if one was gone. **Left out:** with a single member and a single newcomer that can't reach each other, the member stays, even if it is at fault.

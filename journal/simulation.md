@@ -52,6 +52,7 @@ It takes about 25 s for each on 8 cores, nearly all of it compiling, and is not 
 | a batch is acknowledged before its commit | the acknowledgement isn't in the log |
 | a leader that loses writes the next entry anyway | a commit by a deposed leader |
 | the copy of the log's latest entry is deleted | the audit of the mirror's deletions |
+| a leader doesn't look for the workers' new objects in its own store | a commit that names objects that went astray |
 | a replacement that trails is swapped in | the check of each barrier's definitions |
 | an index is failed for a stall | a view that fails without cause |
 | garbage collection ignores readers | a pinned object is deleted |

@@ -1,7 +1,12 @@
 """`seamline backup` of a running cluster, and `seamline restore` into one of another size."""
 
+import os
 import re
+import shutil
 import subprocess
+import time
+
+import pytest
 
 from harness import Upstream, patiently, refused, until
 from harness.cluster import BINARY
@@ -10,9 +15,9 @@ from harness.producer import churn
 from shop import WITNESSES, orders
 
 
-def seamline(*arguments, fails_saying=None):
+def seamline(*arguments, fails_saying=None, **options):
     """Runs a command, and returns its epoch, the objects that it copied, and those that the epoch needs."""
-    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120)
+    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120, **options)
     if fails_saying:
         assert done.returncode and fails_saying in done.stderr, done.stderr
         return None
@@ -54,6 +59,79 @@ def test_a_restored_cluster_equals_the_original_at_the_epoch_of_its_backup(launc
     for path in (tmp_path / "backups/objects").iterdir():
         path.write_bytes(path.read_bytes()[:-1])
     seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "damaged", fails_saying="damaged")
+
+
+def test_a_backup_that_succeeds_after_the_machine_went_back_to_a_snapshot_can_be_restored(launch, tmp_path):
+    """The store then uses its objects' names again. A backup that they stand in the way of is refused, and spoils no other."""
+    store, snapshot = tmp_path / "store", tmp_path / "snapshot"
+    cluster = launch(store=store, workers=1)
+    back_up = ["backup", "--dir", cluster.folder, "--to", tmp_path / "backups"]
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, word text)")
+    seamline(*back_up)
+    cluster.kill()
+    # Links keep the files' inodes and times, as a snapshot does.
+    shutil.copytree(store, snapshot, copy_function=os.link)
+
+    def write(word):
+        cluster.start()
+        cluster.sql(f"INSERT INTO t SELECT n, '{word}' FROM generate_series(1, 1000) AS numbers (n)")
+        cluster.sql("CREATE TABLE u (n int)", "INSERT INTO u VALUES (1)")
+
+    def assert_restores(word, backups, epoch):
+        seamline("restore", "--from", backups, "--epoch", epoch, "--store", tmp_path / word)
+        assert launch(store=tmp_path / word, workers=1).value(f"SELECT count(*) FROM t WHERE word = '{word}'") == 1000
+
+    write("undone")
+    earlier, _, _ = seamline(*back_up)
+    cluster.kill()
+    shutil.rmtree(store)
+    snapshot.rename(store)
+
+    write("kept")
+    cluster.pass_commits(20)
+    again = subprocess.run([BINARY, *back_up], capture_output=True, text=True)
+    if again.returncode:
+        assert "choose an empty one" in again.stderr
+        back_up[-1] = tmp_path / "new backups"
+    assert_restores("kept", back_up[-1], seamline(*back_up)[0])
+    assert_restores("undone", tmp_path / "backups", earlier)
+
+
+@pytest.mark.parametrize("url", ["gs://backups/prod", "S3://backups/prod", "s3:/backups/prod"])
+def test_a_backup_to_an_unknown_kind_of_url_is_refused(launch, tmp_path, url):
+    seamline("backup", "--dir", launch(workers=1).folder, "--to", url, cwd=tmp_path, fails_saying="neither a folder")
+    assert os.listdir(tmp_path) == []
+
+
+def test_a_backup_is_of_the_cluster_that_was_named(launch, tmp_path):
+    """Neither of the original of a copied folder, nor of another store that has a commit of the same number."""
+    one, other = launch(workers=1, barrier_interval="1h"), launch(workers=1, barrier_interval="1h")
+    while (ahead := one.value("SELECT current_epoch()") - other.value("SELECT current_epoch()")) != 0:
+        (other if ahead > 0 else one).pass_commits(1)
+    mixed = ["--connect", one.workers[0].sql, "--store", other.folder / "store"]
+    seamline("backup", *mixed, "--to", tmp_path / "backups", fails_saying="is it this cluster's?")
+
+    (tmp_path / "copy").mkdir()
+    shutil.copy(one.folder / "cluster.json", tmp_path / "copy")
+    seamline("backup", "--dir", tmp_path / "copy", "--to", tmp_path / "backups", fails_saying="that of the cluster in")
+
+
+def test_a_restored_cluster_does_not_read_through_the_workers_of_its_original(launch, tmp_path):
+    """Not even for a trailing view's last whole result, whose commit names them."""
+    original = launch(workers=2, threads=1)
+    original.sql("CREATE TABLE ev (id int PRIMARY KEY, k int, x int)", "INSERT INTO ev VALUES (-1, 0, -1), (-2, 0, 0)")
+    pairs = "SELECT a.id, b.id AS other FROM ev a JOIN ev b ON a.k = b.k AND a.x + b.x = -1"
+    original.sql(f"CREATE MATERIALIZED VIEW pairs AS {pairs}")
+    original.sql("INSERT INTO ev SELECT id, 7, id FROM generate_series(1, 150000) AS ids (id)")
+    assert original.view("pairs").trailing
+    seamline("backup", "--dir", original.folder, "--to", tmp_path / "backups")
+    seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "restored")
+    original.sql("DROP MATERIALIZED VIEW pairs", "DROP TABLE ev")
+    original.pass_commits(10)
+    time.sleep(5)
+
+    restored = launch(workers=1, threads=1, store=tmp_path / "restored")
+    assert restored.sql("SET allow_stale_reads = on", "SELECT count(*) FROM pairs") == [(2,)]
 
 
 def test_a_restored_cluster_leaves_the_originals_slot_alone(launch, cluster, tmp_path):

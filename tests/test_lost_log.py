@@ -8,6 +8,7 @@ import signal
 import subprocess
 import urllib.request
 
+import psycopg
 import pytest
 
 from harness import Cluster, patiently, refused, until
@@ -48,6 +49,26 @@ def test_etcd_goes_back_under_a_running_cluster(emptied):
         assert cluster.value("SELECT * FROM v") == 15
 
 
+@pytest.mark.parametrize("lost", ["meta", "meta/log"])
+def test_a_lost_log_in_a_folder_names_the_remedy(launch, lost):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    cluster.nodes.remove(leader := cluster.leader())
+    with cluster.paused(leader):
+        (cluster.folder / "store" / lost).rename(cluster.folder / "lost")
+        (cluster.folder / "store" / lost).mkdir()
+
+    with refused("57P03", "rebuild-log"):
+        cluster.sql("SELECT * FROM t")
+    until(lambda: not is_running(leader.pid, cluster.folder), "the coordinator has given up")
+    assert "rebuild-log" in cluster.logged("error: the commit log")[0]
+
+    assert rebuild_log(cluster).returncode == 0
+    cluster.revive(leader)
+    patiently(cluster.sql, "INSERT INTO t VALUES (2)")
+    assert cluster.value("SELECT sum(n) FROM t") == 3
+
+
 def test_a_cluster_does_not_start_from_an_old_log_and_deletes_nothing(launch):
     cluster = launch()
     cluster.sql("CREATE TABLE t (n int)")
@@ -82,6 +103,51 @@ def test_no_second_log_is_built_for_a_running_cluster_nor_any_log_over_missing_o
     assert "is missing" in rebuild_log(cluster, meta=cluster.folder / "other").stderr
     (cluster.folder / "aside").rename(objects)
     cluster.revive(leader)
+
+
+def test_rebuild_log_builds_no_second_log_for_a_running_cluster_that_commits_seldom(launch):
+    cluster = launch(workers=1, barrier_interval="2s", freshness="20s")
+    cluster.sql("CREATE TABLE t (n int)")
+    assert "is committing" in rebuild_log(cluster, meta=cluster.folder / "second").stderr
+
+
+def test_a_leader_that_slept_while_its_log_was_rebuilt_elsewhere_commits_nothing_more(launch, tmp_path):
+    cluster = launch(workers=1, meta=tmp_path / "first", barrier_interval="2s", freshness="20s")
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    cluster.nodes.remove(leader := cluster.leader())
+    with cluster.paused(leader):
+        assert rebuild_log(cluster, meta=tmp_path / "second").returncode == 0
+    with pytest.raises((psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown)):
+        cluster.sql("INSERT INTO t VALUES (2)")
+    until(lambda: not is_running(leader.pid, cluster.folder), "the coordinator has given up")
+
+    cluster.kill()
+    cluster.flags["meta"] = tmp_path / "second"
+    cluster.start()
+    assert cluster.value("SELECT sum(n) FROM t") == 1
+
+
+@pytest.mark.parametrize("other_is", ["running", "down", "a copy"])
+def test_rebuild_log_leaves_the_log_of_another_running_cluster_alone(launch, tmp_path, other_is):
+    """Its log has fewer entries, and so looks like one that has lost some."""
+    ours = launch(workers=1, store=tmp_path / "store-a", meta=tmp_path / "log-a")
+    ours.kill()
+    if other_is == "a copy":
+        shutil.copytree(tmp_path / "store-a", tmp_path / "store-b")
+        shutil.copytree(tmp_path / "log-a", tmp_path / "log-b")
+    ours.start()
+    ours.pass_commits(400)
+    ours.kill()
+    ours.nodes = []
+    other = launch(workers=1, store=tmp_path / "store-b", meta=tmp_path / "log-b")
+    other.sql("CREATE TABLE t (n int)")
+    if other_is != "running":
+        other.kill()
+
+    assert "check --store and --meta" in rebuild_log(ours, meta=tmp_path / "log-b").stderr
+    if other_is != "running":
+        other.start()
+    other.sql("INSERT INTO t VALUES (1)")
 
 
 def test_chaos_takes_etcd_back_under_load():

@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import itertools
 import random
+import shutil
 import signal
 import subprocess
 import threading
@@ -12,7 +13,7 @@ from collections import Counter
 import psycopg
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, in_background, patiently, refused, until
+from harness import LAGGING_COMMITS, PATIENCE_S, in_background, patiently, refused, seamline, until
 from harness.memory import resident_mib
 from harness.postgres import program
 
@@ -151,6 +152,29 @@ def test_resuming_gives_each_missed_commit_by_itself_also_after_all_have_crashed
     totals.catch_up(cluster, worker=1), bag.catch_up(cluster, worker=2)
     assert totals.course() == [[(1, 30), (2, 5)], [(1, 30)], [(1, 0)], [(1, 0), (4, 4)]]
     assert bag.course() == [[(7,), (7,)], [(7,), (7,), (7,), (8,)], [(8,)]]
+
+
+@pytest.mark.parametrize("way_back", ["restore", "snapshot"])
+def test_a_subscriber_cannot_resume_in_a_restored_cluster_from_an_epoch_after_the_backup(launch, cluster, tmp_path, way_back):
+    """Nor in a store that was put back to a snapshot, however far that has come since. From an earlier epoch it can."""
+    early, late, store = Subscriber("totals"), Subscriber("totals"), tmp_path / "store"
+    early.catch_up(cluster), late.catch_up(cluster)
+    if way_back == "restore":
+        assert seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups").returncode == 0
+        assert seamline("restore", "--from", tmp_path / "backups", "--store", store).returncode == 0
+    else:
+        cluster.kill()
+        shutil.copytree(cluster.folder / "store", store)
+        cluster.start()
+    cluster.sql("INSERT INTO t VALUES (4, 4, 4)")
+    late.catch_up(cluster)
+
+    restored = launch(store=store, workers=2)
+    patiently(restored.sql, "INSERT INTO t VALUES (5, 5, 5)")
+    until(lambda: restored.value("SELECT current_epoch()") > late.epoch, "the epochs have caught up")
+    with refused("72000", "subscribe without SINCE"):
+        late.catch_up(restored)
+    assert early.catch_up(restored) == {(1, 30): 1, (2, 5): 1, (5, 5): 1}
 
 
 def test_a_long_history_is_kept_whole_and_costs_later_commits_little(cluster):

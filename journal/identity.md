@@ -1,0 +1,84 @@
+# Identity
+
+**Problem.** Links were made to addresses, and positions were bare numbers. A store can be copied, restored or put back to a snapshot, and
+an address can lead to another process. So a `DELETE` in a copy emptied the original, and acknowledged rows went to a store that was then thrown away.
+
+**Rule.** Both ends of a link prove that they are who the other meant. A position counts only in the history that issued it. A commit is
+acknowledged only if its objects are in the store that has its record.
+
+## Three names
+
+| name | drawn | tells |
+| --- | --- | --- |
+| cluster id | when a cluster is created or restored | a store or a log from another cluster's, and from an empty mount point |
+| timeline | by each leader, for its term | a cluster from its copies, and from its own abandoned past |
+| incarnation | by each process | a node from its restart, its clone, and whoever else answers at its address |
+
+PostgreSQL starts a timeline when it knows that it has been restored. We can't know: a snapshot of a disk has the same files, inodes and
+times. So every term is taken for a fork, and a commit lists the last 256 timelines that led to it, with their epochs.
+
+## Is it the same store?
+
+| option | why not |
+| --- | --- |
+| an id in the store | a copy has it too |
+| the log's latest entry is in the store (the old way) | so it is in a copy made while nothing commits; and a worker on a copy compares it with the copy's own log |
+| the store's path, and its marker's inode | one store is mounted at several paths, and a snapshot keeps inodes |
+| wait for the next commit to show up in it | a leader without workers commits nothing |
+| **the node writes a file named by its incarnation and the leader's timeline, and the leader looks for it** | chosen: it is younger than any copy that either could have been started on |
+
+That proves one moment. Afterwards, a mount or an endpoint can change under a running node:
+
+| option | why not |
+| --- | --- |
+| prove it again every second | what was written in between is lost all the same |
+| look for the manifests only | a merge's objects are written long before the manifest that names them |
+| look while the commit is being mirrored | whoever finds a mirrored commit may append it |
+| **before each commit, the leader looks for every new object, and for the last entry** | chosen, at one more round trip |
+
+If any is missing the leader steps down, and claims the log again: all nodes then prove their stores anew. A folder is also checked for the
+cluster's id before and after each write, listing and deletion, and any store before an object is called missing. So an unmounted folder is an outage, and
+not a store that has lost everything.
+
+## Epochs that clients hold
+
+`SUBSCRIBE ... SINCE` takes a bare number, which can't name a timeline.
+
+| option | why not |
+| --- | --- |
+| a token instead of the number | every subscriber would have to change |
+| end the retained changes at a restore | the next subscriber starts them again, under the same numbers; and it misses snapshots |
+| skip a random count of epochs | a cluster that was put back could stay below the epochs that it had shown |
+| **a new leader skips as many epochs as microseconds have passed since the last commit** | chosen: no abandoned history can have come that far |
+
+The lineage then refuses the skipped numbers. This rests on the clock only to keep the numbers apart, and a wrong one makes a collision
+unlikely instead of impossible. Whatever we store ourselves has the timeline too, and needs no clock. **Left out:** two clusters that were
+created apart both count from 1, so a bare epoch can't tell them apart.
+
+## Every link and stored position
+
+| what | was | is |
+| --- | --- | --- |
+| a worker follows a leader | a copy's worker got partitions, and could send commands | admitted by its proof; until then only listed, with the reason |
+| a standby listens to a leader | a copy's coordinator was reassured by the original's for ever | the same |
+| frames, streams to their homes, calls (reads, steps, writes, signals) | went to whoever answered | need the incarnation that was meant, and the same timeline |
+| a newcomer's dials, a standby's poll, the console's signpost | the same | the same |
+| two processes of one name | threw each other out | the second waits |
+| any message between nodes | had no checksum | its header and its body have one each |
+| a node and its store | proved once, against its own log | proved in each term, and at each commit |
+| a node and its log | a worker with an old copy of the log could join | refused while that is behind the mirror |
+| a coordinator's log and store | the latest entry must be in the store | sound; now also before each entry |
+| `rebuild-log` and the log | compared numbers | the same cluster, an ancestor of the store's last commit, and standing still |
+| `rebuild-log` and a live leader | watched for commits | also for a pulse; and one that was paused is fenced |
+| `backup` and the store | any commit with that number | also with that time |
+| `backup`, `restore` and their destinations | took an object's name for its contents; any URL for a folder | go by checksums; refuse other URLs |
+| `--dir` of `backup` and `status` | a copied `cluster.json` led to the original | refused |
+| a subscriber's epoch | counted in any history | only in the lineage |
+| a sink's position, and a source's | the same | see their [bugs](bugs) |
+| a producer's offset | its own numbering, committed with the rows | sound: after a restore, a gap is refused |
+| the caches | by object name | sound: every hit is by checksum too |
+| a request to cancel | has a random key | sound |
+
+A leader that sleeps between its look at the store and the copy of its entry is not fenced by a rebuild of its log elsewhere. That would
+take a second look in each commit. Clients' connections and uploads to a bucket are left to TLS, and to S3's signature of the body. A clone of a running machine, memory
+and all, has its original's incarnation, and can't be told from it.
