@@ -22,8 +22,8 @@ use super::postgres::run;
 use crate::mutate::Input;
 use crate::rig::Rig;
 
-/// The version, a nonce, credentials and a proof.
-const HANDSHAKE_BYTES: usize = 8 + 16 + 17 + 32;
+/// The version, a nonce and a proof.
+const HANDSHAKE_BYTES: usize = 8 + 16 + 32;
 
 type Decoder = fn(&[u8]) -> Result<(), String>;
 

@@ -1,4 +1,4 @@
-//! Who a process is, as it tells the other end of each connection.
+//! Who a process is, as it says in its first message on each connection.
 //!
 //! > A link joins the process that was meant to one that the same leader has admitted, unless it is to follow a leader.
 //!
@@ -8,12 +8,13 @@
 
 use parking_lot::Mutex;
 use seamline_core::{Incarnation, PeerAddress, Timeline};
+use serde::{Deserialize, Serialize};
 
 /// One process's. The default has an incarnation that is drawn at random.
 pub struct Credentials(Mutex<Presented>);
 
 /// A process's credentials at one moment.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Presented {
     pub(crate) incarnation: Incarnation,
     /// That of the last leader to have admitted it, or its own if it leads.
@@ -47,23 +48,8 @@ impl Default for Credentials {
 }
 
 impl Presented {
-    pub(super) const BYTES: usize = 17;
-
     /// Whether the same leader has admitted both.
     pub(super) fn is_peer_of(&self, other: &Self) -> bool {
         self.timeline.is_some() && self.timeline == other.timeline
-    }
-
-    pub(super) fn to_bytes(self) -> [u8; Self::BYTES] {
-        let mut bytes = [u8::from(self.timeline.is_some()); Self::BYTES];
-        let both = u128::from(self.incarnation.0) << 64 | u128::from(self.timeline.unwrap_or_default().0);
-        bytes[1..].copy_from_slice(&both.to_le_bytes());
-        bytes
-    }
-
-    pub(super) fn from_bytes([has_timeline, both @ ..]: [u8; Self::BYTES]) -> Self {
-        let both = u128::from_le_bytes(both);
-        let timeline = (has_timeline != 0).then_some(Timeline(both as u64));
-        Self { incarnation: Incarnation((both >> 64) as u64), timeline }
     }
 }

@@ -1,5 +1,4 @@
-//! Each end shows that it is a node of this version that knows the cluster's secret, without sending the secret;
-//! and says who it is, under the same signature.
+//! Each end shows that it is a node of this version that knows the cluster's secret, without sending the secret.
 //!
 //! Until then only a fixed number of bytes is read, so a stranger can't make a node allocate or decode anything. This
 //! keeps out those who can connect. It takes TLS beneath to keep out those who can tap the wire.
@@ -11,7 +10,6 @@ use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::Connection;
-use super::credentials::Presented;
 
 /// The digits are the version of all messages between nodes.
 const PROTOCOL: [u8; 8] = *b"SNET0003";
@@ -22,28 +20,22 @@ pub(super) enum Side {
     Listener,
 }
 
-/// Returns who the other end is.
-pub(super) async fn shake(
-    connection: &mut impl Connection,
-    side: Side,
-    secret: &[u8],
-    me: Presented,
-) -> io::Result<Presented> {
-    let ours: ([u8; 16], _) = (rand::random(), me.to_bytes());
-    write(connection, &[&PROTOCOL[..], &ours.0, &ours.1].concat()).await?;
+pub(super) async fn shake(connection: &mut impl Connection, side: Side, secret: &[u8]) -> io::Result<()> {
+    let ours: [u8; 16] = rand::random();
+    write(connection, &[&PROTOCOL[..], &ours].concat()).await?;
     if read(connection).await? != PROTOCOL {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the other end is not a node of this version"));
     }
-    let theirs = (read(connection).await?, read(connection).await?);
+    let theirs: [u8; 16] = read(connection).await?;
 
     // A proof names its side, so that it can't be sent back to the node that made it.
-    let (greetings, other) = match side {
+    let (nonces, other) = match side {
         Side::Dialer => ([ours, theirs], Side::Listener),
         Side::Listener => ([theirs, ours], Side::Dialer),
     };
     let proof = |side: Side| {
-        let mac = Hmac::<Sha256>::new_from_slice(secret).expect("any length of key will do").chain_update([side as u8]);
-        greetings.iter().fold(mac, |mac, (nonce, credentials)| mac.chain_update(nonce).chain_update(credentials))
+        let mac = Hmac::<Sha256>::new_from_slice(secret).expect("any length of key will do");
+        mac.chain_update([side as u8]).chain_update(nonces.as_flattened())
     };
     let signed = proof(side).finalize().into_bytes();
     if let Side::Dialer = side {
@@ -54,8 +46,7 @@ pub(super) async fn shake(
     if let Side::Listener = side {
         write(connection, if verdict.is_ok() { &signed } else { &[0; 32] }).await?;
     }
-    verdict.map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the other end has a different secret"))?;
-    Ok(Presented::from_bytes(theirs.1))
+    verdict.map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the other end has a different secret"))
 }
 
 async fn write(connection: &mut impl Connection, bytes: &[u8]) -> io::Result<()> {

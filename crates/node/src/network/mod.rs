@@ -52,7 +52,7 @@ pub trait Network: Send + Sync {
     }
 }
 
-/// The first message on every link. What follows belongs to the generation named here, if one is.
+/// What a dialer says after its credentials. What follows belongs to the generation named here, if one is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// To follow the leader of this timeline, which is the only purpose that is open to a node that it has not admitted.
@@ -132,8 +132,11 @@ impl Environment {
         side: Side,
         me: Presented,
     ) -> io::Result<(Link, Presented)> {
-        let other = handshake::shake(&mut connection, side, &self.secret, me).await?;
-        Ok((Link::over(connection, &self.runtime, &self.hooks), other))
+        handshake::shake(&mut connection, side, &self.secret).await?;
+        let mut link = Link::over(connection, &self.runtime, &self.hooks);
+        link.sender.post(&me);
+        let other = link.receiver.recv().await.map_err(io::Error::other)?;
+        Ok((link, other))
     }
 }
 

@@ -5,10 +5,6 @@ use tokio::time::{Instant, advance, sleep};
 use super::handshake::shake;
 use super::*;
 
-fn me() -> Presented {
-    Credentials::default().present()
-}
-
 fn link(connection: impl Connection + 'static) -> Link {
     Link::over(Box::new(connection), &Handle::current(), &Default::default())
 }
@@ -58,10 +54,8 @@ async fn no_message_arrives_with_any_of_its_bits_flipped() {
 async fn only_those_who_know_the_secret_get_in() {
     for (secret, welcome) in [("sesame", true), ("barley", false), ("", false)] {
         let (mut near, mut far) = duplex(64);
-        let (dialer, listener) = tokio::join!(
-            shake(&mut near, Side::Dialer, secret.as_bytes(), me()),
-            shake(&mut far, Side::Listener, b"sesame", me())
-        );
+        let (dialer, listener) =
+            tokio::join!(shake(&mut near, Side::Dialer, secret.as_bytes()), shake(&mut far, Side::Listener, b"sesame"));
         assert_eq!((dialer.is_ok(), listener.is_ok()), (welcome, welcome));
     }
 }
@@ -70,11 +64,11 @@ async fn only_those_who_know_the_secret_get_in() {
 async fn a_stranger_gets_nowhere_with_garbage_or_with_an_echo() {
     let (mut near, mut far) = duplex(64);
     near.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-    assert_eq!(shake(&mut far, Side::Listener, b"", me()).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    assert_eq!(shake(&mut far, Side::Listener, b"").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
 
     // The listener goes last, so only a dialer can be sent its own proof.
     let (near, mut far) = duplex(64);
     let (mut from, mut to) = tokio::io::split(near);
     tokio::spawn(async move { tokio::io::copy(&mut from, &mut to).await });
-    assert_eq!(shake(&mut far, Side::Dialer, b"sesame", me()).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    assert_eq!(shake(&mut far, Side::Dialer, b"sesame").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
 }

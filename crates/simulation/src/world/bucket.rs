@@ -33,11 +33,15 @@ impl Objects {
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let (world, actor, path) = (self.0.world, self.0.actor(), path.clone());
-        if world.ails(Service::Bucket, self.0.name, Ailment::Astray) {
-            Mark::WentAstray.hit();
-            return self.request(move || at_once(world.elsewhere.put_opts(&path, payload, options))).await;
-        }
+        let goes_astray = world.ails(Service::Bucket, self.0.name, Ailment::Astray);
         let put = move || {
+            if goes_astray {
+                Mark::WentAstray.hit();
+                let is_new = at_once(world.objects.head(&path)).is_err();
+                world.astray.lock().extend(is_new.then(|| path.clone()));
+                return at_once(world.objects.put_opts(&path, payload, options));
+            }
+            world.astray.lock().remove(&path);
             let bytes = Bytes::from(payload.clone());
             match name(&path) {
                 Some(object) => world.audit().object_put(object, &bytes),
@@ -50,10 +54,10 @@ impl ObjectStore for Objects {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let (world, path) = (self.0.world, path.clone());
-        let is_worker = !COORDINATORS.contains(&self.0.name);
-        let get = move || match at_once(world.objects.get_opts(&path, options.clone())) {
-            Err(_) if is_worker => at_once(world.elsewhere.get_opts(&path, options)),
-            got => got,
+        let is_coordinator = COORDINATORS.contains(&self.0.name);
+        let get = move || match is_coordinator && world.astray.lock().contains(&path) {
+            true => Err(Error::NotFound { path: path.to_string(), source: "it has gone astray".into() }),
+            false => at_once(world.objects.get_opts(&path, options)),
         };
         let mut got = self.request(get).await?;
         if world.ails(Service::Bucket, self.0.name, Ailment::Garbling) && dice::chance(0.3) {

@@ -9,12 +9,13 @@ mod log;
 mod network;
 mod process;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use object_store::memory::InMemory;
+use object_store::path::Path;
 use parking_lot::{Mutex, MutexGuard};
 use seamline_store::log::Memory;
 use tokio::sync::oneshot;
@@ -69,7 +70,7 @@ pub enum Ailment {
     Flaky,
     /// Some reads of the bucket return wrong bytes.
     Garbling,
-    /// What a worker writes to the bucket goes to a copy of it, which only workers can read.
+    /// What a worker writes to the bucket goes to a copy of it, which no coordinator sees.
     Astray,
 }
 
@@ -91,8 +92,8 @@ pub struct World {
     troubles: Mutex<Vec<(Trouble, Duration)>>,
     listeners: Mutex<BTreeMap<Name, &'static Node>>,
     objects: Arc<InMemory>,
-    /// What has gone [astray](Ailment::Astray).
-    elsewhere: InMemory,
+    /// Those of the `objects` that have gone [astray](Ailment::Astray), and so count as not being in the bucket.
+    astray: Mutex<BTreeSet<Path>>,
     register: Arc<Memory>,
     audit: Mutex<Audit>,
 }
@@ -101,8 +102,8 @@ impl World {
     pub fn new(window: usize) -> &'static Self {
         let (objects, register) = (Arc::new(InMemory::new()), Arc::new(Memory::default()));
         let audit = Mutex::new(Audit::new(objects.clone(), register.clone()));
-        let (agenda, troubles, listeners, elsewhere) = Default::default();
-        Box::leak(Box::new(Self { window, agenda, troubles, listeners, objects, elsewhere, register, audit }))
+        let (agenda, troubles, listeners, astray) = Default::default();
+        Box::leak(Box::new(Self { window, agenda, troubles, listeners, objects, astray, register, audit }))
     }
 
     pub fn audit(&self) -> MutexGuard<'_, Audit> {
