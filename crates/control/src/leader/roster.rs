@@ -68,7 +68,7 @@ impl Node {
     }
 
     fn is_eligible(&self, now: Duration) -> bool {
-        self.is_willing() && self.stranded_until <= now && self.store != Reach::Unproven
+        self.is_willing() && self.stranded_until <= now && !matches!(self.store, Reach::Unproven | Reach::Stranded)
     }
 }
 

@@ -206,6 +206,15 @@ fn a_worker_is_not_left_out_for_an_outage_that_ends_while_a_commit_is_with_the_l
 }
 
 #[test]
+fn a_worker_that_lacks_the_store_is_not_taken_back_while_a_commit_is_with_the_log() {
+    let mut story = Story::running(true);
+    story.say("b", ToLeader::Probed(false)).wait(2000).say("a", ToLeader::Probed(true)).wait(2000);
+    let without_it = story.generation;
+    story.stall(LOG).command(Command::Flush).wait(10_000);
+    assert_eq!(story.resume().wait(10_000).generation, without_it);
+}
+
+#[test]
 fn a_worker_is_not_left_out_for_an_outage_that_the_others_have_yet_to_notice() {
     let mut story = Story::running(true);
     let first = story.generation;

@@ -223,7 +223,8 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
     for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == REPLACED) {
         let (new, successor) = next.catalog.find(&relation.name).expect("a view that is only ever replaced");
         let is_whole = last.is_readable(new) && (successor.is_ready() || successor.view().is_some_and(is_too_costly));
-        assert!(new == old || is_whole && next.catalog.get(old).is_none(), "a swap is not whole");
+        let states = [last.catalog.get(new), Some(successor)].map(|it| Some(&it?.view()?.state));
+        assert!(new == old || is_whole && next.catalog.get(old).is_none(), "a swap is not whole: {states:?}");
         Mark::ViewReplaced.hit_if(new != old);
         Mark::RecoveredMidReplacement.hit_if(has_recovered && last.unfinished().any(|(_, it)| it.replaces.is_some()));
     }
