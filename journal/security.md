@@ -63,3 +63,14 @@ goes on reading an old commit (a `READ ONLY` transaction, a cursor, a portal) as
 | End a dropped user's connections | A worker that is cut off wouldn't hear of the drop. |
 | Let a snapshot serve for a second at most | One more timer, and still a window. |
 | Refuse connections while the log is down | Drivers report that without a SQLSTATE, so an open cluster's clients couldn't tell an outage from a mistake. They are connected, and none of their requests is read. |
+
+## A key where there is no secret
+
+A cluster on loopback needs no set-up, and yet its store and its backups must show no password. So each user of a machine has a key, and `up` keeps a copy in
+the cluster's folder, for a container whose home doesn't last. The price is that one user's clusters share a key.
+
+| option | why it lost |
+| --- | --- |
+| `up` makes a `--secret-file` | Nodes prove that to each other, so a worker that is started by hand could no longer join. |
+| A new key for each folder | Every restore, moved store and added worker would need a flag, even on the same machine. |
+| Refuse passwords without a secret | To follow a database is among the first things that one tries. |

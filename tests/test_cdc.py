@@ -12,7 +12,7 @@ import time
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, patiently, refused, until
+from harness import Upstream, in_background, patiently, refused, seamline, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -496,6 +496,57 @@ def test_a_table_with_ssl_ca_is_always_verified_whatever_newer_tables_say(cluste
             cluster.sql("REFRESH TABLE verified")
     cluster.sql("DROP TABLE verified")
     agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_no_password_is_stored_in_the_clear_by_a_cluster_without_a_secret(launch, upstream, tmp_path):
+    """Its backup is restored as it is on the same machine. On another it needs the key, and says so."""
+    cluster = launch(workers=1)
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY", "INSERT INTO t VALUES (1)")
+    cluster.sql(f"CREATE SINK out FROM t {upstream.source('out')}")
+    assert seamline("backup", "--to", tmp_path / "backups", "--dir", cluster.folder).returncode == 0
+    cluster.kill()
+    cluster.nodes = []
+    assert cluster.files_with("postgresql://app@") and not cluster.files_with("hunter2")
+    key = cluster.folder / "key"
+    assert cluster.files_with(key.read_text().strip()) == [key] and key.stat().st_mode & 0o077 == 0
+
+    assert seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store").returncode == 0
+    elsewhere = {"XDG_CONFIG_HOME": str(tmp_path / "config")}
+    secret = Keys(tmp_path).secret
+    for number, flags in enumerate([{"environment": elsewhere}, {"environment": elsewhere, "key_file": key}, {}, {"secret_file": secret}]):
+        restored = launch(workers=1, store=tmp_path / "store", **flags)
+        upstream.sql("INSERT INTO t SELECT max(id) + 1 FROM t")
+        if number == 0:
+            patiently(await_error, restored, "t", "stopped")
+            restored.sql("ALTER SYSTEM ADOPT SOURCES")
+            until(lambda: restored.sql("SELECT 1 FROM seamline.sources WHERE error LIKE '%--key-file%'"), "it asks for the key")
+        else:
+            patiently(agree, restored, upstream, "SELECT * FROM t")
+        restored.kill()
+        restored.nodes = []
+
+
+def test_a_worker_that_is_started_by_hand_stores_passwords_under_the_users_key_or_not_at_all(launch, upstream):
+    """Beyond loopback, other nodes may not have that key."""
+    cluster = launch(workers=2)
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY", "INSERT INTO t VALUES (1)")
+    for worker in cluster.workers:
+        at = worker.argv.index("--key-file")
+        del worker.argv[at : at + 2]
+        cluster.restart(worker.name)
+    upstream.sql("INSERT INTO t VALUES (2)")
+    agree(cluster, upstream, "SELECT * FROM t")
+    cluster.sql(f"CREATE SINK out FROM t {upstream.source('out')}")
+
+    cluster.restart("worker-0", listen="0.0.0.0", advertise="127.0.0.1", insecure=True)
+    for statement in f"CREATE TABLE again {upstream.source('t')}", f"CREATE SINK again FROM t {upstream.source('again')}":
+        with refused("22023", "--key-file"):
+            cluster.sql(statement)
+    assert upstream.sql("SELECT to_regclass('again')") == [(None,)]
+    (upstream.folder / "data/pg_hba.conf").write_text("local all all trust\nhost all all 127.0.0.1/32 trust\n")
+    upstream.crash()
+    upstream.start()
+    cluster.sql(f"CREATE TABLE again {upstream.source('t', url=f'postgresql://app@127.0.0.1:{upstream.port}/app')}")
 
 
 def test_the_password_is_stored_only_under_the_clusters_secret(launch, upstream, tmp_path):

@@ -179,8 +179,10 @@ def test_a_sink_that_is_dropped_and_created_anew_leaves_each_row_once(small, rec
     with receiver.connect() as gate:
         gate.execute("SELECT pg_advisory_lock(1)")
         small.sql(sink(receiver, "report", "t"))
-        until(lambda: receiver.sql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'advisory'"), "the load runs")
+        loads = lambda: set(receiver.sql("SELECT pid FROM pg_locks WHERE objid = 1 AND NOT granted"))  # noqa: E731
+        first = until(loads, "the first load runs")
         small.sql("DROP SINK report", sink(receiver, "report", "t"))
+        until(lambda: loads() - first, "the second load runs")
     small.sql("INSERT INTO t VALUES (11)")
     await_equal(small, receiver, "(SELECT id FROM report) ids", "t")
 

@@ -23,6 +23,9 @@ from .waiting import PATIENCE_S, in_background, until
 
 BINARY = Path(os.environ.get("SEAMLINE", Path(__file__).parents[2] / "target/debug/seamline")).resolve()
 
+# Nodes make a key there, and must leave the user's own alone.
+os.environ["XDG_CONFIG_HOME"] = str(Path(__file__).resolve().parents[2] / "target/config")
+
 DEFAULT_FLAGS = {"workers": 3, "threads": 2, "memory": "512MiB", "partitions": 12, "barrier_interval": "50ms"}
 
 #: Nothing brings a commit forward, so nine epochs in ten end uncommitted.

@@ -1,6 +1,8 @@
-//! Settings, as the catalog keeps them: JSON, encrypted if they hold a password and the cluster has a secret.
+//! Settings, as the catalog keeps them: JSON, encrypted if they hold a password.
 //!
-//! Whoever can read the store has the catalog, but the secret is only on the nodes. So is the store's fingerprint, by which
+//! > No password is stored in the clear.
+//!
+//! Whoever can read the store has the catalog, but the keys are only on the nodes. So is the store's fingerprint, by which
 //! a cluster knows whether the sources in its catalog are its own.
 
 use std::sync::Arc;
@@ -15,24 +17,35 @@ use seamline_store::Bucket;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::options::invalid;
+
 /// No JSON begins with this. The nonce and the ciphertext follow, in base 64.
 const ENCRYPTED: &str = "aes-256-gcm:";
 
 const OTHER_SECRET: SqlState = SqlState::new("F0000");
 
-/// Puts settings in the catalog's form, and takes them out. The default one has no key, and leaves them readable.
+/// Puts settings in the catalog's form, and takes them out. The default one has no key.
 #[derive(Clone, Default)]
 pub struct Vault {
-    key: Option<Arc<LessSafeKey>>,
+    /// The first encrypts, and any may decrypt.
+    keys: Arc<[LessSafeKey]>,
     store: Option<Bucket>,
 }
 
+/// The catalog's form of settings that hold no password, and so needn't depend on a key.
+pub fn plain(settings: &impl Serialize) -> Secret {
+    Secret(serde_json::to_string(settings).expect("plain data"))
+}
+
 impl Vault {
-    /// With a key that follows from the cluster's secret, unless that is empty.
-    pub fn new(secret: &[u8]) -> Self {
-        let extracted = Salt::new(HKDF_SHA256, b"seamline").extract(secret);
-        let key = extracted.expand(&[b"the settings of sources"], &AES_256_GCM).expect("a key is short enough");
-        Self { key: (!secret.is_empty()).then(|| Arc::new(LessSafeKey::new(key.into()))), store: None }
+    /// With a key that follows from each of these secrets that isn't empty.
+    pub fn new(secrets: &[&[u8]]) -> Self {
+        let keys = secrets.iter().filter(|secret| !secret.is_empty()).map(|secret| {
+            let extracted = Salt::new(HKDF_SHA256, b"seamline").extract(secret);
+            let key = extracted.expand(&[b"the settings of sources"], &AES_256_GCM).expect("a key is short enough");
+            LessSafeKey::new(key.into())
+        });
+        Self { keys: keys.collect(), store: None }
     }
 
     /// For the cluster whose committed data is in `store`.
@@ -52,32 +65,40 @@ impl Vault {
         }
     }
 
-    pub(crate) fn seal(&self, settings: &impl Serialize) -> Secret {
-        let text = serde_json::to_string(settings).expect("plain data");
-        let Some(key) = &self.key else { return Secret(text) };
-        let (nonce, mut bytes) = (rand::random::<[u8; NONCE_LEN]>(), text.into_bytes());
+    /// Fails if the settings have a password, and there is no key.
+    pub(crate) fn seal(&self, settings: &impl Serialize, has_password: bool) -> Result<Secret> {
+        if !has_password {
+            return Ok(plain(settings));
+        }
+        let key = self.keys.first().ok_or_else(|| {
+            invalid(
+                "this node has no key to store a password under: start all nodes with one --secret-file or --key-file",
+            )
+        })?;
+        let (nonce, mut bytes) = (rand::random::<[u8; NONCE_LEN]>(), plain(settings).0.into_bytes());
         key.seal_in_place_append_tag(Nonce::from(&nonce), Aad::empty(), &mut bytes).expect("it is short enough");
-        Secret(format!("{ENCRYPTED}{}", BASE64_STANDARD.encode([&nonce[..], &bytes].concat())))
+        Ok(Secret(format!("{ENCRYPTED}{}", BASE64_STANDARD.encode([&nonce[..], &bytes].concat()))))
     }
 
     pub(crate) fn open<T: DeserializeOwned>(&self, Secret(sealed): &Secret) -> Result<T> {
         let text = match sealed.strip_prefix(ENCRYPTED) {
             None => sealed.clone().into_bytes(),
-            Some(encrypted) => self.decrypt(encrypted).ok_or_else(|| {
+            Some(encrypted) => self.keys.iter().find_map(|key| decrypt(key, encrypted)).ok_or_else(|| {
                 OTHER_SECRET.error(
-                    "the source's passwords are encrypted under a secret that this node doesn't have: start the \
-                     cluster with the --secret-file that it had when the table was created, or create the table anew",
+                    "its passwords are encrypted under a secret that this node doesn't have: give every node the --secret-file \
+                     of the cluster that stored them, or as --key-file the file `key` from that cluster's folder or from \
+                     ~/.config/seamline on its machine; or else create it anew",
                 )
             })?,
         };
         serde_json::from_slice(&text).map_err(|_| SqlState::CORRUPT.error("the source's settings can't be read"))
     }
+}
 
-    fn decrypt(&self, encrypted: &str) -> Option<Vec<u8>> {
-        let mut bytes = BASE64_STANDARD.decode(encrypted).ok()?;
-        let (nonce, ciphertext) = bytes.split_first_chunk_mut::<NONCE_LEN>()?;
-        Some(self.key.as_ref()?.open_in_place(Nonce::from(&*nonce), Aad::empty(), ciphertext).ok()?.to_vec())
-    }
+fn decrypt(key: &LessSafeKey, encrypted: &str) -> Option<Vec<u8>> {
+    let mut bytes = BASE64_STANDARD.decode(encrypted).ok()?;
+    let (nonce, ciphertext) = bytes.split_first_chunk_mut::<NONCE_LEN>()?;
+    Some(key.open_in_place(Nonce::from(&*nonce), Aad::empty(), ciphertext).ok()?.to_vec())
 }
 
 #[cfg(test)]
@@ -86,13 +107,14 @@ mod tests {
 
     #[test]
     fn only_the_same_secret_opens_what_was_encrypted_and_any_opens_what_was_not() {
-        let (ours, open) = (Vault::new(b"ours"), |vault: &Vault, sealed: &Secret| vault.open::<String>(sealed));
-        let sealed = ours.seal(&"hunter2");
-        assert_ne!(sealed, ours.seal(&"hunter2"), "each has a nonce of its own");
-        assert_eq!(open(&Vault::new(b"ours"), &sealed).unwrap(), "hunter2");
+        let (ours, open) = (Vault::new(&[b"ours"]), |vault: &Vault, sealed: &Secret| vault.open::<String>(sealed));
+        let sealed = ours.seal(&"hunter2", true).unwrap();
+        assert_ne!(sealed, ours.seal(&"hunter2", true).unwrap(), "each has a nonce of its own");
+        assert_eq!(open(&Vault::new(&[b"newer", b"ours"]), &sealed).unwrap(), "hunter2");
         for other in [&b"theirs"[..], b""] {
-            assert_eq!(open(&Vault::new(other), &sealed).unwrap_err().state, OTHER_SECRET);
+            assert_eq!(open(&Vault::new(&[other]), &sealed).unwrap_err().state, OTHER_SECRET);
         }
-        assert_eq!(open(&ours, &Vault::new(b"").seal(&"hunter2")).unwrap(), "hunter2");
+        assert_eq!(open(&ours, &Vault::default().seal(&"public", false).unwrap()).unwrap(), "public");
+        assert!(Vault::new(&[b""]).seal(&"hunter2", true).is_err());
     }
 }

@@ -17,6 +17,7 @@ use seamline_client::{certificates, roots, trusting};
 use seamline_node::Tls;
 
 use crate::flags::Argv;
+use crate::key;
 
 /// A shorter secret could be guessed from one handshake, by whoever taps the wire or takes a node's address.
 const GOOD_SECRET_BYTES: usize = 16;
@@ -31,9 +32,13 @@ pub struct Access {
     /// The host that others should dial [default: the address listened on, or else this machine's name]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
-    /// A file with a secret that all nodes share, and prove to each other. The passwords of sources are encrypted under it
+    /// A file with a secret that all nodes share, and prove to each other. The passwords of sources and sinks are encrypted under it
     #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
     secret_file: Option<PathBuf>,
+    /// A file with the key for those passwords where there is no secret, or was none when they were stored [default: for
+    /// `up`, <dir>/key; for a node on loopback, ~/.config/seamline/key]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
     /// Listen beyond loopback without a secret
     #[arg(long)]
     insecure: bool,
@@ -72,6 +77,20 @@ impl Access {
         let admin_password =
             password.map(String::from_utf8).transpose().context("the admin's password is not UTF-8")?;
         Ok(Keys { secret, admin_password, tls: self.tls()? })
+    }
+
+    /// What `--key-file` holds, or its default; empty for nothing. Nodes on other machines would each have another default.
+    pub fn password_key(&self) -> Result<Vec<u8>> {
+        let default = || self.listen.is_loopback().then(|| key::of_user(self.secret_file.is_none()))?;
+        Ok(self.key_file.clone().or_else(default).as_deref().map(read_secret).transpose()?.unwrap_or_default())
+    }
+
+    /// Makes the key in a cluster's folder the default of `--key-file`.
+    pub fn keep_key_in(&mut self, dir: &Path) -> Result<()> {
+        if self.key_file.is_none() {
+            self.key_file = key::of_cluster(dir, self.secret_file.is_none())?;
+        }
+        Ok(())
     }
 
     /// Whether it is meant to be safe beyond loopback, and yet may let clients in without a password.
@@ -154,6 +173,7 @@ impl Access {
         let mut argv = argv.flag("listen", self.listen).optional("advertise", self.advertise.as_ref());
         for (flag, path) in [
             ("secret-file", &self.secret_file),
+            ("key-file", &self.key_file),
             ("admin-password-file", &self.admin_password_file),
             ("tls-cert", &self.tls_cert),
             ("tls-key", &self.tls_key),

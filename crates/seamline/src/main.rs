@@ -7,6 +7,7 @@ mod access;
 mod backup;
 mod demo;
 mod flags;
+mod key;
 mod lock;
 mod node;
 mod ports;

@@ -56,8 +56,7 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     let probed = probe.await.map_err(|_| panicked())?.map_err(|error| invalid(error.message))?;
     let trouble = probed.as_ref().err().cloned();
     settings.starts = probed.unwrap_or_else(|_| BTreeMap::new());
-    // A table without passwords needn't depend on the cluster's secret.
-    let sealed = if options.has_secrets() { vault.seal(&settings) } else { Vault::default().seal(&settings) };
+    let sealed = vault.seal(&settings, options.has_secrets())?;
     table.source = Some(options.into_source(CONNECTOR, sealed, None, vault.owner().await?));
     let notice =
         trouble.map(|error| format!("the source is down, and will be tried until it is up: {}", error.message));

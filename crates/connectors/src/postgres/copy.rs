@@ -35,7 +35,7 @@ use super::shape::{Reason, Shape};
 use super::slot;
 use super::wire::{self, Lsn, Value, violation};
 use crate::job::{DOWN, Job};
-use crate::vault::Vault;
+use crate::vault::plain;
 
 /// The bytes of rows that are decoded and admitted at once.
 const BATCH_BYTES: usize = 4 << 20;
@@ -211,7 +211,7 @@ impl TableCopy<'_> {
 
     async fn commit_link(&self, link: &Link) -> Result<()> {
         let (job, table) = (self.job, self.target.table);
-        job.set_settings(table, Vault::default().seal(link), link.types()).await?;
+        job.set_settings(table, plain(link), link.types()).await?;
         // An earlier attempt may have retyped columns too.
         let latest = job.inlet.snapshot().await?.catalog().get(table).cloned();
         for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {

@@ -45,7 +45,7 @@ pub use self::session::run;
 use self::settings::Database;
 use self::shape::Shape;
 use crate::options::{Defined, Options, invalid};
-use crate::vault::Vault;
+use crate::vault::{Vault, plain};
 
 pub const CONNECTOR: &str = "postgres";
 
@@ -59,12 +59,16 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     let (link, notices) = Link::new(&mut table, &shape, in_c).map_err(invalid)?;
 
     // Only the slot has the password, so that a newer table can give it anew for all.
-    let (settings, slot) = (Vault::default().seal(&link), format!("seamline_{:016x}", rand::random::<u64>()));
+    let (settings, slot) = (plain(&link), format!("seamline_{:016x}", rand::random::<u64>()));
     let owner = vault.owner().await?;
     table.source.insert(options.into_source(CONNECTOR, settings, Some(slot), owner.clone())).types = link.types();
     Ok(Defined {
         relation: table,
-        slot: Some(Slot { database: database.identity(), owner, settings: vault.seal(&database) }),
+        slot: Some(Slot {
+            database: database.identity(),
+            owner,
+            settings: vault.seal(&database, database.has_password())?,
+        }),
         notices,
     })
 }
@@ -77,7 +81,7 @@ pub async fn renew(table: &Relation, catalog: &Catalog, vault: &Vault) -> Result
     let (database, link): (Database, Link) = (vault.open(&slot.settings)?, vault.open(&source.settings)?);
     let name = source.option("table").expect("a required option");
     let shape = look_up(&database.shared_by([&**source])?, name, link.shape.oid).await?;
-    Ok(Vault::default().seal(&link.renewed(table, &shape).map_err(invalid)?))
+    Ok(plain(&link.renewed(table, &shape).map_err(invalid)?))
 }
 
 /// The table upstream that has this name, or else the one with the `former` OID.

@@ -92,6 +92,10 @@ impl Database {
         Ok(if tls.is_empty() { self } else { Self { tls, ..self } })
     }
 
+    pub fn has_password(&self) -> bool {
+        !self.password.is_empty()
+    }
+
     /// Tables for which this is the same share a slot.
     pub fn identity(&self) -> String {
         format!("{}@{}:{}/{}", self.user, self.host, self.port, self.name)

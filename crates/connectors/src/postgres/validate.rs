@@ -18,7 +18,7 @@ use super::shape::Shape;
 use super::slot::{self, Keeper};
 use super::wire::violation;
 use crate::job::Job;
-use crate::vault::Vault;
+use crate::vault::plain;
 
 /// How long upstream may take over one check.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -112,7 +112,7 @@ impl<'a> Validator<'a> {
                     let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
                     let log_end = within(TIMEOUT, slot::server(self.keeper.connection())).await?.log_end;
                     let next = link.succeeded_by(next, log_start, log_end);
-                    self.job.set_settings(table, Vault::default().seal(&next), next.types()).await?;
+                    self.job.set_settings(table, plain(&next), next.types()).await?;
                     *link = next;
                 }
                 Err(misfit) => misfits.push(misfit),

@@ -51,7 +51,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     seamline_sql::limit_writes(tuning.edit_bytes);
     // Without partitions there is nothing to give way to, and the owners wait for its scans.
     let scans = if backfill_only { Pool::Foreground } else { Pool::Background };
-    let vault = Vault::new(&environment.secret).for_store(bucket.clone());
+    let vault = Vault::new(&[&environment.secret, &identity.access.password_key()?]).for_store(bucket.clone());
     let store = Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?;
     let host = Host {
         store: process::share_memory(resources.memory, store)?.fetching_at_most(resources.memory / 64),

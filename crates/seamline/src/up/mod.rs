@@ -1,6 +1,6 @@
 //! `seamline up`: a cluster on one machine, one process for each node.
 //!
-//! It holds no state of the cluster's, and nodes don't know of it: each has a command line that would do as well by hand.
+//! It holds no state of the cluster's but a [key](crate::key), and nodes don't know of it: each has a command line that would do as well by hand.
 //! Since nodes are crash-only, it stops them by killing them, which loses nothing that was acknowledged.
 
 pub mod listing;
@@ -63,11 +63,12 @@ pub struct Options {
     access: Access,
 }
 
-pub fn run(options: Options) -> Result<()> {
+pub fn run(mut options: Options) -> Result<()> {
     let keys = options.access.keys()?;
     options.access.weaknesses(&keys).into_iter().for_each(|weakness| eprintln!("warning: {weakness}"));
     let dir = absolute(&options.dir)?;
     lock::hold(&dir)?;
+    options.access.keep_key_in(&dir)?;
     Listing::remove(&dir);
     let mut nodes: Vec<_> = options.entries(&dir)?.into_iter().map(Supervised::new).collect();
 

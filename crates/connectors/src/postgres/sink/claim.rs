@@ -42,12 +42,13 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
         let (table, positions) =
             (qualified(&mut connection, &name).await?, qualified(&mut connection, POSITIONS).await?);
         let settings = Settings { database, table, positions, id, session };
+        let sealed = vault.seal(&settings, settings.database.has_password())?;
         connection.query(&statements::begin_claim(&settings, sink, &key)).await?;
         check_trusted(&mut connection, &settings).await?;
-        claim(&mut connection, &settings, sink, &others, &owner).await.map(|()| settings)
+        claim(&mut connection, &settings, sink, &others, &owner).await.map(|()| sealed)
     };
     // The receiver's own SQLSTATE would seem to the client to be about its session here.
-    let settings = vault.seal(&within(PATIENCE, prepare).await.map_err(|error| invalid(error.message))?);
+    let settings = within(PATIENCE, prepare).await.map_err(|error| invalid(error.message))?;
     sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
     Ok(())
 }
