@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import Upstream, patiently, refused, until
+from harness import Upstream, in_background, patiently, refused, until
 from harness.following import catch_up
 from harness.producer import churn, recover
 from harness.relay import Relay
@@ -153,6 +153,20 @@ def test_two_sinks_cannot_both_write_to_one_table(small, receiver):
     small.sql("INSERT INTO t VALUES (1), (11)")
     for table in "report", "whole":
         await_equal(small, receiver, table, "t")
+
+
+def test_of_sinks_that_are_created_at_once_for_one_table_one_runs(small, receiver):
+    """Those that fail, here for their name, do it no harm."""
+    small.sql("CREATE TABLE t (id int)", sink(receiver, "first", "t"))
+    for names in ["same"] * 4, ["a", "b", "c", "d"]:
+        table = f"to_{names[0]}"
+        receiver.sql(f"CREATE TABLE {table} (id int)")
+        creations = [in_background(small.sql, sink(receiver, name, "t", table=table)) for name in names]
+        assert None in [creation.exception() for creation in creations]
+    small.sql("INSERT INTO t VALUES (1)")
+    for table in "to_same", "to_a":
+        await_equal(small, receiver, table, "t")
+    until(lambda: small.value("SELECT count(*) FROM seamline.sinks WHERE state = 'running'") == 3, "one runs for each table")
 
 
 def test_a_table_is_not_taken_from_the_sink_of_another_cluster_while_that_runs(launch, receiver):
@@ -350,6 +364,9 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("interval", "interval day", "1 day", "1 day 1 hour"),
         ("text", "char(3)", "a", "abc  "),
         ("numeric[]", "numeric(4, 1)[]", "{1,NULL}", "{1.25}"),
+        ("text", "numeric(4, 1)", "1.50", "1.25"),
+        ("text", "date", "2020-01-01", "2020-01-01 10:00"),
+        ("text", "time(0)", "10:00", "10:00:00.5"),
         ("text", "jsonb", '{"a":1}', None),
         ("int", "text", "1", None),
     ]

@@ -4,7 +4,10 @@
 //!
 //! A sink's connection holds an advisory lock on its table for as long as it lasts. Between connections, its record in the
 //! receiver names the table. Dropping a sink doesn't reach the receiver, so a new sink may take over an empty table whose
-//! lock is free, unless the record is that of a sink in this catalog. It deletes that record, which stops its sink for good.
+//! lock is free, unless the record is that of a sink in this catalog.
+//!
+//! `CREATE SINK` only adds a record, since it may yet fail. The first transaction of a sink's connection deletes the table's
+//! other records, which stops their sinks for good.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 

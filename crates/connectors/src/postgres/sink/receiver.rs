@@ -52,6 +52,7 @@ pub struct Receiver<'a> {
     next_audit: Instant,
     /// Whether changes have been found not to lead to the right rows, so that all must be sent.
     needs_all: bool,
+    has_committed: bool,
 }
 
 impl<'a> Receiver<'a> {
@@ -69,7 +70,15 @@ impl<'a> Receiver<'a> {
         };
         let (statements, definition) = within(PATIENCE, prepare).await?;
         let (link, types) = (Link { connection, settings, report }, sink.columns.iter().map(Type::of).collect());
-        Ok(Self { link, statements, definition, types, next_audit: Instant::now(), needs_all: false })
+        Ok(Self {
+            link,
+            statements,
+            definition,
+            types,
+            next_audit: Instant::now(),
+            needs_all: false,
+            has_committed: false,
+        })
     }
 
     /// Starts a transaction, and locks the record. Returns that, unless it says nothing about the table's present rows.
@@ -131,8 +140,11 @@ impl<'a> Receiver<'a> {
                 return self.start_over(&self.mismatch()).await;
             }
         }
+        if !self.has_committed {
+            self.link.query(&statements::evict(&self.link.settings)).await?;
+        }
         self.link.query("COMMIT").await?;
-        self.needs_all = false;
+        (self.needs_all, self.has_committed) = (false, true);
         Ok(true)
     }
 

@@ -110,34 +110,32 @@ fn hash(text: &str) -> String {
 
 /// Selects a column's name and both values, if its type has rounded or cut the one that was sent.
 fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
-    let [name, their_type, category, brackets] = conversion else { return None };
+    let [name, common, through] = conversion else { return None };
     let index = sink.position(name)?;
     let (sent, typed) = (format!("(n.sent).c{index}"), format!("(n.typed).c{index}"));
-    let common = match &**category {
-        "N" => format!("numeric{brackets}"),
-        _ => created_type(&sink.columns[index]).to_owned(),
-    };
-    // A float is cast to fewer digits than it prints, and money prints its currency.
-    let exactly = if category == "N" && their_type != "money" { "::text" } else { "" };
     Some(format!(
-        "SELECT {}, left({sent}, 100), left({typed}::text, 100) WHERE {typed}{exactly}::{common} <> {sent}::{common}",
+        "SELECT {}, left({sent}, 100), left({typed}::text, 100) WHERE {typed}::{through}::{common} <> {sent}::{common}",
         escape_literal(name)
     ))
 }
 
-/// Returns the columns that hold numbers, times or strings, or arrays of those, in another such type than the sink's.
-/// Each has its name, the type of its elements, their category, and `[]` if it is an array.
+/// Returns the columns that hold numbers, times or strings, or arrays of those, in another type than the sink's. Each has
+/// its name, a type in which both values can be compared, and one through which to cast the receiver's: a float is cast to
+/// fewer digits than it prints, and money prints its currency.
 pub fn conversions(table: &str, sink: &Relation) -> String {
-    let ours =
-        |column: &Column| format!("({}, {})", escape_literal(&column.name), escape_literal(created_type(column)));
+    let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(created_type(it)));
     let element = |ty| format!("(CASE {ty}.typcategory WHEN 'A' THEN {ty}.typelem ELSE {ty}.oid END)");
     format!(
-        "SELECT attname, te.typname, te.typcategory, CASE t.typcategory WHEN 'A' THEN '[]' END
+        "SELECT attname, common, CASE WHEN te.typcategory = 'N' AND te.typname <> 'money' THEN 'text' ELSE common END
         FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name
         JOIN pg_type t ON t.oid = atttypid JOIN pg_type te ON te.oid = {}
-        JOIN pg_type o ON o.oid = to_regtype(ours.type) JOIN pg_type oe ON oe.oid = {}
-        WHERE format_type(atttypid, atttypmod) <> ours.type AND t.typcategory = o.typcategory
-            AND te.typcategory = oe.typcategory AND te.typcategory IN ('N', 'D', 'T', 'S')",
+        JOIN pg_type o ON o.oid = to_regtype(ours.type) JOIN pg_type oe ON oe.oid = {},
+        LATERAL (SELECT CASE WHEN te.typcategory = 'N' THEN concat('numeric', CASE t.typcategory WHEN 'A' THEN '[]' END)
+            WHEN te.typcategory = oe.typcategory THEN ours.type
+            WHEN te.typname IN ('date', 'timestamp') THEN 'timestamptz' ELSE te.typname::text END) wide(common)
+        WHERE format_type(atttypid, atttypmod) <> ours.type AND (
+            t.typcategory = o.typcategory AND te.typcategory = oe.typcategory AND te.typcategory IN ('N', 'D', 'T', 'S')
+            OR o.typcategory = 'S' AND t.oid = ANY('{{numeric, float4, float8, date, time, timetz, timestamp, timestamptz, interval}}'::regtype[]))",
         Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
         oid(table),
         element("t"),
@@ -264,13 +262,16 @@ pub fn end_dropped_sessions(table: &str, prefix: &str, spared: &[&str]) -> Strin
     )
 }
 
-/// Replaces the records of the table's [`holders`] by the sink's, and commits.
-pub fn commit_claim(settings @ Settings { table, positions, id, .. }: &Settings) -> String {
+/// Deletes the records of the table's other [`holders`].
+pub fn evict(settings @ Settings { positions, id, .. }: &Settings) -> String {
+    format!("DELETE FROM {positions} WHERE id <> {} AND id IN ({})", escape_literal(id), holders(settings))
+}
+
+/// Adds the sink's record, as yet without a position, and commits.
+pub fn commit_claim(Settings { table, positions, id, .. }: &Settings) -> String {
     format!(
-        "DELETE FROM {positions} WHERE id IN ({});
-        INSERT INTO {positions} (id, target) SELECT {}, relnamespace::regnamespace || '.' || quote_ident(relname)
+        "INSERT INTO {positions} (id, target) SELECT {}, relnamespace::regnamespace || '.' || quote_ident(relname)
             FROM pg_class WHERE oid = {}; COMMIT",
-        holders(settings),
         escape_literal(id),
         oid(table)
     )
