@@ -47,9 +47,10 @@ workers or too large for small ones. So it is the *view* that fails, by what its
 Each bound above is a share of `--memory` with a counter of its own, and nothing adds them up. A ledger for the node should take over `Spill::held_bytes`,
 the `max_bytes` of `locate_within` and of `memory::limited`, and the two semaphores of `flight/messages.rs`. These are not yet counted at all:
 
-- The lookups of aggregates, top-N, windows and range joins, which locate all of an epoch's keys at once. They read little of a large key, but hold a block for each wide row.
+- The lookups of range joins and of broadcast joins, which locate all of a batch's keys at once, and hold a block for each wide row.
 - Blocks that a lookup found in the cache, and holds after the cache has let them go.
-- The conditions of joins, and window functions. Only filters and projections are measured.
+- Window functions. Only filters, projections and the conditions of joins are measured.
+- The copies of one very large row. A merge holds a block of each run, and about six copies of the row in hand.
 - A sweep's second input, all of whose waiting changes in one partition are unpacked at once.
 - What dictionaries and string views in a Flight batch unpack to: 64 MiB at most, but for each stream.
 - Passes from many workers to one owner, where all keys are in one partition.

@@ -205,6 +205,22 @@ def test_a_few_keys_may_join_more_wide_rows_than_memory_holds(cluster):
     assert cluster.value("SELECT * FROM v") == DOCUMENTS
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT min(document) AS it FROM t GROUP BY id % 5000",
+        "SELECT document AS it FROM (SELECT *, row_number() OVER (PARTITION BY id % 5000 ORDER BY document) AS r FROM t) x WHERE r = 1",
+        "SELECT lag(document) OVER (PARTITION BY id % 5000 ORDER BY id) AS it FROM t",
+    ],
+    ids=["aggregate", "top-n", "window"],
+)
+def test_a_few_rows_may_fall_into_groups_of_more_wide_rows_than_memory_holds(cluster, query):
+    load_documents(cluster)
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT left(it, 1) AS it FROM ({query}) q")
+    fill(cluster, "t", "id, 2, ''", range(DOCUMENTS, DOCUMENTS + 5000))
+    assert cluster.value("SELECT count(*) FROM v") == (DOCUMENTS + 5000 if "lag" in query else 5000)
+
+
 @pytest.mark.parametrize("change", ["UPDATE t SET n = 1", "UPDATE t SET id = -id", "DELETE FROM t"], ids=["update", "move", "delete"])
 def test_a_change_to_the_few_wide_rows_of_a_followed_table_stays_within_memory(launch, change):
     """The log leaves out the documents that an update doesn't touch, even if their rows move to another worker."""
@@ -308,6 +324,13 @@ def test_updating_a_small_column_behind_a_large_one_keeps_within_memory(cluster)
     assert cluster.value("SELECT sum(state) FROM docs") == 76
 
 
+def test_rows_far_larger_than_a_segment_are_merged_a_few_at_a_time(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, document text, n int)")
+    fill(cluster, "t", "id, repeat(md5(id::text), 300000), 0", range(24), step=1)
+    cluster.sql(*(f"UPDATE t SET n = 1 WHERE id = {id}" for id in range(6)))
+    assert cluster.value("SELECT sum(n) FROM t") == 6
+
+
 def test_a_table_of_1600_narrow_columns_keeps_within_memory(cluster):
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, {listed('c{} boolean', 1599)})")
     fill(cluster, "t (id)", "id", range(10_000), step=2000)
@@ -317,10 +340,17 @@ def test_a_table_of_1600_narrow_columns_keeps_within_memory(cluster):
 # What a view makes of a row
 
 
-@pytest.mark.parametrize("query", ["SELECT {} FROM t", "SELECT id FROM t WHERE concat({}) <> ''"], ids=["row", "condition"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT {listed('repeat(chr(65 + {0}), n) AS c{0}', 25)} FROM t",
+        f"SELECT id FROM t WHERE concat({listed('repeat(chr(65 + {}), n)', 25)}) <> ''",
+        f"SELECT a.id, b.n FROM t a LEFT JOIN t b ON a.id = b.id AND concat({listed('repeat(chr(65 + {} + a.id), b.n)', 25)}) <> ''",
+    ],
+    ids=["row", "filter", "join"],
+)
 def test_many_large_values_in_one_row_of_a_view_stay_within_memory(cluster, query):
-    values = listed("repeat(chr(65 + {0}), n) AS c{0}" if "concat" not in query else "repeat(chr(65 + {}), n)", 25)
-    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", f"CREATE MATERIALIZED VIEW v AS {query.format(values)}")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", f"CREATE MATERIALIZED VIEW v AS {query}")
     cluster.sql("INSERT INTO t VALUES (1, 60000000)")
     until(lambda: cluster.view("v").state == "failed", "the view fails")
     assert "a single row" in cluster.view("v").error

@@ -106,6 +106,11 @@ impl Tuning {
         (self.batch_rows / 16).max(4)
     }
 
+    /// About the most bytes of blocks that an operator's lookup reads and holds at a time.
+    pub(crate) fn lookup_bytes(&self) -> usize {
+        4 * self.batch_bytes
+    }
+
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
     /// Flushes grow with the `threads`, so that a shipment holds about as long a stretch of their work on any worker.
     pub fn within(memory_bytes: u64, threads: usize) -> Self {

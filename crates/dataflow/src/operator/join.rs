@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Lens, Region};
 use crate::output::{Output, multiply, not_null};
-use crate::scalar::{Scalar, truth};
+use crate::scalar::Scalar;
 use crate::{Host, Tuning};
 
 /// With this many times fewer rows on the right, an inner join reads those first. If a filter has thinned them out, most
@@ -161,15 +161,18 @@ impl Join {
             return Ok(changes);
         }
         let (keys, rows) = Found::of(right.layout(), &changes);
-        let before = right.locate(&host.store, &keys).await?;
-        let (was, is) = (before.weights(), before.with(&keys, &changes).weights());
+        let was = right.weights(&host.store, &keys, host.tuning.lookup_bytes()).await?;
+        let mut is = was.clone();
+        for (&key, &weight) in rows.keys.iter().zip(&rows.changes.weights) {
+            is[key as usize] = is[key as usize].wrapping_add(weight);
+        }
         Ok(changes.filter(&rows.keys.iter().map(|&key| (was[key as usize] > 0) != (is[key as usize] > 0)).collect()))
     }
 
     /// Emits the matching pairs, and marks the left rows that are in any.
     async fn emit_matches(&self, left: &Left, right: &Found, matched: &mut [bool], output: &mut Output<'_>) {
         for (left_rows, pairs) in left.pairs(right, output).await {
-            let holds = self.condition.as_ref().map(|condition| output.test(condition, &pairs));
+            let holds = self.condition.as_ref().map(|condition| output.test_pairs(condition, &pairs));
             mark(matched, &left_rows, holds.as_ref());
             if self.kind != JoinKind::Mark {
                 output.emit(&holds.map(|holds| pairs.filter(&holds)).unwrap_or(pairs)).await;
@@ -183,7 +186,7 @@ impl Join {
     async fn has_match(&self, left: &Left, keys: &Sorted, right: &Trace, output: &mut Output<'_>) -> Result<Vec<bool>> {
         let (host, lens) = (output.host, &self.lenses[1]);
         if self.condition.is_none() && lens.filters.is_empty() {
-            let weights = right.weights(&host.store, keys, 4 * host.tuning.batch_bytes).await?;
+            let weights = right.weights(&host.store, keys, host.tuning.lookup_bytes()).await?;
             return Ok(left.rows.keys.iter().map(|&key| weights[key as usize] > 0).collect());
         }
         let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(host, right, keys));
@@ -195,11 +198,7 @@ impl Join {
                 continue;
             };
             for (left_rows, pairs) in left.pairs(&right, output).await {
-                mark(
-                    &mut matched,
-                    &left_rows,
-                    Some(&truth(&condition.test_each(&*host.compiler, &pairs, &mut |_, _| ()))),
-                );
+                mark(&mut matched, &left_rows, Some(&output.retest_pairs(condition, &pairs)));
                 tokio::task::yield_now().await;
             }
         }

@@ -19,10 +19,9 @@ mod window;
 
 use std::ops::Range;
 
-use futures::future::try_join_all;
 use seamline_core::plan::JoinKind;
 use seamline_core::{Partition, Result, batches};
-use seamline_store::{ArrangementId, Cut, Key, Located, Sorted, Store, Trace};
+use seamline_store::{ArrangementId, Cut, Key, Located, Slices, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compare::Compare;
@@ -167,8 +166,12 @@ impl Operator {
             Self::Window(window) => window.scan_groups(&page.by_key().1, output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
                 let (keys, first) = page.by_key();
-                let located = [vec![first], locate(store, &inputs[1..], &keys).await?].concat();
-                self.emit_groups(&keys, &located, 1, output).await?;
+                let mut slices = Slices::new(store, &inputs[1..], &keys, output.host.tuning.lookup_bytes());
+                while let Some((some, others)) = slices.next_in_each().await? {
+                    let first = if some.len() == keys.len() { first.clone() } else { first.slice(some.clone()) };
+                    let located = Vec::from_iter(std::iter::once(first).chain(others));
+                    self.emit_groups(&keys.slice(some), &located, 1, output).await?;
+                }
             }
         }
         Ok(Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end })
@@ -195,11 +198,15 @@ impl Operator {
                 let (changes, layout) = (Vec::from_iter(seen), layout.of_key());
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
-                let before = locate(store, before, &keys).await?;
-                let after: Vec<_> =
-                    before.iter().zip(&changes).map(|(input, changes)| input.with(&keys, changes)).collect();
-                self.emit_groups(&keys, &before, -1, output).await?;
-                self.emit_groups(&keys, &after, 1, output).await?;
+                let mut slices = Slices::new(store, before, &keys, output.host.tuning.lookup_bytes());
+                while let Some((some, before)) = slices.next_in_each().await? {
+                    let keys = keys.slice(some);
+                    let partitions = keys.partitions()[0]..keys.partitions()[keys.len() - 1] + 1;
+                    let with = |(input, changes): (&Located, &Sorted)| input.with(&keys, &changes.within(&partitions));
+                    let after = Vec::from_iter(before.iter().zip(&changes).map(with));
+                    self.emit_groups(&keys, &before, -1, output).await?;
+                    self.emit_groups(&keys, &after, 1, output).await?;
+                }
             }
         }
         Ok(())
@@ -271,8 +278,4 @@ impl Operator {
         }
         Ok(())
     }
-}
-
-async fn locate(store: &Store, inputs: &[Trace], keys: &Sorted) -> Result<Vec<Located>> {
-    try_join_all(inputs.iter().map(|input| input.locate(store, keys))).await
 }

@@ -73,10 +73,10 @@ impl TopN {
             return Ok(changes.clone());
         };
         let (keys, changed) = Found::of(input.layout(), changes);
-        let located = winners.locate(&host.store, &keys).await?;
-        if located.bytes() > host.tuning.batch_bytes {
+        let located = winners.locate_within(&host.store, &keys, host.tuning.lookup_bytes()).await?;
+        let Some(located) = located.filter(|it| it.bytes() <= host.tuning.batch_bytes) else {
             return Ok(changes.clone());
-        }
+        };
         let found = located.all(None).await?;
         let partitions = found.partitions(&keys);
         let old = Rows::new(&partitions, &found.changes.columns, order);

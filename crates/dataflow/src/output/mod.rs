@@ -224,7 +224,7 @@ impl<'a> Output<'a> {
                     if fitting < len / 2 {
                         return self.run_parts(sinks, place, slices(changes, fitting), probed).await;
                     }
-                    probe.join(changes, &table, &is_read, |condition, pairs| self.test(condition, pairs))
+                    probe.join(changes, &table, &is_read, |condition, pairs| self.test_pairs(condition, pairs))
                 }
                 Some(transform @ (Transform::Project(scalars) | Transform::Unnest(_, scalars))) => {
                     let fitting = self.rows_that_fit(scalars, &changes);
@@ -327,6 +327,30 @@ impl<'a> Output<'a> {
             predicate.test_each(&*self.host.compiler, rows, &mut |error, weight| note(&mut errors, error, weight));
         self.count(errors);
         truth(&values)
+    }
+
+    /// The same for a join's `condition`, which may take much memory. After a refusal, no pair passes.
+    pub fn test_pairs(&mut self, condition: &Scalar, pairs: &Changes) -> BooleanArray {
+        let len = pairs.len();
+        if self.refusal.is_some() {
+            return vec![false; len].into();
+        }
+        match self.evaluate_if_room(std::slice::from_ref(condition), pairs) {
+            Some(values) => truth(&values[0]),
+            None => {
+                let [front, back] =
+                    [0..len / 2, len / 2..len].map(|half| self.test_pairs(condition, &pairs.slice(half)));
+                front.iter().chain(&back).collect()
+            }
+        }
+    }
+
+    /// The same, for pairs whose errors were counted when they were emitted.
+    pub fn retest_pairs(&mut self, condition: &Scalar, pairs: &Changes) -> BooleanArray {
+        let was_repeat = std::mem::replace(&mut self.is_repeat, true);
+        let holds = self.test_pairs(condition, pairs);
+        self.is_repeat = was_repeat;
+        holds
     }
 
     /// The values of `scalars` for each row, with NULL where one fails; or none, if the rows are too many for the size of

@@ -19,6 +19,7 @@ use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
 use super::vector::{Bounds, Vector};
 use crate::block::{Pick, unpack, unpack_sorted};
+use crate::order::Columns;
 use crate::segment::{Address, Index, Part};
 use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
@@ -99,7 +100,7 @@ impl Trace {
                 }
             };
             if page.bytes() / 2 <= max_bytes || max_rows <= 1 || page.rows() > max_rows.saturating_mul(2) {
-                return Ok(page.trimmed(max_rows));
+                return Ok(page.trimmed(max_rows, max_bytes));
             }
             max_rows = (max_bytes / (page.bytes() / page.rows())).clamp(1, max_rows / 2);
         }
@@ -271,8 +272,15 @@ impl Page {
         (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
     }
 
-    /// Ends it after `max_rows`, if it may end anywhere. Each run gave a row at least, which is too many for a tight rate limit.
-    fn trimmed(mut self, max_rows: usize) -> Self {
+    /// Ends it at about these limits, if it may end anywhere. Each run gave a row at least, which is too many for a tight rate
+    /// limit, or if rows are very large.
+    fn trimmed(mut self, max_rows: usize, max_bytes: usize) -> Self {
+        if self.cut == Cut::Anywhere
+            && self.bytes() / 2 > max_bytes
+            && let Some(end) = self.start_of_pick_beyond(max_bytes)
+        {
+            self.end_at(end);
+        }
         if self.rows() > max_rows && self.cut == Cut::Anywhere {
             let rows = self.sorted(None);
             if rows.len() > max_rows.max(1) {
@@ -280,6 +288,26 @@ impl Page {
             }
         }
         self
+    }
+
+    /// The first row of a pick, such that the picks that start before it have over `max_bytes`. Rows are compared in place.
+    fn start_of_pick_beyond(&self, max_bytes: usize) -> Option<Key> {
+        let mut firsts = Vec::from_iter(self.picks.iter().map(|pick| {
+            let (partition, rows) = &pick.ranges[0];
+            (*partition, pick.block.columns(self.layout.order()), rows.start as usize, pick.bytes())
+        }));
+        let compare = |(a, ours, row, _): &(Partition, Columns, usize, usize),
+                       (b, theirs, other, _): &(_, Columns, _, _)| {
+            a.cmp(b).then_with(|| ours.compare(*row, theirs, *other))
+        };
+        firsts.sort_by(compare);
+        let mut bytes = 0;
+        let pair = firsts.windows(2).find(|pair| {
+            bytes += pair[0].3;
+            bytes > max_bytes && compare(&pair[0], &pair[1]).is_lt()
+        })?;
+        let (partition, columns, row, _) = &pair[1];
+        Some(columns.key(*partition, *row))
     }
 
     fn is_one_key(&self) -> bool {

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use futures::future::try_join_all;
 use seamline_core::Result;
 
 use crate::{Located, Sorted, Store, Trace};
@@ -13,10 +14,10 @@ use crate::{Located, Sorted, Store, Trace};
 /// By how much a slice that was too large is cut.
 const SHRINK: usize = 4;
 
-/// The keys that are still to be located.
+/// The keys that are still to be located, in one trace or in several with the same key.
 pub struct Slices<'a> {
     store: &'a Store,
-    trace: &'a Trace,
+    traces: &'a [Trace],
     keys: &'a Sorted,
     max_bytes: usize,
     /// The first key of the next slice, and how many to try.
@@ -27,7 +28,7 @@ pub struct Slices<'a> {
 impl Trace {
     /// Locates `keys` in slices, each of which holds about `max_bytes` at most, or is one key.
     pub fn slices<'a>(&'a self, store: &'a Store, keys: &'a Sorted, max_bytes: usize) -> Slices<'a> {
-        Slices { store, trace: self, keys, max_bytes, start: 0, count: keys.len() }
+        Slices::new(store, std::slice::from_ref(self), keys, max_bytes)
     }
 
     /// The sum of the weights of each key's rows. It holds about `max_bytes` at most.
@@ -40,17 +41,29 @@ impl Trace {
     }
 }
 
-impl Slices<'_> {
-    /// The next keys, and where their rows lie; there they are numbered from 0. After an error it may be called again.
+impl<'a> Slices<'a> {
+    /// Each slice holds about `max_bytes` of each trace at most, or is one key.
+    pub fn new(store: &'a Store, traces: &'a [Trace], keys: &'a Sorted, max_bytes: usize) -> Self {
+        Self { store, traces, keys, max_bytes, start: 0, count: keys.len() }
+    }
+
+    /// [`Self::next_in_each`], where there is one trace.
     pub async fn next(&mut self) -> Result<Option<(Range<usize>, Located)>> {
+        Ok(self.next_in_each().await?.map(|(keys, mut located)| (keys, located.remove(0))))
+    }
+
+    /// The next keys, and where their rows lie in each trace; there they are numbered from 0. After an error it may be called again.
+    pub async fn next_in_each(&mut self) -> Result<Option<(Range<usize>, Vec<Located>)>> {
         while self.start < self.keys.len() {
             let some = self.start..self.keys.len().min(self.start + self.count);
             let keys = self.keys.slice(some.clone());
-            let Some(located) = self.trace.locate_within(self.store, &keys, self.max_bytes).await? else {
+            let lookups = self.traces.iter().map(|trace| trace.locate_within(self.store, &keys, self.max_bytes));
+            let located = try_join_all(Vec::from_iter(lookups)).await?;
+            let Some(located) = located.into_iter().collect::<Option<Vec<_>>>() else {
                 self.count = some.len().div_ceil(SHRINK);
                 continue;
             };
-            if some.end < self.keys.len() && located.bytes() < self.max_bytes / 2 {
+            if some.end < self.keys.len() && located.iter().all(|it| it.bytes() < self.max_bytes / 2) {
                 self.count *= 2;
             }
             self.start = some.end;

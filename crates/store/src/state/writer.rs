@@ -122,8 +122,8 @@ pub(super) struct Writer<'a> {
     uploads: JoinSet<Result<()>>,
 }
 
-/// Pages being merged, in order, each with the index of its run.
-type Merging = VecDeque<(usize, AbortOnDropHandle<Result<Option<Segment>>>)>;
+/// Pages being merged, in order, each with the index of its run and its size in bytes.
+type Merging = VecDeque<(usize, usize, AbortOnDropHandle<Result<Option<Segment>>>)>;
 
 impl Writer<'_> {
     /// See [`Objects::write_ranges`]. Pages are found in order, and then merged on all the threads of the caller's pool.
@@ -147,8 +147,10 @@ impl Writer<'_> {
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
-                merging.push_back((index, AbortOnDropHandle::new(tokio::spawn(merge))));
-                if merging.len() >= 3 * threads {
+                merging.push_back((index, bytes, AbortOnDropHandle::new(tokio::spawn(merge))));
+                // A page of one row may be far larger than a segment should be.
+                let (most, segment_bytes) = (3 * threads, self.objects.sizes.block_bytes);
+                while merging.len() >= most || merging.iter().map(|it| it.1).sum::<usize>() > 2 * most * segment_bytes {
                     self.append_next(&mut merging, &mut runs).await?;
                 }
                 // Flushes and merges share these threads. A yield after each page would leave this task waiting behind
@@ -174,7 +176,7 @@ impl Writer<'_> {
     }
 
     async fn append_next(&mut self, merging: &mut Merging, runs: &mut [Run]) -> Result<()> {
-        let (index, merged) = merging.pop_front().expect("a page being merged");
+        let (index, _, merged) = merging.pop_front().expect("a page being merged");
         if let Some(merged) = joined(merged.await)? {
             self.append(merged, &mut runs[index]);
         }

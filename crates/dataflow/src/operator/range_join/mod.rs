@@ -23,7 +23,7 @@ use self::side::{Side, required, without_level};
 use super::Region;
 use crate::Tuning;
 use crate::output::{Output, level, not_null};
-use crate::scalar::{Scalar, truth};
+use crate::scalar::Scalar;
 
 /// The columns of its first input, then those of its second or else the mark. An input's last column is its level, and
 /// is left out.
@@ -161,9 +161,8 @@ impl RangeJoin {
         let weights = left.weights.iter().zip(&right.weights).map(|(left, right)| left.wrapping_mul(*right)).collect();
         let pairs = Changes { columns: [left.columns, right.columns].concat(), weights };
         let holds = self.condition.as_ref().map(|condition| match matches {
-            Matches::Emit => output.test(condition, &pairs),
-            // Its errors were counted when these pairs were emitted.
-            Matches::Count => truth(&condition.test_each(&*output.host.compiler, &pairs, &mut |_, _| ())),
+            Matches::Emit => output.test_pairs(condition, &pairs),
+            Matches::Count => output.retest_pairs(condition, &pairs),
         });
         for (pair, &row) in rows[0].values().iter().enumerate().filter(|_| self.kind != JoinKind::Inner) {
             let weight = right.weights[pair] * i64::from(holds.as_ref().is_none_or(|holds| holds.value(pair)));

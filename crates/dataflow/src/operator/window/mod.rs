@@ -14,7 +14,7 @@ mod totals;
 use std::ops::Range;
 
 use seamline_core::Result;
-use seamline_store::{Key, Sorted, Trace};
+use seamline_store::{Key, Located, Sorted, Trace};
 
 pub(crate) use self::groups::Window;
 use self::long::LongGroup;
@@ -73,8 +73,28 @@ impl Window {
         }
         let (keys, mut starts) = (changes.keys(layout), changes.rows_by_key(layout).firsts());
         starts.push(changes.len() as u32);
+        let mut slices = before[0].slices(&host.store, &keys, host.tuning.lookup_bytes());
+        while let Some((some, groups)) = slices.next().await? {
+            let changes = changes.slice(starts[some.start] as usize..starts[some.end] as usize);
+            self.update_located(before, &groups, &changes, region, output).await?;
+        }
+        Ok(())
+    }
+
+    /// The same for some of the changes, given where the `groups` of just their keys lie.
+    async fn update_located(
+        &self,
+        before: &[Trace],
+        groups: &Located,
+        changes: &Sorted,
+        region: &Region,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        let (host, layout) = (output.host, before[0].layout());
+        let (keys, mut starts) = (changes.keys(layout), changes.rows_by_key(layout).firsts());
+        starts.push(changes.len() as u32);
         let changes_of = |keys: &Range<usize>| changes.slice(starts[keys.start] as usize..starts[keys.end] as usize);
-        let (groups, places) = (before[0].locate(&host.store, &keys).await?, keys.rows(&layout.of_key()));
+        let places = keys.rows(&layout.of_key());
         let (weights, sizes, mut next) = (groups.weights(), groups.bytes_by_key(usize::MAX), 0);
         for key in 0..=keys.len() {
             let is_long = key < keys.len() && self.reach.is_some() && {
