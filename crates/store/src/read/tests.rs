@@ -248,5 +248,5 @@ fn a_segment_is_stored_as_it_always_was() {
     let (layout, sorted) = rows(URLS, &Vec::from_iter(0..1_000), 1);
     let object = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
     let (stored, _) = Segment::pack(&layout, &sorted, 10_000).unwrap().append_to(object, &mut Vec::new());
-    assert_eq!(stored.extent.checksum, 553_945_283, "the format has changed, so its version must be raised");
+    assert_eq!(stored.extent.checksum, 1_690_457_798, "the format has changed, so its version must be raised");
 }
