@@ -9,7 +9,8 @@
   an inner join shows the side that needs no cast.
 - **Also checked.** `HAVING`, windows, `DISTINCT ON`, `ORDER BY`, `GROUPING`, `*`, constants, and two items with one value. `ROLLUP ((a + b)
   / 2)` was a syntax error, and `GROUPING SETS` can now be nested.
-- **Cost.** `0A000` where an implicit cast of one key of grouping sets is another key, as the answer depends on where PostgreSQL has casts.
+- **Cost.** `0A000` for a key with a subquery that is repeated with other qualifiers or parentheses.
+  `0A000` where an implicit cast of one key of grouping sets is another key, as the answer depends on where PostgreSQL has casts.
   `42803` for a few queries that PostgreSQL refuses too.
 - **Tests.** `test_grouping_sets_blank_out_the_right_columns`, `test_a_key_that_the_list_repeats_is_found`,
   `test_a_key_in_parentheses_is_still_the_input_column`; `cases/groups.txt`.

@@ -113,7 +113,7 @@ impl Binder<'_> {
     }
 
     pub(in crate::bind) fn plain_function(&mut self, name: &str, mut arguments: Vec<Value>) -> Result<Scalar> {
-        if CHANGING.split_whitespace().any(|changing| changing == name) {
+        if is_changing(name) {
             return self.changing(name, arguments);
         }
         if let Some(value) = self.array_function(name, &arguments)?.or(self.json_function(name, &arguments)?) {
@@ -270,6 +270,10 @@ impl Binder<'_> {
             _ => return Err(undefined(name, &arguments)),
         })
     }
+}
+
+pub fn is_changing(name: &str) -> bool {
+    CHANGING.split_whitespace().any(|changing| changing == name)
 }
 
 fn is_missing(name: &str) -> bool {

@@ -81,7 +81,11 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: &Expr) -> Result<Value> {
         match unnest(expr) {
             Expr::Value(literal) => self.literal(&literal.value, literal.span.start),
-            expr if let Some(key) = self.scope().key_spelt_as(expr) => Ok(key.into()),
+            expr if let Some(key) = self.scope().key_spelt_as(expr)? => Ok(key.into()),
+            // It may come to a plain expression, but it isn't written as that.
+            expr @ Expr::Subquery(_) => {
+                self.deeper(|binder| binder.compound(expr)).and_then(|it| bounded_value(it.into()))
+            }
             expr => {
                 let value = self.deeper(|binder| binder.compound(expr))?;
                 bounded_value(self.scope().as_key(value).into())
@@ -131,7 +135,7 @@ impl Binder<'_> {
         })
     }
 
-    fn compound(&mut self, expr: &Expr) -> Result<Scalar> {
+    pub(super) fn compound(&mut self, expr: &Expr) -> Result<Scalar> {
         match expr {
             Expr::Identifier(column) => self.column(std::slice::from_ref(column)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
@@ -167,12 +171,13 @@ impl Binder<'_> {
             Expr::IsNotDistinctFrom(left, right) => self.compare_exprs(Comparison::Same, left, right),
             Expr::IsDistinctFrom(left, right) => Ok(self.compare_exprs(Comparison::Same, left, right)?.not()),
             Expr::Between { expr, negated, low, high } => {
-                let bounds = vec![
-                    self.compare_exprs(Comparison::AtLeast, expr, low)?,
-                    self.compare_exprs(Comparison::AtMost, expr, high)?,
-                ];
-                let bounds = bounds.into_iter().map(|bound| self.scope().as_key(bound)).collect();
-                Ok(negate_if(*negated, Scalar::test(Function::And, bounds)))
+                let bounds = [(Comparison::AtLeast, low), (Comparison::AtMost, high)].map(|(comparison, bound)| {
+                    let test =
+                        self.compare_exprs(if *negated { comparison.opposite() } else { comparison }, expr, bound)?;
+                    Ok(self.scope().as_key(test))
+                });
+                let connective = if *negated { Function::Or } else { Function::And };
+                Ok(Scalar::test(connective, bounds.into_iter().collect::<Result<_>>()?))
             }
             Expr::InList { expr, list, negated } => Ok(negate_if(*negated, self.in_list(expr, list)?)),
             Expr::InSubquery { expr, subquery, negated } => {
@@ -315,10 +320,12 @@ impl Binder<'_> {
                 binder.power(base, &[signs, &[sign]].concat(), expr)
             }
             operand => {
-                let operand = binder.expr(operand)?;
-                let value =
-                    signs.iter().try_rfold(operand, |value, sign| binder.signed(sign, value).map(Value::from))?;
-                base.map_or(Ok(value.clone()), |base| binder.operator("^", base, value).map(Value::from))
+                let mut value = binder.expr(operand)?;
+                for sign in signs.iter().rev() {
+                    value = binder.signed(sign, value).map(|signed| binder.scope().as_key(signed))?.into();
+                }
+                let Some(base) = base else { return Ok(value) };
+                binder.operator("^", base, value).map(|power| binder.scope().as_key(power).into())
             }
         })
     }
@@ -343,7 +350,8 @@ impl Binder<'_> {
         let pairs: Vec<_> =
             pairs.map(|(left, right)| self.comparable(comparison, left, right)).collect::<Result<_>>()?;
         let test = |(left, right): &(Scalar, Scalar), comparison| left.clone().compare(comparison, right.clone());
-        let each = || pairs.iter().map(|pair| test(pair, comparison)).collect();
+        let scope = &*self.scope();
+        let each = || pairs.iter().map(|pair| scope.as_key(test(pair, comparison))).collect();
         Ok(match comparison {
             Comparison::Equal | Comparison::Same => Scalar::test(Function::And, each()),
             Comparison::NotEqual => Scalar::test(Function::Or, each()),

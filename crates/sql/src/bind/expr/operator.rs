@@ -198,7 +198,16 @@ impl Binder<'_> {
                 *item = self.convert(item.clone(), ty.unbounded())?.into();
             }
         }
-        self.compare_with_any(value, Comparison::Equal, list)
+        // The others are short for `=`, and so may be keys of GROUP BY.
+        let has_several = list.iter().filter(|item| is_constant(item)).count() > 1;
+        let (constants, others): (Vec<_>, Vec<_>) = list.into_iter().partition(|item| has_several && is_constant(item));
+        let mut choices = Vec::new();
+        for item in others {
+            let test = self.compare(Comparison::Equal, value.clone(), item)?;
+            choices.push(self.scope().as_key(test));
+        }
+        choices.extend(has_several.then(|| self.compare_with_any(value, Comparison::Equal, constants)).transpose()?);
+        Ok(if choices.len() == 1 { choices.remove(0) } else { Scalar::test(Function::Or, choices) })
     }
 
     /// Whether `value` compares so with any of a `list` that is not empty, each as the operator would by itself. The literals

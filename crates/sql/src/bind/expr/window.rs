@@ -59,6 +59,8 @@ impl Binder<'_> {
                 return Err(undefined_window(copied));
             }
             known.push(definition.clone());
+            // Even if no function uses it, its mistakes count, and its aggregates make the query a grouped one.
+            self.within(CLAUSE, |binder| binder.named_window(name))?;
         }
         Ok(())
     }

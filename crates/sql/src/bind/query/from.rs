@@ -104,6 +104,10 @@ impl Binder<'_> {
         let (mut names, mut tests) = (Vec::new(), Vec::new());
         let ordered = shared.last().filter(|_| form == Form::AsOf).cloned();
         for column in shared {
+            if matches!(constraint, JoinConstraint::Using(_)) && names.iter().any(|name: &Name| name.column == column) {
+                return Err(SqlState::DUPLICATE_COLUMN
+                    .error(format!("column name \"{column}\" appears more than once in USING clause")));
+            }
             let sides = vec![merge(&mut left.names, &column, "left")?, merge(&mut right.names, &column, "right")?];
             let mut values = self.unify(sides.clone(), "JOIN/USING")?;
             let comparison = if ordered.as_ref() == Some(&column) { Comparison::AtLeast } else { Comparison::Equal };

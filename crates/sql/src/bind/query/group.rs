@@ -17,6 +17,7 @@ use seamline_core::{Error, Result};
 
 use super::select::Item;
 use crate::bind::expr::call::{Call, arguments};
+use crate::bind::expr::function::is_changing;
 use crate::bind::expr::unnest;
 use crate::bind::{Binder, Clause, Name, Scope, bounded};
 use crate::error::{GROUPING_ERROR, refuse, too_complex, unsupported};
@@ -41,6 +42,11 @@ pub struct Key {
     /// Its column above the groups. A plain column keeps its id, so whatever reads it, subqueries included, needs no change.
     pub var: Var,
     pub value: Scalar,
+    /// What it is bound as above the groups, where parts of it may be other keys.
+    repeated: Scalar,
+    /// Whether it is the same in any statement. `current_date` is not, though a read binds it as a literal.
+    is_constant: bool,
+    /// None for a column of a `*`.
     spelling: Option<Spelling>,
     /// The index of the item of the select list that it is. Two items are two keys, though their values be the same.
     place: Option<usize>,
@@ -51,6 +57,8 @@ struct Sources<'a> {
     input: Vec<Var>,
     list: &'a [(String, Item<'a>)],
     spellings: Vec<Option<Spelling>>,
+    /// The expression of each key so far that has one, with the key's index.
+    written: Vec<(usize, &'a Expr)>,
 }
 
 impl Scope {
@@ -58,26 +66,28 @@ impl Scope {
     /// a constant repeats nothing.
     fn computed_keys(&self) -> impl Iterator<Item = &Key> {
         let keys = if let Clause::Row(_) = self.clause { &[][..] } else { &self.group_keys };
-        keys.iter().filter(|key| key.value.as_literal().is_none() && key.value.as_var() != Some(key.var))
+        keys.iter().filter(|key| !key.is_constant && key.value.as_var() != Some(key.var))
     }
 
-    /// The key that has the same words as `expr`. This finds those with subqueries, which get new ids each time they are bound.
-    pub(in crate::bind) fn key_spelt_as(&self, expr: &Expr) -> Option<Scalar> {
-        let mut keys = self.computed_keys().filter(|key| key.value.as_var().is_none_or(|var| !self.is_key(var)));
-        keys.find(|key| key.spelling.as_ref().is_some_and(|it| it.is(expr))).map(|key| key.var.into())
+    /// The key with a subquery that `expr` is. A subquery gets new ids each time that it is bound, so this goes by its words.
+    pub(in crate::bind) fn key_spelt_as(&self, expr: &Expr) -> Result<Option<Scalar>> {
+        let keys = || {
+            self.computed_keys()
+                .filter_map(|key| Some((key.var, key.spelling.as_ref().filter(|it| it.has_subquery())?)))
+        };
+        match keys().find(|(_, spelling)| spelling.is(expr)) {
+            None if keys().any(|(_, spelling)| spelling.resembles(expr)) => Err(unsupported(
+                "repeating a key of GROUP BY that has a subquery, with other qualifiers or parentheses,",
+            )),
+            found => Ok(found.map(|(var, _)| var.into())),
+        }
     }
 
     /// The value of an expression that was written, or the key that has the same.
     pub(in crate::bind) fn as_key(&self, value: Scalar) -> Scalar {
-        if self.computed_keys().next().is_none() || value.as_var().is_some_and(|var| self.is_key(var)) {
-            return value;
-        }
-        let mut of_rows = value.clone();
-        of_rows.replace(&|part| {
-            let id = part.as_var()?.id;
-            self.computed_keys().find(|key| key.var.id == id).map(|key| key.value.clone().cast(part.ty))
-        });
-        self.computed_keys().find(|key| key.value.is_written_like(&of_rows)).map_or(value, |key| key.var.into())
+        let is_key = value.as_var().is_some_and(|var| self.is_key(var));
+        let key = self.computed_keys().find(|key| !is_key && key.repeated.is_written_like(&value));
+        key.map_or(value, |key| key.var.into())
     }
 
     /// The key that is the item at this index of the select list.
@@ -107,21 +117,40 @@ impl Binder<'_> {
             GroupByExpr::Expressions(items, _) if items.is_empty() => Ok(None),
             GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => {
                 let spellings = list.iter().map(|(_, item)| item.expr().map(Spelling::of)).collect();
-                let sources = Sources { input: input.columns(), list, spellings };
-                let sets = self.within(Clause::Row("GROUP BY"), |binder| binder.sets_of_all(items, &sources))?;
+                let mut sources = Sources { input: input.columns(), list, spellings, written: Vec::new() };
+                let sets = self.within(Clause::Row("GROUP BY"), |binder| binder.sets_of_all(items, &mut sources))?;
+                self.find_keys_in_keys(sources.written)?;
                 Ok(Some(Grouping(sets)))
             }
             _ => Err(unsupported("this form of GROUP BY")),
         }
     }
 
+    /// Binds the keys that are `written` as they would be above the groups, each after those that could be its parts.
+    fn find_keys_in_keys(&mut self, mut written: Vec<(usize, &Expr)>) -> Result<()> {
+        let keys = &self.scope().group_keys;
+        let spelling = |index: usize| keys[index].spelling.as_ref().expect("an expression");
+        written.retain(|&(index, _)| {
+            keys[index].value.as_var() != Some(keys[index].var) && !spelling(index).has_subquery()
+        });
+        written.sort_by_cached_key(|&(index, _)| spelling(index).essentials().count());
+        for (index, expr) in written.into_iter().filter(|(_, expr)| !matches!(expr, Expr::Value(_))) {
+            let repeated = self.compound(expr)?;
+            let key = &mut self.scope().group_keys[index];
+            if repeated.as_var() != Some(key.var) {
+                key.repeated = repeated;
+            }
+        }
+        Ok(())
+    }
+
     /// Each way to take a set from every item.
-    fn sets_of_all(&mut self, items: &[Expr], sources: &Sources) -> Result<Vec<Set>> {
+    fn sets_of_all<'e>(&mut self, items: &'e [Expr], sources: &mut Sources<'e>) -> Result<Vec<Set>> {
         let times = |sets: Vec<_>, item| product(&sets, &self.deeper(|binder| binder.sets(item, sources))?);
         items.iter().try_fold(vec![Set::new()], times)
     }
 
-    fn sets(&mut self, item: &Expr, sources: &Sources) -> Result<Vec<Set>> {
+    fn sets<'e>(&mut self, item: &'e Expr, sources: &mut Sources<'e>) -> Result<Vec<Set>> {
         let (name, elements) = match unnest(item) {
             Expr::Tuple(items) => return self.sets_of_all(items, sources),
             // The parser is given these as calls.
@@ -143,7 +172,8 @@ impl Binder<'_> {
     }
 
     /// The index of the key that is written as `expr`, which is added to the scope if it is new.
-    fn group_key(&mut self, expr: &Expr, Sources { input, list, spellings }: &Sources) -> Result<usize> {
+    fn group_key<'e>(&mut self, expr: &'e Expr, sources: &mut Sources<'e>) -> Result<usize> {
+        let &mut Sources { ref input, list, ref spellings, ref mut written } = sources;
         // Here, unlike in ORDER BY, an input's column hides the list's.
         let is_input =
             matches!(expr, Expr::Identifier(name) if self.scope().names.iter().any(|own| own.column == fold(name)));
@@ -155,9 +185,11 @@ impl Binder<'_> {
                 (self.one_of(values, expr, "GROUP BY")?, spellings[place].clone(), Some(place))
             }
             None => {
-                let spelling = Some(Spelling::of(expr));
-                let place = spellings.iter().position(|other| *other == spelling);
-                (self.scalar(expr)?, spelling, place)
+                let (value, spelling) = (self.scalar(expr)?, Some(Spelling::of(expr)));
+                let is_idle_cast =
+                    matches!(expr, Expr::Cast { .. }) && value.as_var().is_some_and(|var| input.contains(&var));
+                let place = spellings.iter().position(|other| *other == spelling && !is_idle_cast);
+                (value, spelling, place)
             }
         };
         value.clone().equality_key()?;
@@ -172,8 +204,12 @@ impl Binder<'_> {
         }
         let plain = value.as_var().filter(|var| input.contains(var) && !self.scope().is_key(*var));
         let var = plain.unwrap_or_else(|| self.ids.var(value.ty));
-        self.scope().group_keys.push(Key { var, value, spelling, place });
-        Ok(self.scope().group_keys.len() - 1)
+        let is_constant =
+            value.as_literal().is_some() && !spelling.iter().flat_map(Spelling::essentials).any(is_changing);
+        let index = self.scope().group_keys.len();
+        self.scope().group_keys.push(Key { var, repeated: value.clone(), value, is_constant, spelling, place });
+        written.extend(places.first().map_or(Some(expr), |&place| list[place].1.expr()).map(|expr| (index, expr)));
+        Ok(index)
     }
 
     /// `GROUPING(...)`: a bit for each argument, which is set if a row's set lacks it.
