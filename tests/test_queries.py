@@ -177,6 +177,15 @@ def test_all_references_to_a_with_query_break_its_ties_alike(items, shared, colu
     items.same_as_read_and_view(f"WITH c AS ({shared}) SELECT count(*) FROM c a JOIN c b USING ({columns})")
 
 
+def test_a_full_join_whose_padded_rows_are_all_dropped_forms_no_needless_pairs(oracle):
+    """As a full join, it would have to form the 27 billion rows of its left side."""
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 3000)")
+    oracle.same_as_read_and_view(
+        "SELECT sum(a.id + b.id + c.id) FROM t a CROSS JOIN t b CROSS JOIN t c FULL JOIN t d ON d.id = a.id"
+        " WHERE b.id = d.id AND c.id = b.id"
+    )
+
+
 FAILING = "(SELECT max(code::int) FROM items)"
 NO_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = -o.id)"
 

@@ -90,10 +90,10 @@ impl Rel {
                 let (mut inputs, mut own) = (Vec::new(), Vec::new());
                 self.flatten(&mut inputs, &mut own);
                 tests = [own, tests].concat();
-                // A left join is an inner one if the joins above it drop its padded rows.
+                // An outer join is an inner one if the joins above it drop its padded rows.
                 while let Some(place) = inputs.iter().position(|input| input.loses_padding_to(&tests)) {
                     let Self::Join { left, right, tests: own, .. } = inputs.remove(place) else {
-                        unreachable!("a left join")
+                        unreachable!("an outer join")
                     };
                     let (later, mut found) = (inputs.split_off(place), Vec::new());
                     left.join(JoinKind::Inner, *right, own).flatten(&mut inputs, &mut found);
@@ -126,10 +126,15 @@ impl Rel {
         pushed.filter(tests)
     }
 
-    /// Whether it is a left join, none of whose padded rows pass `tests`.
+    /// Whether it is an outer join, none of whose padded rows pass `tests`.
     fn loses_padding_to(&self, tests: &[Scalar]) -> bool {
-        matches!(self, Self::Join { right, kind: JoinKind::Left, .. }
-            if tests.iter().any(|test| rejects_nulls(test, &right.ids())) && !tests.iter().any(Scalar::can_fail))
+        let is_rejected = |side: &Self| tests.iter().any(|test| rejects_nulls(test, &side.ids()));
+        let loses_all = match self {
+            Self::Join { right, kind: JoinKind::Left, .. } => is_rejected(right),
+            Self::Join { left, right, kind: JoinKind::Full, .. } => is_rejected(left) && is_rejected(right),
+            _ => false,
+        };
+        loses_all && !tests.iter().any(Scalar::can_fail)
     }
 
     /// Adds the inputs and the tests of the inner joins at its top.
