@@ -186,6 +186,26 @@ def test_a_widened_integer_has_its_new_type_in_new_queries_and_its_old_one_in_ol
         cluster.sql("SELECT * FROM t")
 
 
+def test_a_transaction_computes_a_trailing_view_with_the_types_that_it_was_made_with(cluster, upstream):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE TABLE banned (id int PRIMARY KEY)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT n FROM t WHERE id NOT IN (SELECT id FROM banned)")
+    upstream.sql("ALTER TABLE t ALTER n TYPE bigint; INSERT INTO t VALUES (2, 2)")
+    agree(cluster, upstream, "SELECT id, n, pg_typeof(n)::text FROM t")
+    with cluster.connect() as connection:
+        notices = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+
+        def read_while_it_trails():
+            connection.execute("TRUNCATE banned")
+            connection.execute("BEGIN READ ONLY; SELECT count(*) FROM t")
+            found = connection.execute("SELECT n, pg_typeof(n)::text FROM v ORDER BY n").fetchall()
+            connection.execute("COMMIT")
+            return notices and found
+
+        assert until(read_while_it_trails, "a transaction has met the view as it trails") == [(1, "integer"), (2, "integer")]
+
+
 def test_a_stopped_table_is_copied_again_under_its_views_on_request(cluster, upstream):
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)")
     cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")

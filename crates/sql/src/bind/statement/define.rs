@@ -299,7 +299,7 @@ impl<'a> Binder<'a> {
 
     /// The query of a view, with one output for each of the view's stored columns.
     ///
-    /// A materialized one stands in for its stored rows. So it sees the types and the time that they were computed with, and
+    /// A materialized one stands in for its stored rows. So it sees the types that they were computed with, and
     /// breaks ties as they did, whichever of its columns are read.
     pub(in crate::bind) fn expand(&mut self, id: RelationId, view: &Relation, sql: &Sql) -> Result<Table> {
         let text = definition::query(sql, self.context.catalog);
@@ -309,7 +309,7 @@ impl<'a> Binder<'a> {
             if !sql.is_materialized {
                 return binder.query(&query);
             }
-            (binder.rebound, binder.now) = (Some(id), binder.context.epoch_time);
+            binder.rebound = Some(id);
             let table = binder.query(&query)?;
             let vars = table.vars();
             Ok(Table { rel: table.rel.break_ties(&mut binder.ids, &vars, Ties::Everywhere), ..table })
