@@ -436,8 +436,8 @@ class Life:
                     text = re.sub(r"<(\d+)>", r"r\1", it.query.text.replace(it.query.gate, ""))
                     self.postgres.execute(f"CREATE VIEW r{it.number} AS {text} OFFSET 0")
                     # Which rows an expression meets depends on the plan. So a view that may fail isn't judged until the bad rows are gone.
-                    has_bad_row = "100 /" in text and self.postgres.execute(f"SELECT FROM r{it.query.upstream[0]} WHERE c = 99").rowcount
-                    if has_bad_row or failing & set(it.query.upstream):
+                    bad_rows = f"SELECT FROM r{it.query.upstream[0]} WHERE c = 99" if "100 /" in text else None
+                    if failing & set(it.query.upstream) or bad_rows and self.postgres.execute(bad_rows).rowcount:
                         failing.add(it.number)
                 if it in ours and it.number not in failing and ours[it].sqlstate not in ("55000", "25P02", "53200"):
                     theirs = outcome(self.postgres, reads[it].replace("<>", f"r{it.number}"))
