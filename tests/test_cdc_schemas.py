@@ -1,6 +1,7 @@
 """A followed table gives PostgreSQL's answer or an error, whatever its types are and whatever DDL it meets."""
 
 import itertools
+import threading
 import time
 from contextlib import closing, suppress
 
@@ -398,6 +399,31 @@ def test_a_copy_ends_though_ddl_comes_more_often_than_the_table_takes_to_read(cl
             is_wanted.clear()
             disturbing.result()
         agree(cluster, upstream, "SELECT count(*), sum(id), min(length(note)) FROM t")
+
+
+@pytest.mark.parametrize("ddl", ["VACUUM FULL t", "TRUNCATE t; INSERT INTO t VALUES (-1)", "ALTER TABLE t ADD extra int"])
+@pytest.mark.parametrize("is_second", [False, True])
+def test_a_copy_that_gives_way_halfway_has_each_row_once(cluster, upstream, ddl, is_second):
+    """A rewrite and a truncation both leave a new file, and only the truncation is in the log."""
+    upstream.sql("CREATE TABLE t AS SELECT i AS id, repeat('x', 1000) AS note FROM generate_series(1, 40000) i")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
+    sent, is_altered = itertools.count(), threading.Event()
+
+    def hold_reader(connection, data, is_request):
+        connection.is_reader = getattr(connection, "is_reader", False) or b"SELECT tableoid" in data
+        if connection.is_reader and len(data) > 4096 and next(sent) == 10:
+            upstream.sql(ddl)
+            is_altered.set()
+
+    with Relay(upstream.port) as relay:
+        url = upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
+        create = f"CREATE TABLE t {upstream.source('t', url=url)}"
+        if is_second:
+            cluster.sql(create)
+        relay.drops = hold_reader
+        cluster.sql("SET background_ddl = true", "REFRESH TABLE t" if is_second else create)
+        assert is_altered.wait(PATIENCE_S)
+        agree(cluster, upstream, "SELECT count(*), sum(id) FROM t")
 
 
 def test_text_that_is_made_of_other_types_sorts_as_upstream_does_or_not_at_all(cluster, upstream):

@@ -8,4 +8,5 @@
   of a paused worker, which the next session ends.
 - **Cost.** A copy takes four connections instead of two. One that meets a rewrite (`VACUUM FULL`), or a change of its partitions, still
   starts over.
-- **Tests.** `test_a_copy_ends_though_ddl_comes_more_often_than_the_table_takes_to_read`.
+- **Tests.** `test_a_copy_ends_though_ddl_comes_more_often_than_the_table_takes_to_read`,
+  `test_a_copy_that_gives_way_halfway_has_each_row_once`.

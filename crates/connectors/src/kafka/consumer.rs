@@ -25,7 +25,7 @@ use super::decode::{Decoder, Message};
 use super::native::topic_id;
 use super::omitted::Incomplete;
 use super::settings::Settings;
-use super::witness::{self, Position, Positions};
+use super::witness::{self, LastRead, LastReads};
 use crate::job::{DOWN, panicked};
 
 const BATCH_BYTES: usize = 2 << 20;
@@ -43,7 +43,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub enum News {
     /// The topic's id, if it has one. It comes before any batch.
     Found(Option<String>),
-    Batch(Batch, Positions, Incomplete),
+    Batch(Batch, LastReads, Incomplete),
     /// Why the topic can't be read, or that it can.
     Trouble(Option<Error>),
     /// The topic is not the one that the offsets were taken from.
@@ -148,7 +148,7 @@ impl Consumer {
     }
 
     /// See [`witness::check`]. It makes the client for that if there is none, and says why a partition has another history.
-    fn check_witnesses(&self, client: &mut Option<Client>, doubted: &mut Positions) -> Result<Option<String>> {
+    fn check_witnesses(&self, client: &mut Option<Client>, doubted: &mut LastReads) -> Result<Option<String>> {
         if doubted.is_empty() {
             return Ok(None);
         }
@@ -158,7 +158,7 @@ impl Consumer {
         };
         let other =
             witness::check(client, &self.settings.topic, doubted, PATIENCE).map_err(|error| self.down(error))?;
-        Ok(other.map(|(partition, Position { last, .. })| {
+        Ok(other.map(|(partition, LastRead { last, .. })| {
             let producer = self.settings.producer(partition);
             format!(
                 "{producer} no longer has the message that was read at offset {last}: it was cut back, or made anew"
@@ -177,10 +177,10 @@ impl Consumer {
     pub fn run(
         &self,
         own: impl Fn(i32) -> bool,
-        offsets: Positions,
+        offsets: LastReads,
         decoder: Decoder,
         news: mpsc::Sender<News>,
-        committed: Receiver<Positions>,
+        committed: Receiver<LastReads>,
     ) -> Result<()> {
         let ((counted, counts), (read, unconfirmed)) = (channel(), sync_channel(UNCONFIRMED_BATCHES));
         let to_tell = offsets.clone();
@@ -193,8 +193,8 @@ impl Consumer {
 
     fn watch(
         &self,
-        mut to_tell: Positions,
-        committed: Receiver<Positions>,
+        mut to_tell: LastReads,
+        committed: Receiver<LastReads>,
         counted: Sender<Vec<i32>>,
         unconfirmed: Receiver<News>,
         news: mpsc::Sender<News>,
@@ -241,7 +241,7 @@ impl Consumer {
                 if !has_id {
                     let reached =
                         read.iter().filter_map(|it| if let News::Batch(_, at, _) = it { Some(at) } else { None });
-                    let mut before = Positions::new();
+                    let mut before = LastReads::new();
                     for (&partition, &position) in reached.flatten() {
                         before.entry(partition).or_insert(passed_on.insert(partition, position).unwrap_or(position));
                     }
@@ -260,7 +260,7 @@ impl Consumer {
     fn read(
         &self,
         own: impl Fn(i32) -> bool,
-        mut offsets: Positions,
+        mut offsets: LastReads,
         mut decoder: Decoder,
         news: SyncSender<News>,
         counts: Receiver<Vec<i32>>,
@@ -301,7 +301,7 @@ impl Consumer {
         self.client.context().has_lost_broker.load(Ordering::Relaxed)
     }
 
-    fn poll(&self, decoder: &mut Decoder, offsets: &mut Positions) -> Result<(), KafkaError> {
+    fn poll(&self, decoder: &mut Decoder, offsets: &mut LastReads) -> Result<(), KafkaError> {
         let deadline = Instant::now() + BATCH_TIME;
         while decoder.bytes() < BATCH_BYTES
             && let Some(left) = deadline.checked_duration_since(Instant::now())
@@ -311,7 +311,7 @@ impl Consumer {
                     let (partition, offset) = (message.partition(), message.offset() as u64);
                     // A log that was cut back, after an unclean election, has other messages under these offsets.
                     if offsets
-                        .insert(partition, Position { last: offset, digest: None })
+                        .insert(partition, LastRead { last: offset, digest: None })
                         .is_some_and(|it| offset <= it.last)
                     {
                         return Err(KafkaError::MessageConsumption(Code::OffsetOutOfRange));
@@ -330,14 +330,14 @@ impl Consumer {
     fn find_gaps(
         &self,
         partitions: &BTreeSet<i32>,
-        offsets: &mut Positions,
+        offsets: &mut LastReads,
         decoder: &mut Decoder,
     ) -> Result<Option<String>> {
         for &partition in partitions {
             let (low, high) = self.watermarks(partition)?;
             let start = self.settings.starts.get(&partition).copied().filter(|&start| start <= low);
             let missed = match offsets.get(&partition) {
-                Some(&Position { last, .. }) if high <= last => {
+                Some(&LastRead { last, .. }) if high <= last => {
                     let producer = self.settings.producer(partition);
                     return Ok(Some(format!("{producer} was read up to offset {last}, but now ends before {high}")));
                 }
@@ -350,7 +350,7 @@ impl Consumer {
     }
 
     /// Partitions, each with the offset behind its last.
-    fn list(&self, partitions: impl IntoIterator<Item = i32>, last: &Positions) -> TopicPartitionList {
+    fn list(&self, partitions: impl IntoIterator<Item = i32>, last: &LastReads) -> TopicPartitionList {
         let mut list = TopicPartitionList::new();
         for partition in partitions {
             let next = Offset::Offset(last.get(&partition).map_or(0, |position| position.last as i64 + 1));

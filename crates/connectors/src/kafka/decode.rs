@@ -18,7 +18,7 @@ use seamline_sql::{Target, Type};
 use super::json::{self, Reason};
 use super::omitted::Incomplete;
 use super::settings::{Format, Settings};
-use super::witness::{Position, Positions};
+use super::witness::{LastRead, LastReads};
 use crate::rows::{Reject, Rows, write_rejects};
 
 /// What Debezium sends in place of a large value that an update left alone, and so is not in PostgreSQL's log.
@@ -50,7 +50,7 @@ pub struct Decoder {
     origins: Vec<Origin>,
     raw: Vec<u8>,
     rejects: Vec<Reject>,
-    offsets: Positions,
+    offsets: LastReads,
     /// The digits that the exponents of its numbers stand for.
     expanded_bytes: usize,
     row_sizes: RowSizes,
@@ -62,7 +62,7 @@ impl Decoder {
         let columns: Vec<_> = names.zip(target.types()).collect();
         let exact = columns.iter().map(|(name, _)| name.clone()).zip(0..);
         let places = exact.clone().map(|(name, at)| (name.to_lowercase(), at)).chain(exact).collect();
-        let (rows, offsets) = (Rows::new(target), Positions::new());
+        let (rows, offsets) = (Rows::new(target), LastReads::new());
         Self {
             settings,
             columns,
@@ -90,7 +90,7 @@ impl Decoder {
             Some(self.raw.len() - part?.len()..self.raw.len())
         });
         let origin = Origin { partition, offset, parts };
-        self.offsets.insert(partition, Position { last: offset, digest: Some(digest) });
+        self.offsets.insert(partition, LastRead { last: offset, digest: Some(digest) });
         match self.interpret(key, value) {
             Ok(()) => self.origins.resize(self.rows.len(), origin),
             Err(reason) => {
@@ -101,18 +101,18 @@ impl Decoder {
     }
 
     /// Takes note of offsets that the broker no longer has. Even if there are none, their end is above 0 and has been reached.
-    pub fn miss(&mut self, partition: i32, gone: Range<u64>) -> Position {
+    pub fn miss(&mut self, partition: i32, gone: Range<u64>) -> LastRead {
         let reason = format!("the broker deleted the offsets {} to {} before they were read", gone.start, gone.end - 1);
         if !gone.is_empty() {
             self.rejects.push(self.reject(&Origin { partition, offset: gone.start, parts: [None, None] }, reason));
         }
-        let position = Position { last: gone.end - 1, digest: None };
+        let position = LastRead { last: gone.end - 1, digest: None };
         self.offsets.insert(partition, position);
         position
     }
 
     /// All that has been taken since the last call, if anything has.
-    pub fn finish(&mut self) -> Result<Option<(Batch, Positions, Incomplete)>> {
+    pub fn finish(&mut self) -> Result<Option<(Batch, LastReads, Incomplete)>> {
         if self.offsets.is_empty() {
             return Ok(None);
         }

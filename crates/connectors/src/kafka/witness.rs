@@ -17,22 +17,22 @@ use seamline_core::inlet::Offset;
 
 /// The last offset taken of a partition, and the digest of the message there, unless that was deleted unread.
 #[derive(Clone, Copy)]
-pub struct Position {
+pub struct LastRead {
     pub last: u64,
     pub digest: Option<u32>,
 }
 
 /// By partition.
-pub type Positions = BTreeMap<i32, Position>;
+pub type LastReads = BTreeMap<i32, LastRead>;
 
-impl From<Offset> for Position {
+impl From<Offset> for LastRead {
     fn from(Offset { last, witness }: Offset) -> Self {
         Self { last, digest: witness.try_into().ok().map(u32::from_be_bytes) }
     }
 }
 
-impl From<Position> for Offset {
-    fn from(Position { last, digest }: Position) -> Self {
+impl From<LastRead> for Offset {
+    fn from(LastRead { last, digest }: LastRead) -> Self {
         Self { last, witness: digest.into_iter().flat_map(u32::to_be_bytes).collect() }
     }
 }
@@ -49,9 +49,9 @@ pub fn digest(message: &BorrowedMessage) -> u32 {
 pub fn check(
     client: &BaseConsumer<impl ConsumerContext>,
     topic: &str,
-    doubted: &mut Positions,
+    doubted: &mut LastReads,
     patience: Duration,
-) -> KafkaResult<Option<(i32, Position)>> {
+) -> KafkaResult<Option<(i32, LastRead)>> {
     let deadline = Instant::now() + patience;
     let mut list = TopicPartitionList::new();
     for (&partition, position) in &*doubted {

@@ -28,7 +28,7 @@ use super::connection::{Connection, Purpose};
 use super::difference::Difference;
 use super::link::Link;
 use super::mirror::Mirror;
-use super::position::{Position, Witness};
+use super::position::{Witness, WitnessedLsn};
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::shape::{Reason, Shape};
@@ -102,7 +102,7 @@ impl TableCopy<'_> {
         let (exporter, snapshot) = self.export_snapshot().await?;
         let (progress, truncated_by) = self.read_table(&snapshot, &mut catalog, difference).await?;
         let witness = Witness::Copy { server_start: snapshot.server_start, truncated_by };
-        let position = Position { offset: snapshot.offset, witness };
+        let position = WitnessedLsn { offset: snapshot.offset, witness };
         drop((exporter, catalog));
         if let Some(difference) = progress.difference.filter(|_| truncated_by.is_none()) {
             let changes = difference.apply(job).await?;

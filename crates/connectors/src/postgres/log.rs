@@ -17,14 +17,14 @@ use seamline_core::{RelationId, Result};
 use super::link::Link;
 use super::mirror::Mirror;
 use super::names::Use;
-use super::position::{DIVERGED, Position, Witness};
+use super::position::{DIVERGED, Witness, WitnessedLsn};
 use super::shape::Reason;
 use super::wire::{Event, Lsn, Value, violation};
 
 struct Follower {
     link: Link,
     mirror: Mirror,
-    position: Position,
+    position: WitnessedLsn,
     /// Whether the log has been read up to its offset, and agrees with its witness.
     is_reached: bool,
     /// See [`Witness::Copy`]. Until that truncation it takes nothing, and keeps its offset.
@@ -90,7 +90,7 @@ impl Misfit {
 
 impl Log {
     /// The log from a slot's `start`, for tables whose offsets are no earlier.
-    pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Link, Position)>) -> Self {
+    pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Link, WitnessedLsn)>) -> Self {
         let followers = Vec::from_iter(tables.map(|(mirror, link, position)| Follower {
             link,
             mirror,
@@ -122,8 +122,8 @@ impl Log {
         self.position
     }
 
-    fn reached(&self) -> Position {
-        Position { offset: self.position, witness: self.last }
+    fn reached(&self) -> WitnessedLsn {
+        WitnessedLsn { offset: self.position, witness: self.last }
     }
 
     pub fn is_level(&self) -> bool {

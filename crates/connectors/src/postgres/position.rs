@@ -18,8 +18,9 @@ pub const PRODUCER: &str = "lsn";
 /// Why a table whose history upstream no longer has is copied again.
 pub const DIVERGED: &str = "the database's log is no longer the one that was read, as after a restore or a failover";
 
+/// A table's offset, with its witness.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Position {
+pub struct WitnessedLsn {
     pub offset: Lsn,
     pub witness: Witness,
 }
@@ -40,7 +41,7 @@ pub enum Witness {
     },
 }
 
-impl Position {
+impl WitnessedLsn {
     pub fn read(Offset { last, witness }: &Offset) -> Result<Self> {
         let witness = postcard::from_bytes(witness).map_err(|_| SqlState::CORRUPT.error("an offset can't be read"))?;
         Ok(Self { offset: *last, witness })

@@ -22,7 +22,7 @@ use super::follow::Follow;
 use super::link::Link;
 use super::log::{Evidence, Log, Misfit};
 use super::mirror::Mirror;
-use super::position::{DIVERGED, PRODUCER, Position};
+use super::position::{DIVERGED, PRODUCER, WitnessedLsn};
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::slot::{self, Keeper, position_in_use};
@@ -43,7 +43,7 @@ struct Table {
     link: Link,
     rejects: Rejects,
     /// None while it needs a copy.
-    position: Option<Position>,
+    position: Option<WitnessedLsn>,
 }
 
 struct Session<'a> {
@@ -142,14 +142,14 @@ impl<'a> Session<'a> {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
             let link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
             let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
-            let position = offset.as_ref().map(Position::read).transpose()?;
+            let position = offset.as_ref().map(WitnessedLsn::read).transpose()?;
             let target = Target::new(id, relation);
             tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, position });
         }
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
 
-    fn copied(&self) -> impl Iterator<Item = (&Table, Position)> {
+    fn copied(&self) -> impl Iterator<Item = (&Table, WitnessedLsn)> {
         self.tables.iter().filter_map(|table| Some((table, table.position?)))
     }
 
@@ -165,7 +165,7 @@ impl<'a> Session<'a> {
         }
         let (start, server) = (keeper.position().await?, slot::server(keeper.connection()).await?);
         let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
-        let misfit = |(table, position): (&Table, Position)| match start {
+        let misfit = |(table, position): (&Table, WitnessedLsn)| match start {
             Some(start) if start <= position.offset => {
                 (!position.may_be_in(server)).then(|| Misfit::recopy(table.target.table, DIVERGED.into()))
             }

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::link::Link;
 use super::log::Log;
 use super::mirror::Mirror;
-use super::position::{Position, Witness};
+use super::position::{Witness, WitnessedLsn};
 use super::rejects::Rejects;
 use super::wire::{self, Event, Lsn};
 use crate::options::Options;
@@ -19,11 +19,11 @@ use crate::tests::{mutants, table};
 /// A log for tables `(id int PRIMARY KEY, note text)` that all mirror the one with the OID 7, from these offsets.
 fn log(offsets: &[Lsn]) -> Log {
     let witness = Witness::Copy { server_start: 0, truncated_by: None };
-    log_at(&Vec::from_iter(offsets.iter().map(|&offset| Position { offset, witness })))
+    log_at(&Vec::from_iter(offsets.iter().map(|&offset| WitnessedLsn { offset, witness })))
 }
 
 /// The same, from a slot that starts at 50.
-fn log_at(positions: &[Position]) -> Log {
+fn log_at(positions: &[WitnessedLsn]) -> Log {
     let column = |name, number, oid, base_name| {
         json!({"name": name, "number": number, "version": "1", "is_generated": false, "has_stored_default": false,
             "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
@@ -121,7 +121,7 @@ fn a_table_goes_on_only_if_the_log_before_its_offset_ends_as_it_did() {
         for end in [vec![passed(100)], transaction(2, 100).into()] {
             let before = commits.iter().flat_map(|&at| transaction(1, at));
             let messages = Vec::from_iter([relation(23)].into_iter().chain(before).chain(end));
-            assert_eq!(feed(&mut log_at(&[Position { offset: 100, witness }]), &messages).is_none(), goes_on);
+            assert_eq!(feed(&mut log_at(&[WitnessedLsn { offset: 100, witness }]), &messages).is_none(), goes_on);
         }
     }
 }
