@@ -15,8 +15,8 @@ edits those that still have the same digest, on condition that they are as many.
 price is one winner for each commit on a hot row, where a plain `UPDATE` has no conflicts.
 
 **`serial`.** A counter in the catalog, reserved in blocks of 1,000 by compare-and-swap. An `INSERT` of an existing key replaces its row here, so a number
-that collides with an imported key would destroy a row where PostgreSQL raises an error. Each insert therefore looks its numbers up first. It can still
-collide with a key that a client writes at the same moment.
+that collides with an imported key would destroy a row where PostgreSQL raises an error. Each insert therefore looks its numbers up first. A key that
+another client writes at the same moment is found by the epoch: see [generated keys](generated-keys.md).
 
 **Schemas** are a prefix of the relation's name (`core/catalog/name`), so the coordinator, the engine and the Flight protocol needed no new concept.
 A stored query already records what each name meant, and is rewritten with schemas when it is bound again. So it never depends on a `search_path`.

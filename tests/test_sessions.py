@@ -61,7 +61,8 @@ def test_only_an_admin_sees_and_stops_the_queries_of_others_and_nobody_sees_a_pa
         admin.execute("CREATE USER ana PASSWORD 'secret' ROLE writer")
         with connect("ana", 1) as ana, connect("ana", 2) as twin, connect("seamline", 1) as other:
             assert activity(other, admin.info.backend_pid)[1] == "CREATE USER ana PASSWORD "
-            ana.execute("SET session_authorization = seamline")
+            with refused("0A000"):
+                ana.execute("SET session_authorization = seamline")
             assert activity(ana, admin.info.backend_pid)[1] == "<insufficient privilege>"
             assert ana.execute("SELECT * FROM seamline.sessions WHERE query LIKE 'CREATE%'").fetchall() == []
             for function in ["pg_cancel_backend", "pg_terminate_backend"]:

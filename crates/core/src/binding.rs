@@ -40,6 +40,8 @@ pub enum Premise {
     Expiry(RelationId, Expiry),
     /// This table's source has been [refreshed](crate::source::Source::refreshes) this many times, unless it is gone.
     Refreshes(RelationId, u32),
+    /// This table's serial counter has been [restarted](crate::catalog::SerialCounter::restarts) this many times.
+    Restarts(RelationId, u32),
 }
 
 impl Premise {
@@ -80,6 +82,8 @@ impl Premise {
             },
             Self::Expiry(id, then) => (catalog.get(*id).and_then(|table| table.expiry.as_ref()) != Some(then))
                 .then(|| "the table's retention has just been changed".into()),
+            Self::Restarts(id, then) => (catalog.serial_counter(*id).restarts != *then)
+                .then(|| "the table's serial numbers have just been restarted".into()),
             Self::Refreshes(id, _) => {
                 let table = catalog.get(*id)?;
                 (Self::refreshes(*id, table) != *self).then(|| format!("\"{}\" has just been refreshed", table.name))
@@ -95,6 +99,7 @@ impl Premise {
             | Self::Named(id, _)
             | Self::Columns(id, _)
             | Self::Expiry(id, _)
+            | Self::Restarts(id, _)
             | Self::Refreshes(id, _) => Some(id),
         }
     }

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use serde::{Deserialize, Serialize};
 
-use crate::RelationId;
 use crate::binding::Binding;
 use crate::expr::{Expr, Selection};
+use crate::{RelationId, Result};
 
 /// One statement, or one batch of a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +64,9 @@ pub struct Put {
     /// For each row, whether it removes its key; or empty, if none does. The table must have a primary key, or be
     /// a [bag](crate::catalog::Relation::is_bag).
     pub deletes: Vec<bool>,
+    /// For each row, whether its key has a generated number; or empty, if none has. If such a row would replace another,
+    /// nothing is written, and the put fails with `CONFLICT`. It can't come with `deletes`, or with an offset.
+    pub generated: Vec<bool>,
     /// The names by which its writer found the table and the columns. One that comes with an offset must have none
     /// when it is admitted, as an epoch can't leave it out.
     pub binding: Binding,
@@ -71,7 +75,22 @@ pub struct Put {
 impl Put {
     /// The insertion of rows by a writer that knows the table by its id.
     pub fn new(table: RelationId, rows: RecordBatch) -> Self {
-        Self { table, rows, deletes: Vec::new(), binding: Binding::default() }
+        Self { table, rows, deletes: Vec::new(), generated: Vec::new(), binding: Binding::default() }
+    }
+
+    /// One or more insertions into the same columns of one table, as one.
+    pub fn concat(puts: &[Self]) -> Result<Self> {
+        let rows = concat_batches(puts[0].rows.schema_ref(), puts.iter().map(|put| &put.rows))?;
+        let (mut all, mut before) = (Self::new(puts[0].table, rows), 0);
+        for put in puts {
+            all.binding.merge(put.binding.clone());
+            if !put.generated.is_empty() {
+                all.generated.resize(all.rows.num_rows(), false);
+                all.generated[before..][..put.generated.len()].copy_from_slice(&put.generated);
+            }
+            before += put.rows.num_rows();
+        }
+        Ok(all)
     }
 }
 

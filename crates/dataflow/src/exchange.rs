@@ -150,6 +150,10 @@ pub struct Frame {
     pub(crate) wanted: Vec<(RelationId, Changes)>,
     /// The answer: those rows, unless they are too large for one pass.
     pub(crate) found: Option<Vec<(RelationId, Changes)>>,
+    /// The keys of puts that have generated ones, for its partitions: see `write::generated`.
+    pub(crate) proposed: Vec<(RelationId, Changes)>,
+    /// The answer: the tickets of those of the puts that must fail.
+    pub(crate) refused: Vec<i64>,
     /// Statements for all workers to evaluate.
     pub(crate) edits: Vec<Edit>,
     /// The rows that the sender's part of an edit would write, or why it fails.

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ struct Entry {
     /// Cancels the request that is being served.
     request: Mutex<CancellationToken>,
     terminated: CancellationToken,
+    /// Whether that request has sent the cluster a change.
+    has_sent_change: AtomicBool,
 }
 
 impl Registry {
@@ -48,8 +51,8 @@ impl Registry {
             query_started_at: None,
             state_changed_at: now,
         });
-        let (request, terminated) = Default::default();
-        let entry = Arc::new(Entry { secret: rand::random(), status, request, terminated });
+        let (request, terminated, has_sent_change) = Default::default();
+        let entry = Arc::new(Entry { secret: rand::random(), status, request, terminated, has_sent_change });
         sessions.insert(pid, entry.clone());
         Ok(Registration { registry: self.clone(), pid, entry })
     }
@@ -102,12 +105,21 @@ impl Registration {
         change(&mut self.entry.status.lock());
     }
 
+    /// Notes whether the request being served has sent a change, which a termination would not stop.
+    pub fn note_change(&self, is_sent: bool) {
+        self.entry.has_sent_change.store(is_sent, Relaxed);
+    }
+
     /// Resolves to the error for the client, once the session has been terminated.
     pub fn terminated(&self) -> impl Future<Output = Error> + use<> {
-        let terminated = self.entry.terminated.clone();
+        let entry = self.entry.clone();
         async move {
-            terminated.cancelled().await;
-            ADMIN_SHUTDOWN.error("terminating connection due to administrator command")
+            entry.terminated.cancelled().await;
+            let message = "terminating connection due to administrator command";
+            match entry.has_sent_change.load(Relaxed) {
+                true => SqlState::OUTCOME_UNKNOWN.error(format!("{message}; its last change may still take effect")),
+                false => ADMIN_SHUTDOWN.error(message),
+            }
         }
     }
 }

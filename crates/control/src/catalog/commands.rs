@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, ViewState, name};
+use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, SerialCounter, ViewState, name};
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::login::Login;
 use seamline_core::source::{Slot, SourceState, rejects_of};
@@ -117,7 +117,7 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::SetExpiry(id, expiry) => {
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::SetExpiry(id, expiry))), Outcome::default()))
         }
-        Command::Truncate(name) => truncate(catalog, &name),
+        Command::Truncate { name, restart_identity } => truncate(catalog, &name, restart_identity),
         Command::Stage(table) => {
             let name = temporary_name(catalog, &table.name);
             create(catalog, Relation { name, is_staging: true, expiry: None, ..*table }, false)
@@ -153,8 +153,10 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         },
         Command::AdvanceSerial { table, from, to } => match catalog.get(table) {
             None => Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")),
-            Some(_) if catalog.next_serial(table) != from => Err(SqlState::CONFLICT.error("the numbers are taken")),
-            Some(_) => Ok((vec![Definition::SetNextSerial(table, to)], Outcome::default())),
+            Some(_) if catalog.serial_counter(table) != from => Err(SqlState::CONFLICT.error("the numbers are taken")),
+            Some(_) => {
+                Ok((vec![Definition::SetSerialCounter(table, SerialCounter { next: to, ..from })], Outcome::default()))
+            }
         },
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
@@ -283,12 +285,14 @@ fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChange) -> Resul
     Ok((definitions, outcome))
 }
 
-fn truncate(catalog: &Catalog, name: &str) -> Result<Decision> {
+fn truncate(catalog: &Catalog, name: &str, restart_identity: bool) -> Result<Decision> {
     let id = find(catalog, name, Noun::Table)?;
     if catalog.get(id).is_some_and(|table| table.source.is_some()) || catalog.lists_unheld_values(id) {
         return Err(SqlState::WRONG_KIND.error(format!("cannot truncate table \"{name}\", as a source writes to it")));
     }
-    Ok((vec![Definition::Truncate(id)], Outcome::default()))
+    let restarted = SerialCounter { next: 1, restarts: catalog.serial_counter(id).restarts.wrapping_add(1) };
+    let restart = restart_identity.then_some(Definition::SetSerialCounter(id, restarted));
+    Ok(([Definition::Truncate(id)].into_iter().chain(restart).collect(), Outcome::default()))
 }
 
 /// Each is decided against the catalog as those before it leave it.

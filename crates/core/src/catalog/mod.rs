@@ -69,8 +69,8 @@ pub enum Definition {
     SetUser(String, Option<User>),
     /// Adds the schema with this name, or if false removes it. It is then empty.
     SetSchema(String, bool),
-    /// Sets the first number for a table's serial columns that no worker has reserved.
-    SetNextSerial(RelationId, i64),
+    /// Advances or restarts the counter of a table's serial columns.
+    SetSerialCounter(RelationId, SerialCounter),
     /// Has a relation's changes kept for subscribers.
     Retain(RelationId, Retention),
     /// Replaces what a table's connector knows of its source.
@@ -81,6 +81,15 @@ pub enum Definition {
     SetUpstreamTypes(RelationId, UpstreamTypes),
     /// Has newer queries read the column at this index of a followed table as this type.
     Retype(RelationId, usize, String),
+}
+
+/// Where the numbers for a table's serial columns come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SerialCounter {
+    /// The first number that no worker has reserved.
+    pub next: i64,
+    /// How often it has been set back to 1. Each time voids the numbers that workers hold.
+    pub restarts: u32,
 }
 
 impl Definition {
@@ -98,7 +107,7 @@ pub struct Catalog {
     next_id: RelationId,
     users: Arc<BTreeMap<String, User>>,
     retentions: Arc<BTreeMap<RelationId, Retention>>,
-    next_serials: Arc<BTreeMap<RelationId, i64>>,
+    serial_counters: Arc<BTreeMap<RelationId, SerialCounter>>,
     /// Those other than `public`.
     schemas: Arc<BTreeSet<String>>,
 }
@@ -126,7 +135,7 @@ impl Default for Catalog {
             next_id: RelationId::FIRST_OF_USERS,
             users: Arc::default(),
             retentions: Arc::default(),
-            next_serials: Arc::default(),
+            serial_counters: Arc::default(),
             schemas: Arc::default(),
         }
     }
@@ -251,9 +260,9 @@ impl Catalog {
         &self.retentions
     }
 
-    /// The first number for a table's serial columns that no worker has reserved.
-    pub fn next_serial(&self, table: RelationId) -> i64 {
-        self.next_serials.get(&table).copied().unwrap_or(1)
+    /// The counter of a table's serial columns.
+    pub fn serial_counter(&self, table: RelationId) -> SerialCounter {
+        self.serial_counters.get(&table).copied().unwrap_or(SerialCounter { next: 1, restarts: 0 })
     }
 
     /// Makes the change.
@@ -267,11 +276,13 @@ impl Catalog {
             Definition::Drop(id) => {
                 self.relations.remove(id);
                 Arc::make_mut(&mut self.retentions).remove(id);
-                Arc::make_mut(&mut self.next_serials).remove(id);
+                Arc::make_mut(&mut self.serial_counters).remove(id);
             }
             Definition::SetSchema(name, true) => _ = Arc::make_mut(&mut self.schemas).insert(name.clone()),
             Definition::SetSchema(name, false) => _ = Arc::make_mut(&mut self.schemas).remove(name),
-            Definition::SetNextSerial(id, next) => _ = Arc::make_mut(&mut self.next_serials).insert(*id, *next),
+            Definition::SetSerialCounter(id, counter) => {
+                Arc::make_mut(&mut self.serial_counters).insert(*id, *counter);
+            }
             Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
             Definition::SetState(id, state) => {
                 let view = self.view_mut(*id);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::binding::Binding;
-use crate::catalog::{ColumnChange, Expiry, Kind, Noun, Relation};
+use crate::catalog::{ColumnChange, Expiry, Kind, Noun, Relation, SerialCounter};
 use crate::source::{Secret, Slot, SourceState, UpstreamTypes};
 use crate::subscription::Retention;
 use crate::user::{Role, UserChange};
@@ -74,8 +74,13 @@ pub enum Command {
     },
     /// Sets or lifts a table's retention.
     SetExpiry(RelationId, Option<Expiry>),
-    /// Removes all rows of the table with this name.
-    Truncate(String),
+    /// Removes all rows of a table.
+    Truncate {
+        /// The table's name.
+        name: String,
+        /// Whether its serial columns start again from 1.
+        restart_identity: bool,
+    },
     /// Adds a staging table that is like this one, under a name of its own.
     Stage(Box<Relation>),
     /// Moves the rows of a staging table into the table with this name, which has no key, and drops it.
@@ -126,8 +131,8 @@ pub enum Command {
     AdvanceSerial {
         /// The table.
         table: RelationId,
-        /// The first of the numbers.
-        from: i64,
+        /// The counter, at the first of the numbers.
+        from: SerialCounter,
         /// The first number after them.
         to: i64,
     },
@@ -202,7 +207,7 @@ impl Command {
             Self::Bound(_, command) => command.role(user),
             Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
             Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,
-            Self::AdvanceSerial { .. } | Self::Refresh(_) | Self::Truncate(_) | Self::Stage(_) | Self::Load { .. } => {
+            Self::AdvanceSerial { .. } | Self::Refresh(_) | Self::Truncate { .. } | Self::Stage(_) | Self::Load { .. } => {
                 Role::Writer
             }
             Self::AlterTable { .. }

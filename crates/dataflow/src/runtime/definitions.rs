@@ -53,7 +53,7 @@ impl Dataflow {
             | Definition::SetSlot(..)
             | Definition::SetUser(..)
             | Definition::SetSchema(..)
-            | Definition::SetNextSerial(..) => {}
+            | Definition::SetSerialCounter(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
         }
     }

@@ -1,7 +1,7 @@
 //! From writes, whose order matters, to changes, which add.
 //!
-//! An epoch's writes have one order that all workers know: the puts, then the edits, each by the worker that admitted
-//! them and then as it did. A key's owner applies them in that order, looking up the rows that they replace.
+//! An epoch's writes have one order that all workers know: the puts, then those with [`generated`] keys, then the edits,
+//! each by the worker that admitted them and then as it did. A key's owner applies them in that order, looking up the rows that they replace.
 //!
 //! No size of a write, or of what it replaces, takes a worker past its memory. Puts are sent in passes ([`outbox`]), old rows
 //! are read in slices, and changes that are too large are stored as they come ([`spill`]). An edit is refused instead.
@@ -9,19 +9,20 @@
 pub mod offsets;
 
 mod edit;
+mod generated;
 mod outbox;
 mod put;
 mod replay;
 mod search;
 mod spill;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
 use seamline_core::expr::Expr;
-use seamline_core::write::{Action, Edit, Replay, Write};
+use seamline_core::write::{Action, Edit, Put, Replay, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
 use seamline_store::{Sorted, State, Trace, persevere};
 
@@ -64,6 +65,8 @@ struct Dispatched<'a> {
     /// With its edits and truncations.
     frames: Vec<Frame>,
     outbox: Outbox<'a>,
+    /// The puts with generated keys, each with its place in `outcomes`.
+    deferred: Vec<(usize, Put)>,
     /// Those of the edits, at `edit_places`, are yet to come.
     outcomes: Vec<Result<u64>>,
     edit_places: Vec<usize>,
@@ -79,17 +82,33 @@ struct Resolved {
 
 impl<'a> Writer<'a> {
     pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches) -> Result<Written> {
-        let Dispatched { mut frames, mut outbox, mut outcomes, edit_places } = self.dispatch(writes);
+        let Dispatched { mut frames, mut outbox, deferred, mut outcomes, edit_places } = self.dispatch(writes);
+        self.propose(&deferred, &mut frames).await?;
         let waiting = self.offer(&mut outbox, &mut frames).await?;
         let mut frames = self.exchange.peers.exchange(frames).await?;
-        let (mut truncated, mut edits) = (Vec::new(), Vec::new());
+        let (mut truncated, mut proposed, mut edits) = (Vec::new(), Vec::new(), Vec::new());
         for (sender, frame) in frames.iter_mut().enumerate() {
             truncated.append(&mut frame.truncated);
+            proposed.append(&mut frame.proposed);
             edits.extend(frame.edits.drain(..).enumerate().map(|(index, edit)| (sender, index, edit)));
         }
 
         let mut resolved = Resolved { truncated, changes: ByTable::new(), spill: Spill::new(self.host, self.state) };
-        self.take_turns(frames, outbox, waiting, &mut resolved).await?;
+        self.take_turns(frames, &mut outbox, waiting, &mut resolved).await?;
+        if !proposed.is_empty() {
+            let refused = self.refused(proposed, &resolved).await?;
+            for (place, put) in deferred {
+                if refused.contains(&generated::ticket(self.exchange.me, place)) {
+                    let message = "another row has just taken the serial number of a new one; try again";
+                    outcomes[place] = Err(SqlState::CONFLICT.error(message));
+                } else {
+                    outbox.push(Replay { truncates: false, put, unchanged: Vec::new() });
+                }
+            }
+            let mut frames = self.exchange.frames();
+            let waiting = self.offer(&mut outbox, &mut frames).await?;
+            self.take_turns(self.exchange.peers.exchange(frames).await?, &mut outbox, waiting, &mut resolved).await?;
+        }
         let restarted = self.truncate(&mut resolved).await?;
         let mut changes = resolved.changes;
         self.forget_offsets_of_dropped(&mut changes).await?;
@@ -115,7 +134,7 @@ impl<'a> Writer<'a> {
     async fn take_turns(
         &self,
         first: Vec<Frame>,
-        mut outbox: Outbox<'_>,
+        outbox: &mut Outbox<'_>,
         mut waiting: Option<Pass>,
         resolved: &mut Resolved,
     ) -> Result<()> {
@@ -132,8 +151,8 @@ impl<'a> Writer<'a> {
                 }
                 if sender == self.exchange.me {
                     waiting = match waiting {
-                        Some(pass) => self.complete(pass, answers, &mut outbox, &mut frames).await?,
-                        None => self.offer(&mut outbox, &mut frames).await?,
+                        Some(pass) => self.complete(pass, answers, outbox, &mut frames).await?,
+                        None => self.offer(outbox, &mut frames).await?,
                     };
                 }
                 frame = self.exchange.peers.exchange(frames).await?.swap_remove(sender);
@@ -141,6 +160,36 @@ impl<'a> Writer<'a> {
             }
         }
         self.resolve(puts, resolved).await
+    }
+
+    /// Adds the keys of the `deferred` puts to their owners' frames. Even an empty share tells its worker of the rounds.
+    async fn propose(&self, deferred: &[(usize, Put)], frames: &mut [Frame]) -> Result<()> {
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        for (place, put) in deferred {
+            let (trace, ticket) = (self.state.trace(rows_of(put.table)), generated::ticket(self.exchange.me, *place));
+            tables.entry(put.table).or_default().push(generated::proposal(put, trace.layout(), ticket));
+        }
+        for (table, keys) in tables {
+            let none = keys[0].slice(0..0);
+            for (frame, share) in frames.iter_mut().zip(self.by_owner(table, keys).await?) {
+                frame.proposed.push((table, Changes::concat(share.iter().chain([&none]))));
+            }
+        }
+        Ok(())
+    }
+
+    /// The tickets of the puts that any worker refuses, given the keys that have been `proposed` to this one.
+    async fn refused(&self, proposed: Vec<(RelationId, Changes)>, resolved: &Resolved) -> Result<BTreeSet<i64>> {
+        let (mut tables, mut own) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        proposed.into_iter().for_each(|(table, keys)| tables.entry(table).or_default().push(keys));
+        let (partition_count, read_bytes) = (self.exchange.ownership.partition_count(), self.host.tuning.put_bytes);
+        for (table, keys) in tables {
+            let (latest, keys) = (self.latest(table, resolved), Changes::concat(&{ keys }));
+            own.extend(generated::refused(&self.host.store, &latest, &keys, partition_count, read_bytes).await?);
+        }
+        let mut frames = self.exchange.frames();
+        frames.iter_mut().for_each(|frame| frame.refused.clone_from(&own));
+        Ok(self.exchange.peers.exchange(frames).await?.into_iter().flat_map(|frame| frame.refused).collect())
     }
 
     /// This worker's rows of a table, after the puts so far.
@@ -320,7 +369,7 @@ impl<'a> Writer<'a> {
         // Keys that no committed row has: the epoch, the worker, and a count.
         let first_key = i128::from(self.barrier.epoch.0) << 64 | (self.exchange.me as i128) << 40;
         let mut outbox = Outbox::new(self.catalog, self.state, first_key, self.host.tuning.put_bytes);
-        let is_gone = |table| self.catalog.get(table).is_none();
+        let (mut deferred, is_gone) = (Vec::new(), |table| self.catalog.get(table).is_none());
         for write in writes {
             let table = write.table();
             if let Err(conflict) = write.binding().check(self.catalog) {
@@ -333,6 +382,10 @@ impl<'a> Writer<'a> {
             match write {
                 Write::Put(put) if table == RelationId::OFFSETS && offsets::tables(put.rows.columns()).any(is_gone) => {
                     outcomes.push(Ok(0));
+                }
+                Write::Put(put) if !put.generated.is_empty() => {
+                    outcomes.push(Ok(put.rows.num_rows() as u64));
+                    deferred.push((outcomes.len() - 1, put));
                 }
                 Write::Put(put) => {
                     outcomes.push(Ok(put.rows.num_rows() as u64));
@@ -353,7 +406,7 @@ impl<'a> Writer<'a> {
                 }
             }
         }
-        Dispatched { frames, outbox, outcomes, edit_places }
+        Dispatched { frames, outbox, deferred, outcomes, edit_places }
     }
 
     /// Adds the next pass to the frames. If it lacks stored values, it asks for those instead, and returns the pass.

@@ -54,7 +54,7 @@ pub(super) fn one_for_each_key(
     layout: &Layout,
     rows: &Changes,
     partition_count: usize,
-    choose: impl Fn(&[u32]) -> u32,
+    choose: impl FnMut(&[u32]) -> u32,
 ) -> Sorted {
     let partitions = layout.partitions(rows, partition_count);
     let chosen: Vec<u32> = sort(&partitions, &rows.columns, layout.key(), &[]).groups().map(choose).collect();

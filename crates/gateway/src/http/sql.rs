@@ -63,7 +63,7 @@ pub(super) async fn run(
     let question = question
         .ok_or_else(|| refusal(SqlState::INVALID_ARGUMENT.error(r#"send {"sql": "..."} as application/json"#)))?;
     // A request can't report progress, and the console shows it anyway.
-    let settings = Settings::initial([("session_authorization", login.name()), ("background_ddl", "on")]);
+    let settings = Settings::initial(login.name(), [("background_ddl", "on")]);
     let (sender, mut notices) = mpsc::unbounded_channel();
     let registration = site.gateway.sessions.register(login.name()).map_err(refusal)?;
     let (terminated, mut answer) = (registration.terminated(), Answer::default());
@@ -85,13 +85,15 @@ impl Answer {
     async fn fill(&mut self, session: &mut Session, Question { sql, limit }: Question) -> Result<()> {
         for statement in compute(move || seamline_sql::parse(&sql)).await? {
             let interrupt = Interrupt::new(session.start_request(), session.settings().statement_timeout());
-            let outcome = match session.execute(&statement, Vec::new(), &interrupt).await? {
+            let outcome = match session.execute(&statement, Vec::new(), None, &interrupt).await? {
                 Response::Done(tag) => Outcome { tag, ..Outcome::default() },
                 Response::Rows(rows) if rows.is_live => {
                     return Err(SqlState::NOT_SUPPORTED.error("SUBSCRIBE needs a PostgreSQL client, such as psql"));
                 }
                 Response::Rows(rows) => {
-                    interrupt.guard(self.fetch(rows, statement.tag(), limit.unwrap_or(usize::MAX))).await?
+                    rows.interrupt(&interrupt)
+                        .guard(self.fetch(rows, statement.tag(), limit.unwrap_or(usize::MAX)))
+                        .await?
                 }
                 _ => return Err(SqlState::NOT_SUPPORTED.error("COPY needs a PostgreSQL client, such as psql")),
             };

@@ -118,14 +118,16 @@ fn settings_of(startup: &Startup) -> Result<Settings> {
     let mut asked = Vec::new();
     for (name, value) in &startup.parameters {
         match name.as_str() {
-            "user" => asked.push(("session_authorization".into(), value.clone())),
             "options" => asked.extend(options(value)?),
-            "database" => {}
+            "user" | "database" => {}
+            // Drivers send their machine's unasked, in this spelling, and then go by what is reported.
+            "TimeZone" | "client_encoding" => {}
             _ if name.starts_with("_pq_.") => {}
             _ => asked.push((name.clone(), value.clone())),
         }
     }
-    Settings::initial(asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))
+    let user = startup.parameters.get("user").map_or("seamline", String::as_str);
+    Settings::initial(user, asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))
 }
 
 /// Reads `-c name=value --name=value ...`, in which a backslash makes a space part of a word.

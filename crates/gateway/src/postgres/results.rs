@@ -27,7 +27,10 @@ pub async fn send(
     interrupt: &Interrupt,
 ) -> Result<usize, Failure> {
     let printer = DataRows { fields: rows.fields.clone(), formats: formats.into(), scratch: String::new() };
-    Ok(stream(wire, rows, limit, interrupt, printer).await?.0)
+    match stream(wire, rows, limit, &rows.interrupt(interrupt), printer).await {
+        Err(Failure::Statement(error, _)) => Err(rows.failure(error).into()),
+        sent => Ok(sent?.0),
+    }
 }
 
 /// Sends all rows as the data of a `COPY`, a message for each. Returns how many it sent.

@@ -21,6 +21,9 @@ impl Session {
             Control::Show(ref name) => return self.show(name),
             Control::Set { ref name, ref value, local } => self.settings_mut().set(name, value.as_deref(), local)?,
             Control::ResetAll => self.settings_mut().reset_all(),
+            Control::DiscardAll if self.block() != Block::Outside => {
+                return Err(SqlState::ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
+            }
             Control::DiscardAll => {
                 self.settings_mut().reset_all();
                 self.cursors.close(None)?;
@@ -39,12 +42,12 @@ impl Session {
             }
             Control::Release(ref name) => self.transaction().release(name)?,
             Control::RollbackTo(ref name) => self.settings = self.transaction().roll_back_to(name)?,
-            Control::Begin(_) if self.block() == Block::Open => {
-                self.warn(SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
-            }
             Control::Begin(mode) => {
-                self.transaction().block = Block::Open;
+                if self.block() == Block::Open {
+                    self.warn(SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
+                }
                 self.transaction().set_mode(mode)?;
+                self.transaction().block = Block::Open;
             }
             Control::SetTransaction { mode, session: false } => {
                 self.transaction().set_mode(mode)?;
@@ -53,8 +56,8 @@ impl Session {
                 if let Some(read_only) = mode.read_only {
                     self.settings_mut().set("default_transaction_read_only", Some(on_or_off(read_only)), false)?;
                 }
-                if let Some(repeatable) = mode.repeatable {
-                    self.settings_mut().set("default_transaction_isolation", Some(isolation(repeatable)), false)?;
+                if let Some(isolation) = mode.isolation {
+                    self.settings_mut().set("default_transaction_isolation", Some(isolation), false)?;
                 }
             }
             Control::Commit | Control::Rollback => return self.end_block(*control == Control::Commit, interrupt).await,
@@ -86,7 +89,7 @@ impl Session {
         let column = |values: Vec<&str>| Arc::new(StringArray::from(values)) as ArrayRef;
         let columns = match name {
             "all" => <[_; 2]>::from(self.settings.all().unzip()).map(column).into(),
-            "transaction_isolation" => vec![column(vec![isolation(self.transaction().reads_one_epoch())])],
+            "transaction_isolation" => vec![column(vec![self.transaction().isolation_shown()])],
             "transaction_read_only" => vec![column(vec![on_or_off(self.transaction().read_only)])],
             _ => vec![column(vec![self.settings.get(name)?])],
         };
@@ -103,8 +106,4 @@ pub fn fields_of_show(name: &str) -> Vec<Field> {
 
 fn on_or_off(on: bool) -> &'static str {
     if on { "on" } else { "off" }
-}
-
-fn isolation(repeatable: bool) -> &'static str {
-    if repeatable { "repeatable read" } else { "read committed" }
 }

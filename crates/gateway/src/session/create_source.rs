@@ -13,6 +13,7 @@ use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
 use super::create_view::{CANCEL_PATIENCE, persist};
+use super::transaction::unless_refused;
 use super::{Interrupt, Session};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -68,7 +69,10 @@ impl Session {
         let table = catalog.get(id).expect("bound in this catalog");
         let settings = interrupt.guard(seamline_connectors::renew(table, catalog, &self.vault)).await?;
         self.command(Command::Recopy(id, settings).bound(binding), interrupt).await?;
-        if self.settings.background_ddl() { Ok(()) } else { interrupt.guard(self.until_copied(id, &table.name)).await }
+        if self.settings.background_ddl() {
+            return Ok(());
+        }
+        interrupt.guard(self.until_copied(id, &table.name)).await.map_err(unless_refused)
     }
 
     async fn until_copied(&self, id: RelationId, name: &str) -> Result<()> {

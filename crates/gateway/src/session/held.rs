@@ -8,10 +8,8 @@
 
 use std::sync::Arc;
 
-use arrow::compute::concat_batches;
 use futures::{TryStreamExt, stream};
 use seamline_control::{catalog_size, try_out};
-use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read};
 use seamline_core::write::{Action, Edit, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState};
@@ -128,25 +126,22 @@ impl Held {
 
     /// All as one. Rows get the columns that their table has in `catalog`, which is as new as any that they were made for.
     fn merged(&mut self, catalog: &Catalog) -> Result<Change> {
-        let (mut table, mut batches, mut commands) = (None, Vec::new(), Vec::new());
-        let mut binding = Binding::default();
+        let (mut puts, mut commands) = (Vec::new(), Vec::new());
         for change in std::mem::take(&mut self.changes) {
             match change {
-                Change::Write(Write::Put(put)) => {
-                    table = Some(put.table);
-                    batches.push(put.rows);
-                    binding.merge(put.binding);
-                }
+                Change::Write(Write::Put(put)) => puts.push(put),
                 Change::Command(command) => commands.push(command),
                 alone => return Ok(alone),
             }
         }
-        let Some(table) = table else { return Ok(Change::Command(Command::Together(commands))) };
-        binding.check(catalog)?;
-        let relation = catalog.get(table).expect("its binding names it");
-        let batches = Vec::from_iter(batches.into_iter().map(|rows| relation.upgrade(rows)));
-        let rows = concat_batches(batches[0].schema_ref(), &batches)?;
-        Ok(Change::Write(Write::Put(Put { binding, ..Put::new(table, rows) })))
+        if puts.is_empty() {
+            return Ok(Change::Command(Command::Together(commands)));
+        }
+        for put in &mut puts {
+            put.binding.check(catalog)?;
+            put.rows = catalog.get(put.table).expect("its binding names it").upgrade(put.rows.clone());
+        }
+        Ok(Change::Write(Write::Put(Put::concat(&puts)?)))
     }
 }
 

@@ -21,7 +21,6 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrow::array::ArrayRef;
-use futures::{StreamExt, stream};
 use seamline_connectors::Vault;
 use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
@@ -31,7 +30,7 @@ use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{
-    Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Serials, Statement, Type,
+    Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Field, Parsed, Serials, Statement, Type,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -44,7 +43,7 @@ pub use self::interrupt::Interrupt;
 pub use self::rows::Rows;
 pub use self::settings::Settings;
 pub use self::transaction::Block;
-use self::transaction::{Pin, Transaction};
+use self::transaction::{Pin, Transaction, unless_refused};
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::{compute, joined};
@@ -192,26 +191,32 @@ impl Session {
     }
 
     /// Runs a statement. One that fails because DDL overtook it has done nothing, and is planned again.
+    /// If its columns have been `described` to the client, it fails before it changes anything unless it still has those.
     pub async fn execute(
         &mut self,
         parsed: &Parsed,
         parameters: Vec<Parameter>,
+        described: Option<&[Field]>,
         interrupt: &Interrupt,
     ) -> Result<Response> {
         let may_retry = parsed.control().is_none() && !self.is_atomic();
-        for _ in 0..MAX_REPLANS {
-            match self.execute_once(parsed, parameters.clone(), interrupt).await {
-                Err(error) if may_retry && error.state == SqlState::CONFLICT => {}
+        let mut replans = 0;
+        loop {
+            match self.execute_once(parsed, parameters.clone(), described, interrupt).await {
+                Err(error) if may_retry && error.state == SqlState::CONFLICT && replans < MAX_REPLANS => replans += 1,
+                Ok(Response::Rows(rows)) => {
+                    return check_fields(described, &rows.fields).map(|()| Response::Rows(rows));
+                }
                 outcome => return outcome,
             }
         }
-        self.execute_once(parsed, parameters, interrupt).await
     }
 
     async fn execute_once(
         &mut self,
         parsed: &Parsed,
         parameters: Vec<Parameter>,
+        described: Option<&[Field]>,
         interrupt: &Interrupt,
     ) -> Result<Response> {
         let tag = parsed.tag();
@@ -247,10 +252,11 @@ impl Session {
             }
             Statement::Returning(returning) => {
                 let fields = returning.fields.clone();
+                check_fields(described, &fields)?;
                 let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials.clone());
                 let (write, claim, rows) = interrupt.guard(self.evaluate(computing)).await?;
-                self.write(write, claim, 1, interrupt).await?;
-                return Ok(Response::Rows(Rows::new(fields, stream::iter([Ok(rows)]).boxed(), None)));
+                let rows = Rows::of_write(fields, rows, !self.is_atomic())?;
+                return self.write(write, claim, 1, interrupt).await.map(|_| Response::Rows(rows));
             }
             Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
             Statement::CreateSource { .. } if self.is_atomic() => {
@@ -288,7 +294,7 @@ impl Session {
                 let name = format!("materialized view \"{}\"", snapshot.catalog().get(view).expect("bound here").name);
                 drop(snapshot);
                 self.command(Command::Refresh(view).bound(binding), interrupt).await?;
-                interrupt.guard(self.await_backfill(view, &name)).await?;
+                interrupt.guard(self.await_backfill(view, &name)).await.map_err(unless_refused)?;
             }
             Statement::Command(command) => {
                 drop(snapshot);
@@ -368,6 +374,7 @@ impl Session {
     /// Ends a request that had no error.
     pub fn end_request(&mut self) {
         self.cursors.end_request();
+        self.registration.note_change(false);
         if self.block() == Block::Outside {
             self.commit();
         }
@@ -449,7 +456,7 @@ impl Session {
         let ((planned, snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
         self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
         if !planned.statement.only_reads() {
-            self.transaction().allow_write(tag)?;
+            self.transaction().allow_write(tag, &planned.statement)?;
         }
         Ok((planned, snapshot))
     }
@@ -501,6 +508,7 @@ impl Session {
         self.recent = None;
         // Until then, an interrupt is in time.
         interrupt.guard(async { Ok(()) }).await?;
+        self.registration.note_change(true);
         // An interrupt drops the change. What was submitted stands, but nothing is submitted after the client has been
         // answered, so a `FLUSH` then settles the outcome.
         let result = tokio::select! {
@@ -529,7 +537,18 @@ impl Session {
     }
 
     fn warn(&self, content: Error) {
-        let _ = self.notices.send(Notice { severity: "WARNING", content });
+        if self.settings.wants_warnings() {
+            let _ = self.notices.send(Notice { severity: "WARNING", content });
+        }
+    }
+}
+
+/// Fails if a result's columns are not those that were `described`, if any were.
+fn check_fields(described: Option<&[Field]>, fields: &[Field]) -> Result<()> {
+    let shape = |fields: &[Field]| Vec::from_iter(fields.iter().map(|it| (it.name.clone(), it.ty.oid())));
+    match described.is_none_or(|described| shape(described) == shape(fields)) {
+        true => Ok(()),
+        false => Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type")),
     }
 }
 

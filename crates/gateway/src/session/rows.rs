@@ -3,15 +3,16 @@
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use seamline_core::Result;
 use seamline_core::memory::Reservation;
+use seamline_core::{Error, Result};
 use seamline_sql::Field;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::interrupt::until;
-use super::transaction::{MAX_PIN, too_old};
+use super::interrupt::{Interrupt, until};
+use super::settings::MAX_PIN;
+use super::transaction::{after_commit, too_old};
 use crate::guard::joined;
 
 /// What a query that is not being fetched from may hold uncounted: a few small batches, in its tasks and channels.
@@ -22,6 +23,8 @@ pub struct Rows {
     pub fields: Vec<Field>,
     /// Whether they are a subscription's. Those are sent as they come, which also shows if the client has gone.
     pub is_live: bool,
+    /// Whether they are those of a write that has been committed.
+    is_committed: bool,
     /// What is left of the batch being handed over.
     rest: Option<RecordBatch>,
     /// The memory of that batch.
@@ -43,8 +46,7 @@ impl Rows {
         let (sender, batches) = mpsc::channel(1);
         let run = async move {
             while let Some(batch) = query.next().await.transpose()? {
-                let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-                let reservation = Reservation::new(sizes.sum::<Result<_, _>>()?)?;
+                let reservation = reserve(&batch)?;
                 if timeout(MAX_PIN, sender.send((batch, reservation))).await.map_err(|_| too_old())?.is_err() {
                     break;
                 }
@@ -58,7 +60,24 @@ impl Rows {
             }
         });
         let (query, current, fixed) = (Some(AbortOnDropHandle::new(query)), Reservation::default(), Default::default());
-        Self { fields, is_live: false, rest: None, current, batches, query, fixed }
+        Self { fields, is_live: false, is_committed: false, rest: None, current, batches, query, fixed }
+    }
+
+    /// The rows that a write is to return. All that they need is reserved now, before anything is written.
+    pub fn of_write(fields: Vec<Field>, batch: RecordBatch, is_committed: bool) -> Result<Self> {
+        let (current, (_, batches)) = (reserve(&batch)?, mpsc::channel(1));
+        let rest = Some(batch).filter(|batch| batch.num_rows() > 0);
+        Ok(Self { fields, is_live: false, is_committed, rest, current, batches, query: None, fixed: Vec::new() })
+    }
+
+    /// What may stop them on their way, given what may stop their statement. After a commit it is too late for that.
+    pub fn interrupt(&self, interrupt: &Interrupt) -> Interrupt {
+        if self.is_committed { Interrupt::default() } else { interrupt.clone() }
+    }
+
+    /// What their client is told of an error that keeps them from it.
+    pub fn failure(&self, error: Error) -> Error {
+        if self.is_committed { after_commit(error) } else { error }
     }
 
     /// Reserves memory for a plan of this many bytes, of which a running query holds about two copies.
@@ -69,7 +88,7 @@ impl Rows {
 
     /// Reserves memory for rows that outlast their request, as a session may have any number of those.
     pub fn open_ended(mut self) -> Result<Self> {
-        self.fixed.push(Reservation::kept(IDLE_QUERY_BYTES)?);
+        self.fixed.push(Reservation::kept(IDLE_QUERY_BYTES).map_err(|error| self.failure(error))?);
         Ok(self)
     }
 
@@ -101,4 +120,9 @@ impl Rows {
         self.rest = (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
         Ok(Some(batch.slice(0, taken)))
     }
+}
+
+fn reserve(batch: &RecordBatch) -> Result<Reservation> {
+    let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+    Reservation::new(sizes.sum::<Result<_, _>>()?)
 }

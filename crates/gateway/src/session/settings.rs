@@ -1,6 +1,6 @@
 //! `SET`, `SHOW` and `RESET`.
 //!
-//! A value is checked and put in canonical form as it is set, so reading it can't fail. A setting that would change
+//! A setting is honoured or refused. A value is checked and put in canonical form as it is set, so reading it can't fail. A setting that would change
 //! an answer (the time zone, say) takes only the value that we honour.
 
 use std::collections::BTreeMap;
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use seamline_core::catalog::Placement;
 use seamline_core::{Result, SqlState};
+use seamline_sql::TransactionMode;
 
 const CANT_CHANGE: SqlState = SqlState::new("55P02");
 
@@ -21,13 +22,29 @@ enum Domain {
     OneOf(&'static [&'static str]),
     /// These spellings of its default.
     Only(&'static [&'static str]),
+    /// These values of `extra_float_digits` all ask for the shortest text that is exact.
+    FloatDigits,
+    /// A time of at most [`MAX_PIN`].
+    PinTime,
     /// Any text.
     Any,
     Fixed,
 }
 
-const ISOLATION_LEVELS: &[&str] = &["read uncommitted", "read committed", "repeatable read", "serializable"];
-const MESSAGE_LEVELS: &[&str] = &["debug", "debug1", "log", "info", "notice", "warning", "error"];
+/// The longest that a client may keep a commit's objects from being collected.
+pub const MAX_PIN: Duration = Duration::from_secs(600);
+
+const MESSAGE_LEVELS: &[&str] =
+    &["debug", "debug1", "debug2", "debug3", "debug4", "debug5", "log", "info", "notice", "warning", "error"];
+/// Every commit is as durable as the strongest of these asks.
+const COMMIT_LEVELS: &[&str] = &["on", "true", "1", "off", "false", "0", "local", "remote_write", "remote_apply"];
+
+/// Settings of PostgreSQL's that are lacking here, by how their names begin. They are not misspelt.
+const LACKING: &str = "array_nulls backslash_quote constraint_exclusion cpu_ cursor_tuple_fraction deadlock_timeout default_table \
+    default_text_search_config default_transaction_deferrable effective_ enable_ escape_string_warning from_collapse_limit geqo \
+    idle_session_timeout jit_ join_collapse_limit lc_ log_ maintenance_work_mem max_parallel_ plan_cache_mode \
+    quote_all_identifiers random_page_cost seq_page_cost session_replication_role synchronize_seqscans tcp_ temp_ \
+    transaction_ transform_null_equals work_mem xmlbinary xmloption";
 
 const KNOWN: &[(&str, &str, Domain)] = &[
     ("allow_stale_reads", "off", Domain::Boolean),
@@ -37,21 +54,21 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("background_ddl", "off", Domain::Boolean),
     ("broadcast_joins", "auto", Domain::OneOf(&["auto", "always", "never"])),
     ("client_min_messages", "notice", Domain::OneOf(MESSAGE_LEVELS)),
-    ("default_transaction_isolation", "read committed", Domain::OneOf(ISOLATION_LEVELS)),
+    ("default_transaction_isolation", "read committed", Domain::OneOf(TransactionMode::ISOLATION_LEVELS)),
     ("default_transaction_read_only", "off", Domain::Boolean),
     ("search_path", "public", Domain::Any),
     ("seed_views", "on", Domain::Boolean),
     ("share_indexes", "on", Domain::Boolean),
     ("statement_timeout", "0", Domain::Duration),
     ("subscribe_retention", "10min", Domain::Duration),
-    ("transaction_timeout", "10min", Domain::Duration),
-    // What drivers and tools send or ask for.
+    ("transaction_timeout", "10min", Domain::PinTime),
+    // What drivers and tools send or ask for. There are no functions, locks, policies or compiler for some of them to concern.
     ("application_name", "", Domain::Any),
     ("bytea_output", "hex", Domain::Only(&["hex"])),
     ("check_function_bodies", "on", Domain::Boolean),
     ("client_encoding", "UTF8", Domain::Only(&["utf8", "utf-8", "unicode"])),
     ("DateStyle", "ISO, MDY", Domain::Only(&["iso", "iso, mdy", "iso,mdy"])),
-    ("extra_float_digits", "1", Domain::Any),
+    ("extra_float_digits", "1", Domain::FloatDigits),
     ("idle_in_transaction_session_timeout", "0", Domain::Duration),
     ("integer_datetimes", "on", Domain::Fixed),
     ("IntervalStyle", "postgres", Domain::Only(&["postgres"])),
@@ -63,13 +80,14 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("max_index_keys", "32", Domain::Fixed),
     ("default_table_access_method", "heap", Domain::Only(&["heap"])),
     ("password_encryption", "scram-sha-256", Domain::Only(&["scram-sha-256"])),
+    ("role", "none", Domain::Only(&["none"])),
     ("row_security", "on", Domain::Boolean),
     ("server_encoding", "UTF8", Domain::Fixed),
     ("server_version", "15.0", Domain::Fixed),
     ("server_version_num", "150000", Domain::Fixed),
-    ("session_authorization", "seamline", Domain::Any),
+    ("session_authorization", "seamline", Domain::Only(&[])),
     ("standard_conforming_strings", "on", Domain::Only(&["on", "true"])),
-    ("synchronous_commit", "on", Domain::Any),
+    ("synchronous_commit", "on", Domain::OneOf(COMMIT_LEVELS)),
     ("TimeZone", "UTC", Domain::Only(&["utc", "etc/utc", "gmt", "z", "0", "+00", "+00:00"])),
 ];
 
@@ -100,24 +118,22 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The settings that a connection starts with.
-    pub fn initial<'a>(asked: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Self> {
-        let mut settings = Self::default();
+    /// The settings that a connection of this `user` starts with.
+    pub fn initial<'a>(user: &str, asked: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Self> {
+        let mut initial = BTreeMap::from([("session_authorization".into(), user.into())]);
         for (name, value) in asked {
-            match canonical(name, value) {
-                Ok(value) => drop(settings.initial.insert(name.to_lowercase(), value)),
-                // Drivers send their machine's time zone and encoding unasked, and then go by what we report.
-                Err(error) if error.state == SqlState::NOT_SUPPORTED => {}
-                Err(error) => return Err(error),
-            }
+            initial.insert(name.to_lowercase(), canonical(name, value)?);
         }
-        Ok(settings)
+        Ok(Self { initial, ..Self::default() })
     }
 
     /// Sets a value, or with none, resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let name = name.to_lowercase();
-        let value = canonical(&name, value.or(self.default_of(&name)).unwrap_or_default())?;
+        let value = match (value, known(&name)) {
+            (None, Some((_, Domain::Only(_)))) => self.default_of(&name).expect("a known setting").into(),
+            _ => canonical(&name, value.or(self.default_of(&name)).unwrap_or_default())?,
+        };
         self.local.remove(&name);
         if local { &mut self.local } else { &mut self.session }.insert(name, value);
         Ok(())
@@ -190,12 +206,21 @@ impl Settings {
         !matches!(self.value("client_min_messages"), "warning" | "error")
     }
 
+    pub fn wants_warnings(&self) -> bool {
+        self.value("client_min_messages") != "error"
+    }
+
     pub fn default_read_only(&self) -> bool {
         self.value("default_transaction_read_only") == "on"
     }
 
-    pub fn default_repeatable(&self) -> bool {
-        matches!(self.value("default_transaction_isolation"), "repeatable read" | "serializable")
+    pub fn default_isolation(&self) -> &'static str {
+        let level = self.value("default_transaction_isolation");
+        TransactionMode::ISOLATION_LEVELS.iter().find(|it| **it == level).expect("checked as it was set")
+    }
+
+    pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
+        duration(self.value("idle_in_transaction_session_timeout")).filter(|timeout| !timeout.is_zero())
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {
@@ -222,7 +247,15 @@ fn unrecognized(name: &str) -> seamline_core::Error {
 fn canonical(name: &str, value: &str) -> Result<String> {
     // As in PostgreSQL, a name with a dot is the application's own.
     let own = name.contains('.').then_some(("", Domain::Any));
-    let (default, domain) = known(name).or(own).ok_or_else(|| unrecognized(name))?;
+    let refused = |message: String| Err(SqlState::NOT_SUPPORTED.error(message));
+    let Some((default, domain)) = known(name).or(own) else {
+        let is_lacking = LACKING.split_whitespace().any(|start| name.to_lowercase().starts_with(start));
+        return if is_lacking {
+            refused(format!("the setting \"{name}\" is not supported"))
+        } else {
+            Err(unrecognized(name))
+        };
+    };
     let invalid = |wanted: &str| {
         SqlState::INVALID_ARGUMENT.error(format!("invalid value for parameter \"{name}\": \"{value}\"; give {wanted}"))
     };
@@ -233,13 +266,24 @@ fn canonical(name: &str, value: &str) -> Result<String> {
             "off" | "false" | "f" | "no" | "n" | "0" => Ok("off".into()),
             _ => Err(invalid("on or off")),
         },
-        Domain::Duration => duration(&word).map(print_duration).ok_or_else(|| invalid("a time, such as '30s'")),
+        Domain::PinTime if duration(&word).is_some_and(|time| time > MAX_PIN) => {
+            refused(format!("\"{name}\" can be at most \"{default}\""))
+        }
+        Domain::Duration | Domain::PinTime => {
+            duration(&word).map(print_duration).ok_or_else(|| invalid("a time, such as '30s'"))
+        }
         Domain::Rate if word == default => Ok(word),
         Domain::Rate => word.parse().map(|n: u64| n.to_string()).map_err(|_| invalid("rows a second, or DEFAULT")),
         Domain::OneOf(words) if words.contains(&&*word) => Ok(word),
         Domain::OneOf(words) => Err(invalid(&format!("one of {}", words.join(", ")))),
         Domain::Only(spellings) if spellings.contains(&&*word) => Ok(default.into()),
-        Domain::Only(_) => Err(SqlState::NOT_SUPPORTED.error(format!("\"{name}\" can only be \"{default}\""))),
+        Domain::Only([]) => refused(format!("changing \"{name}\" is not supported")),
+        Domain::Only(_) => refused(format!("\"{name}\" can only be \"{default}\"")),
+        Domain::FloatDigits => match word.parse::<i32>() {
+            Ok(digits @ 1..=3) => Ok(digits.to_string()),
+            Ok(-15..=0) => refused(format!("\"{name}\" must be 1 or more, as floats are always printed exactly")),
+            _ => Err(invalid("1, 2 or 3")),
+        },
         Domain::Any if value.len() <= 1024 => Ok(value.into()),
         Domain::Any => Err(invalid("at most 1024 bytes")),
         Domain::Fixed => Err(CANT_CHANGE.error(format!("parameter \"{name}\" cannot be changed"))),

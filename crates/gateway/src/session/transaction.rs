@@ -13,18 +13,15 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use seamline_core::cluster::Snapshot;
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::TransactionMode;
+use seamline_sql::{Statement, TransactionMode};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::held::Held;
-use super::settings::Settings;
+use super::settings::{MAX_PIN, Settings};
 
 const INVALID_SAVEPOINT: SqlState = SqlState::new("3B001");
 const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
-
-/// The longest that a client may keep a commit's objects from being collected.
-pub const MAX_PIN: Duration = Duration::from_secs(600);
 
 /// Where a session stands between `BEGIN` and `COMMIT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +38,8 @@ pub struct Transaction {
     began: Instant,
     now: Option<SystemTime>,
     pub read_only: bool,
-    /// Whether `REPEATABLE READ` or `SERIALIZABLE` was asked for.
-    pub repeatable: bool,
+    /// One of [`TransactionMode::ISOLATION_LEVELS`].
+    pub isolation: &'static str,
     /// The statements that took effect, or may have.
     pub applied: usize,
     /// What a rollback restores.
@@ -68,7 +65,7 @@ impl Transaction {
             began: Instant::now(),
             now: None,
             read_only: settings.default_read_only(),
-            repeatable: settings.default_repeatable(),
+            isolation: settings.default_isolation(),
             applied: 0,
             settings_before: settings.clone(),
             pin: None,
@@ -85,15 +82,25 @@ impl Transaction {
 
     /// Whether all its statements read one commit.
     pub fn reads_one_epoch(&self) -> bool {
-        self.block == Block::Open && (self.read_only || self.repeatable)
+        self.block == Block::Open && (self.read_only || self.is_isolated())
     }
 
-    pub fn set_mode(&mut self, TransactionMode { read_only, repeatable }: TransactionMode) -> Result<()> {
-        let mode = (read_only.unwrap_or(self.read_only), repeatable.unwrap_or(self.repeatable));
-        if self.pin.is_some() && mode != (self.read_only, self.repeatable) {
+    /// The level that it gets. A block that only reads gets more than it may have asked for.
+    pub fn isolation_shown(&self) -> &'static str {
+        if self.reads_one_epoch() && !self.is_isolated() { "repeatable read" } else { self.isolation }
+    }
+
+    fn is_isolated(&self) -> bool {
+        matches!(self.isolation, "repeatable read" | "serializable")
+    }
+
+    pub fn set_mode(&mut self, TransactionMode { read_only, isolation }: TransactionMode) -> Result<()> {
+        let (read_only, isolation) = (read_only.unwrap_or(self.read_only), isolation.unwrap_or(self.isolation));
+        let has_queried = self.now.is_some();
+        if has_queried && isolation != self.isolation || self.pin.is_some() && read_only != self.read_only {
             return Err(SqlState::ACTIVE_TRANSACTION.error("a transaction's mode must be set before any query"));
         }
-        (self.read_only, self.repeatable) = mode;
+        (self.read_only, self.isolation) = (read_only, isolation);
         Ok(())
     }
 
@@ -127,12 +134,14 @@ impl Transaction {
         Ok(savepoint.settings.clone())
     }
 
-    /// Refuses a statement that changes something, if this transaction can't.
-    pub fn allow_write(&self, tag: &str) -> Result<()> {
+    /// Refuses a statement that changes something, if this transaction can't. Outside a block, a write is serializable
+    /// unless it has a query: that reads a commit, and the rows are written at a later one.
+    pub fn allow_write(&self, tag: &str, statement: &Statement) -> Result<()> {
         if self.read_only {
             return Err(READ_ONLY_TRANSACTION.error(format!("cannot execute {tag} in a read-only transaction")));
         }
-        if self.reads_one_epoch() {
+        let is_of_rows = matches!(statement, Statement::Mutation(_) | Statement::Returning(_));
+        if self.reads_one_epoch() || self.is_isolated() && is_of_rows && !statement.relations().is_empty() {
             let reason = "a write can't be isolated with the reads before it";
             let message = format!("cannot execute {tag} in a REPEATABLE READ or SERIALIZABLE transaction: {reason}");
             return Err(SqlState::NOT_SUPPORTED.error(message));
@@ -162,7 +171,7 @@ pub struct Pin {
 
 impl Pin {
     pub fn new(snapshot: Arc<dyn Snapshot>, lifetime: Option<Duration>) -> Self {
-        let expires = Instant::now() + lifetime.unwrap_or(MAX_PIN).min(MAX_PIN);
+        let expires = Instant::now() + lifetime.unwrap_or(MAX_PIN);
         let snapshot = Arc::new(Mutex::new(Some(snapshot)));
         let expiring = snapshot.clone();
         let timer = tokio::spawn(async move {
@@ -180,4 +189,14 @@ impl Pin {
 pub fn too_old() -> Error {
     SqlState::SNAPSHOT_TOO_OLD
         .error("snapshot too old: the transaction has outlived the epoch that it reads; start anew")
+}
+
+/// What an error becomes once its statement's change is committed, since all codes but one say that nothing happened.
+pub fn after_commit(error: Error) -> Error {
+    SqlState::OUTCOME_UNKNOWN.error(format!("{}; but the statement's change has been committed", error.message))
+}
+
+/// The same for a wait for a rebuild that is committed. One that has failed gives its own reason.
+pub fn unless_refused(error: Error) -> Error {
+    if [SqlState::REFUSED, SqlState::NOT_READY].contains(&error.state) { error } else { after_commit(error) }
 }

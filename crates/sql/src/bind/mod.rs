@@ -331,7 +331,12 @@ impl<'a> Binder<'a> {
             Syntax::AlterTable { name, if_exists, alterations } => {
                 Statement::Command(self.alter_table(name, *if_exists, alterations)?)
             }
-            Syntax::SetRetention(name, options) => {
+            Syntax::SetRetention { name, if_exists: true, .. } | Syntax::SetRateLimit { name, if_exists: true, .. }
+                if self.find_exactly(&self.own_name(name)?).is_none() =>
+            {
+                Statement::Command(Command::Together(Vec::new()))
+            }
+            Syntax::SetRetention { name, if_exists: _, options } => {
                 let (target, mut options) = (self.existing(name)?, options.clone());
                 if target.1.noun() != Noun::Table || self.context.catalog.lists_unheld_values(target.0) {
                     return Err(SqlState::WRONG_KIND.error(format!("\"{}\" can't have a retention", target.1.name)));
@@ -342,15 +347,16 @@ impl<'a> Binder<'a> {
                 }
                 Statement::Command(Command::SetExpiry(target.0, expiry))
             }
-            Syntax::Truncate(names) => {
-                let commands = names.iter().map(|name| self.own_name(name).map(Command::Truncate));
+            &Syntax::Truncate { ref names, restart_identity } => {
+                let truncate = |name| Command::Truncate { name, restart_identity };
+                let commands = names.iter().map(|name| self.own_name(name).map(truncate));
                 Statement::Command(Command::Together(commands.collect::<Result<_>>()?))
             }
             Syntax::Drop { names, noun, if_exists, cascade } => {
                 let names = names.iter().map(|name| self.own_name(name)).collect::<Result<_>>()?;
                 Statement::Command(Command::Drop { names, noun: *noun, if_exists: *if_exists, cascade: *cascade })
             }
-            Syntax::SetRateLimit(name, limit) => {
+            Syntax::SetRateLimit { name, if_exists: _, limit } => {
                 Statement::Command(Command::SetRateLimit(self.own_name(name)?, *limit))
             }
         })

@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 
 use super::Reader;
+use crate::error::unsupported;
 
 /// A statement about the session alone.
 #[derive(Clone, Debug, PartialEq)]
@@ -64,8 +65,13 @@ pub enum Control {
 pub struct TransactionMode {
     /// `READ ONLY`, or `READ WRITE`.
     pub read_only: Option<bool>,
-    /// Whether the isolation level is `REPEATABLE READ` or above.
-    pub repeatable: Option<bool>,
+    /// One of [`Self::ISOLATION_LEVELS`].
+    pub isolation: Option<&'static str>,
+}
+
+impl TransactionMode {
+    /// As the setting `transaction_isolation` spells them.
+    pub const ISOLATION_LEVELS: &[&str] = &["read uncommitted", "read committed", "repeatable read", "serializable"];
 }
 
 impl Reader<'_> {
@@ -84,6 +90,8 @@ impl Reader<'_> {
             ("BEGIN", Control::Begin(self.transaction_mode()))
         } else if self.eat("start transaction") {
             ("START TRANSACTION", Control::Begin(self.transaction_mode()))
+        } else if let Some(words) = ["set constraints", "set transaction snapshot"].iter().find(|it| self.eat(it)) {
+            return Err(unsupported(words.to_ascii_uppercase()));
         } else if self.eat("set transaction") {
             ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: false })
         } else if self.eat("set session characteristics as transaction") {
@@ -126,10 +134,10 @@ impl Reader<'_> {
                 mode.read_only = Some(true);
             } else if self.eat("read write") {
                 mode.read_only = Some(false);
-            } else if self.eat("isolation level serializable") || self.eat("isolation level repeatable read") {
-                mode.repeatable = Some(true);
-            } else if self.eat("isolation level read committed") || self.eat("isolation level read uncommitted") {
-                mode.repeatable = Some(false);
+            } else if let Some(level) =
+                TransactionMode::ISOLATION_LEVELS.iter().find(|level| self.eat(&format!("isolation level {level}")))
+            {
+                mode.isolation = Some(level);
             } else if !(self.eat("deferrable")
                 || self.eat("not deferrable")
                 || self.parser.consume_token(&Token::Comma))
@@ -146,6 +154,8 @@ impl Reader<'_> {
             ("schema", "search_path"),
             ("transaction isolation level", "transaction_isolation"),
             ("session authorization", "session_authorization"),
+            // Its `SESSION` has been taken for that of `SET SESSION`.
+            ("authorization", "session_authorization"),
         ];
         match phrases.into_iter().find(|(phrase, _)| self.eat(phrase)) {
             Some((_, name)) => Ok(name.into()),

@@ -1,15 +1,24 @@
 //! `CREATE`, `ALTER` and `DROP` of tables, views and indexes.
 
-use datafusion::sql::sqlparser::ast::{Expr, OrderByExpr};
+use std::collections::BTreeSet;
+
+use datafusion::sql::sqlparser::ast::{ColumnOption, Expr, ObjectName, OrderByExpr, TableConstraint};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::Noun;
 use seamline_core::source::Secret;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Error, Result, SqlState};
 
-use super::{Alteration, NewIndex, NewView, Reader, Syntax, fold, offset};
+use super::{Alteration, NewColumn, NewIndex, NewView, Reader, Syntax, fold, offset};
 use crate::error::unsupported;
+
+impl NewColumn {
+    /// The error for a `DEFAULT` beside another, or beside a serial number.
+    pub fn second_default(&self) -> Error {
+        SqlState::SYNTAX_ERROR.error(format!("multiple default values specified for column \"{}\"", fold(&self.name)))
+    }
+}
 
 impl Reader<'_> {
     pub(super) fn create_table(&mut self) -> Result<Syntax> {
@@ -27,10 +36,55 @@ impl Reader<'_> {
             self.no_more("CREATE TABLE")?;
             return Err(self.unexpected());
         }
-        let (columns, constraints) = self.with(Parser::parse_columns)?;
+        let (columns, constraints) = self.table_elements()?;
         let source = if self.eat("with") { self.source_options()? } else { Vec::new() };
         self.no_more("CREATE TABLE")?;
         Ok(Syntax::CreateTable { name, if_not_exists, columns, constraints, source })
+    }
+
+    /// The columns and the constraints of a table, if they come next.
+    fn table_elements(&mut self) -> Result<(Vec<NewColumn>, Vec<TableConstraint>)> {
+        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        if !self.parser.consume_token(&Token::LParen) || self.parser.consume_token(&Token::RParen) {
+            return Ok((columns, constraints));
+        }
+        loop {
+            if self.eat("like") {
+                return Err(unsupported("CREATE TABLE ... (LIKE ...)"));
+            }
+            match self.with(Parser::parse_optional_table_constraint)? {
+                Some(constraint) => constraints.push(constraint),
+                None => columns.push(self.column()?),
+            }
+            if !self.parser.consume_token(&Token::Comma) {
+                return self.with(|parser| parser.expect_token(&Token::RParen)).map(|_| (columns, constraints));
+            }
+        }
+    }
+
+    fn column(&mut self) -> Result<NewColumn> {
+        if !matches!(self.parser.peek_token_ref().token, Token::Word(_)) {
+            return Err(self.unexpected());
+        }
+        let (name, data_type) = (self.with(Parser::parse_identifier)?, self.with(Parser::parse_data_type)?);
+        let mut column = NewColumn { name, data_type, options: Vec::new(), default: None };
+        loop {
+            let is_named = self.eat("constraint") && self.identifier().map(|_| true)?;
+            let first = self.parser.index();
+            match self.with(Parser::parse_optional_column_option)? {
+                Some(ColumnOption::Default(_)) if column.default.is_some() => return Err(column.second_default()),
+                Some(ColumnOption::Default(_)) => column.default = Some(self.text_from(first + 1).into()),
+                Some(option) => column.options.push(option),
+                None if is_named => return Err(self.unexpected()),
+                None => return Ok(column),
+            }
+        }
+    }
+
+    /// The text of the tokens that have been read, from the one at this index on. Some may have been reordered.
+    fn text_from(&self, first: usize) -> &str {
+        let span = Span::union_iter((first..self.parser.index()).map(|index| self.parser.token_at(index).span));
+        &self.text[offset(self.text, span.start)..offset(self.text, span.end)]
     }
 
     pub(super) fn create_sink(&mut self) -> Result<Syntax> {
@@ -56,7 +110,13 @@ impl Reader<'_> {
         read().ok_or_else(|| {
             SqlState::SYNTAX_ERROR.error("syntax error in the options: write WITH (name = 'value', ...)")
         })?;
-        Ok(options)
+        let mut names = BTreeSet::new();
+        match options.iter().find(|(name, _)| !names.insert(name)) {
+            Some((name, _)) => {
+                Err(SqlState::INVALID_ARGUMENT.error(format!("option \"{name}\" is given more than once")))
+            }
+            None => Ok(options),
+        }
     }
 
     pub(super) fn create_view(&mut self, noun: Noun, replace: bool) -> Result<Syntax> {
@@ -70,11 +130,22 @@ impl Reader<'_> {
         let start = offset(self.text, self.parser.peek_token_ref().span.start);
         let query = self.with(Parser::parse_query)?;
         let at = start..offset(self.text, self.parser.get_current_token().span.end);
-        if self.eat("with no data") {
-            return Err(unsupported("WITH NO DATA"));
-        }
-        self.eat("with data");
+        self.with_data()?;
         Ok(Syntax::CreateView(NewView { name, noun, if_not_exists, replace, columns, query, at }))
+    }
+
+    pub(super) fn refresh(&mut self) -> Result<Syntax> {
+        let name = self.name()?;
+        self.with_data().map(|()| Syntax::Refresh(name))
+    }
+
+    /// Takes the one `WITH` clause that is honoured after a view.
+    fn with_data(&mut self) -> Result<()> {
+        if !self.eat("with data") && self.word(0).as_deref() == Some("with") {
+            let words = Vec::from_iter((0..4).map_while(|ahead| self.word(ahead)));
+            return Err(unsupported(words.join(" ").to_ascii_uppercase()));
+        }
+        Ok(())
     }
 
     /// No index holds up writes, so `CONCURRENTLY` changes nothing.
@@ -113,15 +184,17 @@ impl Reader<'_> {
         Ok(Syntax::Drop { names, noun, if_exists, cascade: !self.eat("restrict") && self.eat("cascade") })
     }
 
-    /// No table has a sequence or a foreign key, so the options change nothing.
+    /// No table inherits from another or has a foreign key, so `ONLY` and `CASCADE` change nothing.
     pub(super) fn truncate(&mut self) -> Result<Syntax> {
-        let _ = (self.eat("table"), self.eat("only"));
-        let names = self.with(|parser| parser.parse_comma_separated(|parser| parser.parse_object_name(false)))?;
-        let _ = (
-            self.eat("restart identity") || self.eat("continue identity"),
-            self.eat("cascade") || self.eat("restrict"),
-        );
-        Ok(Syntax::Truncate(names))
+        self.eat("table");
+        let mut names: Vec<ObjectName> = Vec::new();
+        while names.is_empty() || self.parser.consume_token(&Token::Comma) {
+            self.eat("only");
+            names.push(self.name()?);
+        }
+        let restart_identity = !self.eat("continue identity") && self.eat("restart identity");
+        let _ = self.eat("cascade") || self.eat("restrict");
+        Ok(Syntax::Truncate { names, restart_identity })
     }
 
     fn alteration(&mut self) -> Result<Alteration> {
@@ -132,7 +205,7 @@ impl Reader<'_> {
             return Err(unsupported("ALTER TABLE with a constraint"));
         } else if self.eat("add column") || self.eat("add") {
             let if_not_exists = self.eat("if not exists");
-            return Ok(Alteration::Add { column: self.with(Parser::parse_column_def)?, if_not_exists });
+            return Ok(Alteration::Add { column: self.column()?, if_not_exists });
         } else if self.eat("drop column") || self.eat("drop") {
             let (if_exists, name) = (self.eat("if exists"), self.identifier()?);
             return Ok(Alteration::Drop { name, if_exists, cascade: !self.eat("restrict") && self.eat("cascade") });
@@ -156,12 +229,12 @@ impl Reader<'_> {
             self.no_more("ALTER TABLE")?;
             return Ok(Syntax::AlterTable { name, if_exists, alterations });
         } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("set") {
-            return Ok(Syntax::SetRetention(name, self.source_options()?));
+            return Ok(Syntax::SetRetention { name, if_exists, options: self.source_options()? });
         } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("reset") {
-            if !self.column_list()?.iter().all(|option| fold(option).starts_with("retention")) {
+            if !self.column_list()?.iter().all(|option| matches!(&*fold(option), "retention" | "retention_column")) {
                 return Err(unsupported("an option of a table other than its retention"));
             }
-            return Ok(Syntax::SetRetention(name, Vec::new()));
+            return Ok(Syntax::SetRetention { name, if_exists, options: Vec::new() });
         } else if self.eat("rename to") {
             return Ok(Syntax::Rename { name, noun, if_exists, column: None, to: self.identifier()? });
         } else if self.word(1).as_deref() != Some("constraint") && (self.eat("rename column") || self.eat("rename")) {
@@ -169,7 +242,7 @@ impl Reader<'_> {
             self.with(|parser| parser.expect_keyword(Keyword::TO))?;
             return Ok(Syntax::Rename { name, noun, if_exists, column, to: self.identifier()? });
         } else if self.eat("reset backfill_rate_limit") {
-            return Ok(Syntax::SetRateLimit(name, None));
+            return Ok(Syntax::SetRateLimit { name, if_exists, limit: None });
         } else if !self.eat("set backfill_rate_limit") {
             self.no_more(&format!("ALTER {}", noun.to_string().to_uppercase()))?;
             return Err(self.unexpected());
@@ -179,6 +252,6 @@ impl Reader<'_> {
                 .error(format!("invalid value for parameter \"backfill_rate_limit\": \"{value}\""))
         };
         let limit = self.assigned()?.map(|value| value.parse().map_err(|_| invalid(&value))).transpose()?;
-        Ok(Syntax::SetRateLimit(name, limit))
+        Ok(Syntax::SetRateLimit { name, if_exists, limit })
     }
 }

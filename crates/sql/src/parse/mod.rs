@@ -15,7 +15,7 @@ mod user;
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::ast::{self, ColumnDef, Ident, ObjectName, TableConstraint};
+use datafusion::sql::sqlparser::ast::{self, ColumnOption, Ident, ObjectName, TableConstraint};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
@@ -58,7 +58,7 @@ pub enum Syntax {
     CreateTable {
         name: ObjectName,
         if_not_exists: bool,
-        columns: Vec<ColumnDef>,
+        columns: Vec<NewColumn>,
         constraints: Vec<TableConstraint>,
         source: Vec<(String, Secret)>,
     },
@@ -103,8 +103,15 @@ pub enum Syntax {
         alterations: Vec<Alteration>,
     },
     /// With no options, it lifts the retention.
-    SetRetention(ObjectName, Vec<(String, Secret)>),
-    Truncate(Vec<ObjectName>),
+    SetRetention {
+        name: ObjectName,
+        if_exists: bool,
+        options: Vec<(String, Secret)>,
+    },
+    Truncate {
+        names: Vec<ObjectName>,
+        restart_identity: bool,
+    },
     Refresh(ObjectName),
     RefreshTable(ObjectName),
     ShowCreate(ObjectName),
@@ -114,14 +121,27 @@ pub enum Syntax {
         if_exists: bool,
         cascade: bool,
     },
-    SetRateLimit(ObjectName, Option<u64>),
+    SetRateLimit {
+        name: ObjectName,
+        if_exists: bool,
+        limit: Option<u64>,
+    },
 }
 
 /// One action of an `ALTER TABLE`.
 pub enum Alteration {
-    Add { column: ColumnDef, if_not_exists: bool },
+    Add { column: NewColumn, if_not_exists: bool },
     Drop { name: String, if_exists: bool, cascade: bool },
     Type { name: String, to: ast::DataType },
+}
+
+pub struct NewColumn {
+    pub name: Ident,
+    pub data_type: ast::DataType,
+    /// All but its `DEFAULT`.
+    pub options: Vec<ColumnOption>,
+    /// As it was written. Syntax that is printed doesn't always parse to the same.
+    pub default: Option<String>,
 }
 
 pub struct NewView {
@@ -261,7 +281,7 @@ impl<'a> Reader<'a> {
                 ("ALTER MATERIALIZED VIEW", self.alter(Noun::MaterializedView)?)
             }
             _ if self.eat("refresh materialized view concurrently") || self.eat("refresh materialized view") => {
-                ("REFRESH MATERIALIZED VIEW", Syntax::Refresh(self.name()?))
+                ("REFRESH MATERIALIZED VIEW", self.refresh()?)
             }
             _ if self.eat("refresh table") => ("REFRESH TABLE", Syntax::RefreshTable(self.name()?)),
             _ if self.eat("create schema") => ("CREATE SCHEMA", self.create_schema()?),
@@ -332,11 +352,10 @@ impl<'a> Reader<'a> {
             if self.eat("from stdin") {
                 return Ok(Syntax::Copy { table, columns, options: self.copy_options()? });
             }
-            let list = if columns.is_empty() {
-                "*".into()
-            } else {
-                Vec::from_iter(columns.iter().map(Ident::to_string)).join(", ")
-            };
+            let quoted = |name: &Ident| quote(&fold(name));
+            let list =
+                if columns.is_empty() { "*".into() } else { Vec::from_iter(columns.iter().map(quoted)).join(", ") };
+            let table = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident()).map(quoted)).join(".");
             Syntax::Query(reparse(&format!("SELECT {list} FROM {table}"), |parser| parser.parse_query())?)
         };
         match self.word(0).as_deref() {
@@ -360,6 +379,7 @@ impl<'a> Reader<'a> {
                 "where" | "force" | "force_not_null" | "force_null" | "force_quote" => {
                     return Err(unsupported(format!("{} in COPY", name.to_ascii_uppercase())));
                 }
+                "format" | "delimiter" | "null" | "quote" | "escape" if bare => return Err(self.unexpected()),
                 _ if bare => (name, None),
                 _ => {
                     self.eat("as");

@@ -4,17 +4,21 @@
 //! any of the block's numbers is used, and hands those out from memory. So no number is ever given twice, though
 //! workers' blocks interleave and a restart leaves a gap.
 //!
-//! Inserting a key that exists replaces its row. So in a primary key, numbers that rows already have are skipped.
+//! Inserting a key that exists replaces its row, which a generated number must never do. So in a primary key, the numbers
+//! that committed rows or the statement's own have are skipped. For rows that come later, the write says which of its keys
+//! are [generated](Put::generated), and does nothing unless they are free when it takes effect.
 
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
-use arrow::compute::{cast, max};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, Int64Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
+use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Column;
 use seamline_core::cluster::{Cluster, Command, Read, Snapshot};
 use seamline_core::ipc::batch_of;
@@ -27,6 +31,8 @@ use crate::value::Type;
 
 /// The fewest numbers that a worker reserves at once. Each reservation waits for a commit.
 const BLOCK: i64 = 1000;
+/// The most numbers that one read looks for. Each takes a bit of memory.
+const MAX_WINDOW: usize = 1 << 24;
 
 /// The `DEFAULT` that marks a column as serial. It is what PostgreSQL shows, by which tools recognize one.
 pub fn serial_default(table: &str, column: &str) -> String {
@@ -39,60 +45,99 @@ pub fn is_serial(column: &Column) -> bool {
 
 /// The unused numbers that one worker has reserved, by table.
 #[derive(Default)]
-pub struct Serials(Mutex<HashMap<RelationId, Range<i64>>>);
+pub struct Serials(Mutex<HashMap<RelationId, Block>>);
+
+struct Block {
+    /// How often the counter had been restarted when they were reserved.
+    restarts: u32,
+    numbers: Range<i64>,
+}
+
+/// A serial column that a write needs numbers for.
+struct Numbered<'a> {
+    snapshot: &'a dyn Snapshot,
+    table: RelationId,
+    column: usize,
+    is_key: bool,
+    /// The values that the write gives it.
+    given: &'a Int64Array,
+}
 
 impl Serials {
     /// Puts new numbers in place of the NULLs in the serial columns of an `INSERT` or a `COPY`.
     pub async fn assign(&self, write: &mut Write, cluster: &dyn Cluster, snapshot: &dyn Snapshot) -> Result<()> {
         let table = write.table();
-        let (Write::Put(Put { rows, .. }) | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. })) = write
-        else {
-            return Ok(());
+        let (rows, binding, mut generated) = match write {
+            Write::Put(Put { rows, binding, generated, .. }) => (rows, binding, Some(generated)),
+            // `ON CONFLICT` says what becomes of any key that is taken.
+            Write::Edit(Edit { action: Action::Insert { rows, .. }, binding, .. }) => (rows, binding, None),
+            _ => return Ok(()),
         };
         let Some(relation) = snapshot.catalog().get(table) else {
             return Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped"));
         };
         for (index, column) in relation.columns.iter().enumerate().take(rows.num_columns()) {
-            let (given, count) = (rows.column(index), rows.column(index).null_count() as i64);
-            if count == 0 || !is_serial(column) {
+            if rows.column(index).null_count() == 0 || !is_serial(column) {
                 continue;
             }
-            let mut numbers = self.take(table, count, 1, cluster).await?;
-            while relation.key().contains(&index)
-                && highest_in(snapshot, table, index, numbers.clone()).await?.is_some()
-                && let Some(highest) = highest_in(snapshot, table, index, numbers.start..i64::MAX).await?
-            {
-                numbers = self.take(table, count, highest.saturating_add(1), cluster).await?;
+            let (wide, is_key) = (cast(rows.column(index), &DataType::Int64)?, relation.key().contains(&index));
+            let given = wide.as_primitive::<Int64Type>();
+            let numbered = Numbered { snapshot, table, column: index, is_key, given };
+            let mut numbers = self.numbers_for(&numbered, cluster).await?.into_iter();
+            binding.add(Premise::Restarts(table, numbered.restarts()));
+            if let Some(generated) = generated.as_mut().filter(|_| is_key) {
+                generated.resize(given.len(), false);
+                generated.iter_mut().zip(given).for_each(|(is_generated, own)| *is_generated |= own.is_none());
             }
-            let wide = cast(given, &DataType::Int64)?;
-            let values = wide.as_primitive::<Int64Type>().iter().map(|own| own.or_else(|| numbers.next()));
-            let values: ArrayRef = Arc::new(Int64Array::from_iter(values));
+            let values: ArrayRef =
+                Arc::new(Int64Array::from_iter(given.iter().map(|own| own.or_else(|| numbers.next()))));
             let mut columns = rows.columns().to_vec();
-            let narrow = Scalar::from(Var { id: 0, ty: Type::BigInt }).cast(stored_type(given.data_type()));
+            let narrow = Scalar::from(Var { id: 0, ty: Type::BigInt }).cast(stored_type(columns[index].data_type()));
             columns[index] = narrow.evaluate(&[values], rows.num_rows())?;
             *rows = batch_of(columns, rows.num_rows());
         }
         Ok(())
     }
 
-    /// `count` consecutive numbers, none below `floor`.
-    async fn take(&self, table: RelationId, count: i64, floor: i64, cluster: &dyn Cluster) -> Result<Range<i64>> {
+    /// A free number for each of a column's NULLs.
+    async fn numbers_for(&self, column: &Numbered<'_>, cluster: &dyn Cluster) -> Result<Vec<i64>> {
+        let count = column.given.null_count();
+        let (mut numbers, mut wanted) = (Vec::new(), 1..1 + count as i64);
         loop {
-            if let Some(block) = self.0.lock().get_mut(&table)
-                && let start = block.start.max(floor)
-                && count <= block.end - start
-            {
-                block.start = start + count;
-                return Ok(start..block.start);
+            let taken = self.take(column, wanted, cluster).await?;
+            numbers.extend(column.free_among(taken.clone(), count - numbers.len()).await?);
+            if numbers.len() == count {
+                return Ok(numbers);
             }
-            let from = cluster.snapshot().await?.catalog().next_serial(table);
-            let to = from.max(floor).checked_add(count.max(BLOCK)).ok_or_else(|| Type::BigInt.overflow())?;
+            // One reservation gets past any number of imported keys.
+            let ahead = column.free_among(taken.end..i64::MAX, count - numbers.len()).await?;
+            let (first, last) = ahead.first().zip(ahead.last()).ok_or_else(|| Type::BigInt.overflow())?;
+            wanted = *first..last + 1;
+        }
+    }
+
+    /// The `wanted` numbers, or as many consecutive ones above them.
+    async fn take(&self, column: &Numbered<'_>, wanted: Range<i64>, cluster: &dyn Cluster) -> Result<Range<i64>> {
+        let (table, restarts, count) = (column.table, column.restarts(), wanted.end - wanted.start);
+        loop {
+            if let Some(Block { numbers, .. }) = self.0.lock().get_mut(&table).filter(|it| it.restarts == restarts)
+                && let start = numbers.start.max(wanted.start)
+                && count <= numbers.end - start
+            {
+                numbers.start = start + count;
+                return Ok(start..numbers.start);
+            }
+            let latest = cluster.snapshot().await?.catalog().clone();
+            Binding::from_iter([Premise::Restarts(table, restarts)]).check(&latest)?;
+            let from = latest.serial_counter(table);
+            let to =
+                from.next.max(wanted.start).checked_add(count.max(BLOCK)).ok_or_else(|| Type::BigInt.overflow())?;
             match cluster.command(Command::AdvanceSerial { table, from, to }).await {
                 Ok(_) => {
                     let mut blocks = self.0.lock();
-                    let rest = blocks.get(&table).filter(|block| block.end == from);
-                    let start = rest.map_or(from, |rest| rest.start);
-                    blocks.insert(table, start..to);
+                    let rest = blocks.get(&table).filter(|it| (it.restarts, it.numbers.end) == (restarts, from.next));
+                    let start = rest.map_or(from.next, |rest| rest.numbers.start);
+                    blocks.insert(table, Block { restarts, numbers: start..to });
                 }
                 // Another worker got there first, or this block may be lost. The next commit shows the counter.
                 Err(error) if [SqlState::CONFLICT, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {
@@ -104,31 +149,57 @@ impl Serials {
     }
 }
 
+impl Numbered<'_> {
+    fn restarts(&self) -> u32 {
+        self.snapshot.catalog().serial_counter(self.table).restarts
+    }
+
+    /// The first `count` of `numbers` that are free, or all that are. It looks through ever larger windows.
+    async fn free_among(&self, mut numbers: Range<i64>, count: usize) -> Result<Vec<i64>> {
+        if !self.is_key {
+            return Ok(numbers.take(count).collect());
+        }
+        let (mut free, mut width) = (Vec::new(), count.max(BLOCK as usize));
+        while free.len() < count && !numbers.is_empty() {
+            width = width.min(MAX_WINDOW);
+            let window = numbers.start..numbers.end.min(numbers.start.saturating_add(width as i64));
+            let is_free = self.which_are_free(window.clone()).await?;
+            free.extend(is_free.set_indices().take(count - free.len()).map(|place| window.start + place as i64));
+            (numbers.start, width) = (window.end, width * 32);
+        }
+        Ok(free)
+    }
+
+    /// For each of `numbers`, whether neither a committed row nor one of the write's own has it.
+    async fn which_are_free(&self, numbers: Range<i64>) -> Result<BooleanBuffer> {
+        let columns = self.snapshot.catalog().get(self.table).expect("found there").columns.iter().zip(0..);
+        let row = Vec::from_iter(columns.map(|(column, id): (_, Id)| Var { id, ty: Type::of(column) }));
+        let bound = |comparison, number| {
+            Scalar::from(row[self.column]).cast(Type::BigInt).compare(comparison, Scalar::literal(Type::BigInt, number))
+        };
+        let count = (numbers.end - numbers.start) as usize;
+        let tests = match count {
+            1 => vec![bound(Comparison::Equal, numbers.start)],
+            _ => vec![bound(Comparison::AtLeast, numbers.start), bound(Comparison::Less, numbers.end)],
+        };
+        let read =
+            Read { relation: self.table, selection: Scalar::selection(tests, &row)?, columns: vec![self.column] };
+        let mut is_free = BooleanBufferBuilder::new(count);
+        is_free.append_n(count, true);
+        let mut strike = |used: &Int64Array| {
+            let used = used.iter().flatten().filter(|number| numbers.contains(number));
+            used.for_each(|number| is_free.set_bit((number - numbers.start) as usize, false));
+        };
+        strike(self.given);
+        let mut batches = stream::select_all(self.snapshot.read(read).await?);
+        while let Some(batch) = batches.try_next().await? {
+            strike(cast(batch.column(0), &DataType::Int64)?.as_primitive());
+        }
+        Ok(is_free.finish())
+    }
+}
+
 /// The integer type that is stored like this. A batch may be older than an `ALTER TABLE` that widened its column.
 fn stored_type(stored: &DataType) -> Type {
     [Type::SmallInt, Type::Int].into_iter().find(|ty| ty.data_type() == *stored).unwrap_or(Type::BigInt)
-}
-
-/// The greatest of `numbers` that any row has in the integer column at this index.
-async fn highest_in(
-    snapshot: &dyn Snapshot,
-    table: RelationId,
-    column: usize,
-    numbers: Range<i64>,
-) -> Result<Option<i64>> {
-    let columns = snapshot.catalog().get(table).expect("found there").columns.iter().zip(0..);
-    let row = Vec::from_iter(columns.map(|(column, id): (_, Id)| Var { id, ty: Type::of(column) }));
-    let bound = |comparison, number| {
-        Scalar::from(row[column]).cast(Type::BigInt).compare(comparison, Scalar::literal(Type::BigInt, number))
-    };
-    let tests = match numbers.end - numbers.start {
-        1 => vec![bound(Comparison::Equal, numbers.start)],
-        _ => vec![bound(Comparison::AtLeast, numbers.start), bound(Comparison::Less, numbers.end)],
-    };
-    let read = Read { relation: table, selection: Scalar::selection(tests, &row)?, columns: vec![column] };
-    let (mut batches, mut highest) = (stream::select_all(snapshot.read(read).await?), None);
-    while let Some(batch) = batches.try_next().await? {
-        highest = highest.max(max(cast(batch.column(0), &DataType::Int64)?.as_primitive::<Int64Type>()));
-    }
-    Ok(highest)
 }

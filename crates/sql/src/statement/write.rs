@@ -116,7 +116,7 @@ impl Target {
             stored.evaluate(&[array], rows).map_err(|error| (0, error))
         });
         let rows = batch_of(columns.collect::<Result<_, _>>()?, rows);
-        Ok(Put { table: self.table, rows, deletes, binding: self.binding.clone() })
+        Ok(Put { deletes, binding: self.binding.clone(), ..Put::new(self.table, rows) })
     }
 
     /// The write of an action that was planned for the table's present columns.

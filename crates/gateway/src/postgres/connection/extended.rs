@@ -208,20 +208,19 @@ impl Connection<'_> {
                 self.wire.send(EmptyQueryResponse::new());
                 None
             }
-            (Some(parsed), Progress::Bound(parameters)) => self.start(parsed, parameters, &interrupt).await?,
+            (Some(parsed), Progress::Bound(parameters)) => {
+                self.start(parsed, parameters, Some(statement.fields.as_deref().unwrap_or_default()), &interrupt)
+                    .await?
+            }
             (_, Progress::Fetching(rows)) => {
                 self.settle().await?;
-                interrupt.guard(self.session.confirm(Role::Reader)).await?;
+                rows.interrupt(&interrupt).guard(self.session.confirm(Role::Reader)).await.map_err(|error| rows.failure(error))?;
                 Some(rows)
             }
             (_, Progress::Done) => return Err(SqlState::NOT_READY.error(format!("portal \"{name}\" has run")).into()),
         };
         let mut progress = Progress::Done;
         if let Some((mut rows, parsed)) = rows.zip(parsed) {
-            let described = |fields: &[Field]| Vec::from_iter(fields.iter().map(|it| (it.name.clone(), it.ty.oid())));
-            if statement.fields.as_deref().map(described) != Some(described(&rows.fields)) {
-                return Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type").into());
-            }
             let limit = if message.max_rows > 0 { message.max_rows as usize } else { usize::MAX };
             match results::send(self.wire, &mut rows, &formats, limit, &interrupt).await? {
                 sent if sent == limit => self.wire.send(PortalSuspended::new()),

@@ -11,8 +11,6 @@ use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
 use pgwire::messages::copy::CopyInResponse;
@@ -22,7 +20,7 @@ use seamline_core::login::Login;
 use seamline_core::memory::measured;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Result, SqlState};
-use seamline_sql::{Claim, CopyIn, Parsed};
+use seamline_sql::{Claim, CopyIn, Field, Parsed};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -36,6 +34,8 @@ use crate::login::{self, Gate};
 use crate::registry::Registration;
 use crate::session::{Block, Interrupt, MAX_REPLANS, Notice, Parameter, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
+
+const IDLE_IN_TRANSACTION: SqlState = SqlState::new("25P03");
 
 /// A syntax tree takes 160 times its text, and rows on their way into a table a few times their size.
 const ROW_BYTES_LIKE_A_BYTE_OF_SQL: usize = 24;
@@ -58,25 +58,22 @@ pub struct Connection<'a> {
 
 /// Inserts that are answered in the output, but not yet written.
 struct Gathered {
-    /// The first one's write, without its rows. The others' have the same binding and the same columns.
-    like: Put,
-    /// The statements, and the rows of each.
+    /// The statements, and the write of each. All have the same binding and the same columns.
     inserts: Vec<(Parsed, Vec<Parameter>)>,
-    batches: Vec<RecordBatch>,
+    puts: Vec<Put>,
     bytes: usize,
     /// Where in the output the first one's answer is.
     answers_from: usize,
 }
 
-impl Gathered {
-    /// Whether these rows can be in the same write.
-    fn fits(&self, put: &Put) -> bool {
-        (self.like.table, &self.like.binding, self.like.rows.schema_ref())
-            == (put.table, &put.binding, put.rows.schema_ref())
-    }
+/// Whether two inserts can be in the same write.
+fn go_together(one: &Put, other: &Put) -> bool {
+    (one.table, &one.binding, one.rows.schema_ref()) == (other.table, &other.binding, other.rows.schema_ref())
+}
 
+impl Gathered {
     fn to_write(&self) -> Result<Write> {
-        Ok(Write::Put(Put { rows: concat_batches(self.like.rows.schema_ref(), &self.batches)?, ..self.like.clone() }))
+        Put::concat(&self.puts).map(Write::Put)
     }
 }
 
@@ -112,7 +109,7 @@ impl<'a> Connection<'a> {
                 Some(message) => message,
                 None => {
                     self.session.await_client();
-                    self.wire.receive().await?
+                    self.receive().await?
                 }
             };
             let ends_request = match message {
@@ -159,6 +156,16 @@ impl<'a> Connection<'a> {
         }
     }
 
+    /// The next message, unless the client leaves a block idle for longer than it has allowed itself.
+    async fn receive(&mut self) -> Result<Frontend, Failure> {
+        let is_idle_in_block = self.request.is_none() && self.session.block() != Block::Outside;
+        let Some(limit) = self.session.settings().idle_in_transaction_timeout().filter(|_| is_idle_in_block) else {
+            return self.wire.receive().await;
+        };
+        let expired = IDLE_IN_TRANSACTION.error("terminating connection due to idle-in-transaction timeout");
+        tokio::time::timeout(limit, self.wire.receive()).await.unwrap_or(Err(Failure::Fatal(expired)))
+    }
+
     async fn handle(&mut self, message: Frontend) -> Result<(), Failure> {
         match message {
             Frontend::Query(query) => self.query(query.query).await,
@@ -202,7 +209,7 @@ impl<'a> Connection<'a> {
         }
         for statement in &statements {
             let interrupt = self.interrupt();
-            let Some(mut rows) = self.start(statement, Vec::new(), &interrupt).await? else { continue };
+            let Some(mut rows) = self.start(statement, Vec::new(), None, &interrupt).await? else { continue };
             let formats = vec![Format::Text; rows.fields.len()];
             self.wire.send(results::describe(&rows.fields, &formats));
             let sent = results::send(self.wire, &mut rows, &formats, usize::MAX, &interrupt).await?;
@@ -221,6 +228,7 @@ impl<'a> Connection<'a> {
         &mut self,
         statement: &Parsed,
         parameters: Vec<Parameter>,
+        described: Option<&[Field]>,
         interrupt: &Interrupt,
     ) -> Result<Option<Rows>, Failure> {
         if statement.is_blind_insert() {
@@ -234,7 +242,7 @@ impl<'a> Connection<'a> {
         }
         self.settle().await?;
         let response = {
-            let mut executing = std::pin::pin!(self.session.execute(statement, parameters, interrupt));
+            let mut executing = std::pin::pin!(self.session.execute(statement, parameters, described, interrupt));
             loop {
                 tokio::select! {
                     biased;
@@ -277,21 +285,24 @@ impl<'a> Connection<'a> {
         let bytes = put.rows.get_array_memory_size()
             + parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum::<usize>()
             + last.map_or(0, |(last, _)| insert.text_bytes_beside(last) * SYNTAX_BYTES_PER_BYTE_OF_SQL);
-        if self.gathered.as_ref().is_some_and(|g| !g.fits(&put) || g.bytes + bytes > MAX_GATHERED_BYTES) {
+        if self
+            .gathered
+            .as_ref()
+            .is_some_and(|g| !go_together(&g.puts[0], &put) || g.bytes + bytes > MAX_GATHERED_BYTES)
+        {
             self.settle().await?;
         }
-        let (answers_from, rows) = (self.wire.output.len(), put.rows.clone());
-        self.complete(counted("INSERT", rows.num_rows() as u64));
+        let answers_from = self.wire.output.len();
+        self.complete(counted("INSERT", put.rows.num_rows() as u64));
         let gathered = self.gathered.get_or_insert_with(|| Gathered {
-            like: Put { rows: RecordBatch::new_empty(rows.schema()), ..put },
             inserts: Vec::new(),
-            batches: Vec::new(),
+            puts: Vec::new(),
             bytes: 0,
             answers_from,
         });
         gathered.bytes += bytes;
         gathered.inserts.push((insert.clone(), parameters));
-        gathered.batches.push(rows);
+        gathered.puts.push(put);
         Ok(())
     }
 
@@ -324,13 +335,11 @@ impl<'a> Connection<'a> {
             drop(claim);
             let put;
             (put, claim) = interrupt.guard(self.session.rows_of_insert(insert, parameters.clone())).await?;
-            if place == 0 {
-                gathered.like = Put { rows: RecordBatch::new_empty(put.rows.schema()), ..put.clone() };
-            }
-            if !gathered.fits(&put) || put.rows.num_rows() != gathered.batches[place].num_rows() {
+            let fits = place == 0 || go_together(&gathered.puts[0], &put);
+            if !fits || put.rows.num_rows() != gathered.puts[place].rows.num_rows() {
                 return Err(SqlState::CONFLICT.error("the table has just been altered or renamed; try again"));
             }
-            gathered.batches[place] = put.rows;
+            gathered.puts[place] = put;
         }
         self.session.write(gathered.to_write()?, claim, gathered.inserts.len(), interrupt).await
     }

@@ -1,7 +1,7 @@
 //! `ALTER TABLE`'s changes of columns, and the columns of a view that replaces one with readers.
 
 use arrow::array::new_null_array;
-use datafusion::sql::sqlparser::ast::{ColumnDef, DataType, ObjectName};
+use datafusion::sql::sqlparser::ast::{DataType, ObjectName};
 use seamline_core::catalog::{ColumnChange, Constant, Kind, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::{Result, SqlState};
@@ -9,7 +9,7 @@ use seamline_core::{Result, SqlState};
 use crate::bind::expr::sql_type;
 use crate::bind::{Binder, Table};
 use crate::error::{refuse, unsupported};
-use crate::parse::{Alteration, reparse};
+use crate::parse::{Alteration, NewColumn, reparse};
 use crate::scalar::Scalar;
 use crate::value::Type;
 use crate::value::rows::string_bytes;
@@ -41,7 +41,7 @@ impl Binder<'_> {
     }
 
     /// The default must be a constant, as it also stands in for the column in the batches of streams that are open.
-    fn added_column(&mut self, table: &ObjectName, written: &ColumnDef, if_not_exists: bool) -> Result<ColumnChange> {
+    fn added_column(&mut self, table: &ObjectName, written: &NewColumn, if_not_exists: bool) -> Result<ColumnChange> {
         let mut alone = self.create_table(table, std::slice::from_ref(written), &[])?;
         let column = alone.columns.remove(0);
         let has_key = matches!(&alone.kind, Kind::Table { key } if !key.is_empty());

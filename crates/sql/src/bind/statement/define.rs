@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ColumnDef, ColumnOption, Expr, GeneratedAs, ObjectName, PrimaryKeyConstraint, Spanned, TableConstraint,
+    self, ColumnOption, Expr, GeneratedAs, ObjectName, OrderByExpr, OrderByOptions, PrimaryKeyConstraint, Spanned,
+    TableConstraint,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
@@ -21,7 +22,7 @@ use crate::bind::expr::sql_type;
 use crate::bind::{Binder, MAX_COLUMNS, Output, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
-use crate::parse::{NewIndex, NewView, fold, offset, quote, quote_string, reparse};
+use crate::parse::{NewColumn, NewIndex, NewView, fold, offset, quote, quote_string, reparse};
 use crate::read::Query;
 use crate::rel::{Rel, Source, Ties};
 use crate::scalar::{Scalar, Var};
@@ -53,20 +54,28 @@ fn serial_type(written: &ast::DataType) -> Option<Type> {
     }
 }
 
+/// The name is not kept: a primary key is always called after its table.
 fn check_plain(key: &PrimaryKeyConstraint) -> Result<()> {
+    let PrimaryKeyConstraint { name: _, index_name, index_type, columns: _, include, index_options, characteristics } =
+        key;
     refuse([
-        (key.characteristics.is_some(), "a DEFERRABLE primary key"),
+        (characteristics.is_some(), "a DEFERRABLE primary key"),
         (
-            !key.include.is_empty() || !key.index_options.is_empty() || key.index_type.is_some(),
+            !include.is_empty() || !index_options.is_empty() || index_type.is_some() || index_name.is_some(),
             "an option of a primary key's index",
         ),
     ])
 }
 
 fn key_column(key: &ast::IndexColumn, columns: &[Column]) -> Result<usize> {
-    let Expr::Identifier(name) = &key.column.expr else {
+    let ast::IndexColumn {
+        column: OrderByExpr { expr: Expr::Identifier(name), options, with_fill: None },
+        operator_class: None,
+    } = key
+    else {
         return Err(SqlState::SYNTAX_ERROR.error("a primary key is a list of columns"));
     };
+    refuse([(*options != OrderByOptions::default(), "a direction in a primary key")])?;
     let index = columns.iter().position(|column| column.name == fold(name));
     index.ok_or_else(|| {
         SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" named in key does not exist", fold(name)))
@@ -105,51 +114,18 @@ impl<'a> Binder<'a> {
     pub(in crate::bind) fn create_table(
         &mut self,
         name: &ObjectName,
-        definitions: &[ColumnDef],
+        definitions: &[NewColumn],
         constraints: &[TableConstraint],
     ) -> Result<Relation> {
         let name = self.new_name(name)?;
-        let ty = |column: &ColumnDef| serial_type(&column.data_type).map_or_else(|| sql_type(&column.data_type), Ok);
+        let ty = |column: &NewColumn| serial_type(&column.data_type).map_or_else(|| sql_type(&column.data_type), Ok);
         let types = definitions.iter().map(ty).collect::<Result<Vec<_>>>()?;
         let (mut columns, mut keys) =
             (columns(definitions.iter().map(|column| fold(&column.name)).zip(types.clone()))?, Vec::new());
         for (index, definition) in definitions.iter().enumerate() {
-            let serial = serial_default(&name, &columns[index].name);
-            let mut is_serial = serial_type(&definition.data_type).is_some();
-            for option in &definition.options {
-                match &option.option {
-                    ColumnOption::Null => {}
-                    ColumnOption::NotNull => columns[index].not_null = true,
-                    ColumnOption::PrimaryKey(key) => keys.push(check_plain(key).map(|()| vec![index])?),
-                    ColumnOption::Default(Expr::Value(literal)) if literal.value == ast::Value::Null => {}
-                    ColumnOption::Default(default) if default.to_string().eq_ignore_ascii_case(&serial) => {
-                        is_serial = true
-                    }
-                    ColumnOption::Default(default) if default.to_string().starts_with("nextval(") => {
-                        return Err(unsupported("a sequence other than a serial column's own"));
-                    }
-                    ColumnOption::Generated { generated_as: GeneratedAs::ByDefault, sequence_options, .. }
-                        if sequence_options.iter().flatten().next().is_none() =>
-                    {
-                        is_serial = true
-                    }
-                    ColumnOption::Default(default) => {
-                        columns[index].default = Some(default.to_string());
-                        self.default(&columns[index])?;
-                    }
-                    ColumnOption::ForeignKey(_) => return Err(unsupported("REFERENCES (a FOREIGN KEY)")),
-                    ColumnOption::Check(_) => return Err(unsupported("CHECK")),
-                    ColumnOption::Generated { .. } => {
-                        return Err(unsupported("GENERATED, other than BY DEFAULT AS IDENTITY,"));
-                    }
-                    ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
-                    other => return Err(unsupported(other)),
-                }
-            }
-            if is_serial {
-                refuse([(!types[index].is_integer(), &format!("an identity column of type {}", types[index]))])?;
-                (columns[index].default, columns[index].not_null) = (Some(serial), true);
-            }
+            self.apply_options(&name, definition, &mut columns[index])?;
+            let is_key = |option: &&ColumnOption| matches!(option, ColumnOption::PrimaryKey(_));
+            keys.extend(definition.options.iter().filter(is_key).map(|_| vec![index]));
         }
         for constraint in constraints {
             let key = match constraint {
@@ -177,6 +153,56 @@ impl<'a> Binder<'a> {
             columns[index].not_null = true;
         }
         Ok(Relation::new(name, columns, Kind::Table { key }))
+    }
+
+    /// Gives a column of a `table` its default and its `NOT NULL`.
+    fn apply_options(&mut self, table: &str, definition: &NewColumn, column: &mut Column) -> Result<()> {
+        let NewColumn { name: _, data_type, options, default } = definition;
+        let (ty, serial) = (Type::of(column), serial_default(table, &column.name));
+        let mut is_serial = serial_type(data_type).is_some();
+        for option in options {
+            match option {
+                ColumnOption::Null => {}
+                ColumnOption::NotNull => column.not_null = true,
+                ColumnOption::PrimaryKey(key) => check_plain(key)?,
+                ColumnOption::Generated {
+                    generated_as: GeneratedAs::ByDefault,
+                    sequence_options,
+                    generation_expr: None,
+                    generation_expr_mode: None,
+                    generated_keyword: _,
+                } if sequence_options.iter().flatten().next().is_none() => is_serial = true,
+                ColumnOption::ForeignKey(_) => return Err(unsupported("REFERENCES (a FOREIGN KEY)")),
+                ColumnOption::Check(_) => return Err(unsupported("CHECK")),
+                ColumnOption::Generated { .. } => {
+                    return Err(unsupported("GENERATED, other than BY DEFAULT AS IDENTITY,"));
+                }
+                ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
+                other => return Err(unsupported(other)),
+            }
+        }
+        match default {
+            None => {}
+            Some(_) if is_serial => return Err(definition.second_default()),
+            Some(text) if text.eq_ignore_ascii_case("null") => {}
+            Some(text) if text.eq_ignore_ascii_case(&serial) => is_serial = true,
+            Some(text) if text.starts_with("nextval(") => {
+                return Err(unsupported("a sequence other than a serial column's own"));
+            }
+            Some(text) => {
+                column.default = Some(text.clone());
+                self.default(column)?;
+            }
+        }
+        if is_serial {
+            refuse([(!ty.is_integer(), &format!("an identity column of type {ty}"))])?;
+            (column.default, column.not_null) = (Some(serial), true);
+        }
+        if column.not_null && options.contains(&ColumnOption::Null) {
+            let message = format!("conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+            return Err(SqlState::SYNTAX_ERROR.error(message));
+        }
+        Ok(())
     }
 
     /// The table of a `CREATE TABLE ... AS`, and the query for its rows.

@@ -32,6 +32,10 @@ fn only_ident(name: &ObjectName) -> Result<&Ident> {
     }
 }
 
+fn is_default(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && fold(word) == "default")
+}
+
 impl Binder<'_> {
     /// The table with this name, and these of its columns or else all.
     pub(in crate::bind) fn target<'n>(
@@ -91,7 +95,7 @@ impl Binder<'_> {
 
     /// An expression, or the word `DEFAULT`, as the column holds it.
     fn given(&mut self, column: &Column, expr: &Expr) -> Result<Scalar> {
-        if matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && fold(word) == "default") {
+        if is_default(expr) {
             return self.default(column);
         }
         let value = self.expr(expr)?;
@@ -134,18 +138,42 @@ impl Binder<'_> {
     }
 
     pub(in crate::bind) fn insert(&mut self, insert: &ast::Insert) -> Result<Statement> {
+        let ast::Insert {
+            table: TableObject::TableName(name),
+            table_alias: _,
+            columns: _,
+            source: _,
+            on,
+            returning,
+            insert_token: _,
+            optimizer_hints: _,
+            into: true,
+            // Other dialects' clauses.
+            or: None,
+            ignore: false,
+            overwrite: false,
+            partitioned: None,
+            has_table_keyword: false,
+            output: None,
+            replace_into: false,
+            priority: None,
+            insert_alias: None,
+            settings: None,
+            format_clause: None,
+            multi_table_insert_type: None,
+            multi_table_else_clause: None,
+            multi_table_into_clauses: _,
+            multi_table_when_clauses: _,
+            assignments,
+            after_columns,
+        } = insert
+        else {
+            return Err(unsupported("this form of INSERT"));
+        };
         refuse([
-            (insert.returning.is_some() && insert.on.is_some(), "RETURNING with ON CONFLICT"),
-            (
-                insert.or.is_some()
-                    || insert.output.is_some()
-                    || insert.ignore
-                    || insert.overwrite
-                    || insert.partitioned.is_some(),
-                "this form of INSERT",
-            ),
+            (returning.is_some() && on.is_some(), "RETURNING with ON CONFLICT"),
+            (!assignments.is_empty() || !after_columns.is_empty(), "this form of INSERT"),
         ])?;
-        let TableObject::TableName(name) = &insert.table else { return Err(unsupported("this form of INSERT")) };
         let mut target = self.target(name, insert.columns.iter().map(only_ident).collect::<Result<Vec<_>>>()?)?;
         let table = self.inserted(&target, insert.source.as_deref())?;
         if table.columns.len() < target.columns.len() && !insert.columns.is_empty() {
@@ -173,9 +201,18 @@ impl Binder<'_> {
         };
         let (rel, values): (_, Vec<Value>) = match source {
             None => (Rel::unit(), vec![self.default(column(0)?)?.into()]),
-            Some(ast::Query { body, with: None, order_by: None, limit_clause: None, fetch: None, .. })
-                if let SetExpr::Values(values) = &**body =>
-            {
+            Some(ast::Query {
+                body,
+                with: None,
+                order_by: None,
+                limit_clause: None,
+                fetch: None,
+                locks,
+                for_clause: None,
+                settings: None,
+                format_clause: None,
+                pipe_operators,
+            }) if let (SetExpr::Values(values), [], []) = (&**body, &locks[..], &pipe_operators[..]) => {
                 return self.values(values, |binder, place, exprs| {
                     exprs.into_iter().map(|expr| binder.given(column(place)?, expr)).collect()
                 });
@@ -230,46 +267,82 @@ impl Binder<'_> {
 
     /// The table of an `UPDATE` or a `DELETE`, with its row in scope.
     fn edited(&mut self, table: &TableWithJoins) -> Result<(Target, Vec<Var>)> {
-        let (TableFactor::Table { name, alias, args: None, sample: None, .. }, []) =
-            (&table.relation, table.joins.as_slice())
+        let TableWithJoins {
+            relation:
+                TableFactor::Table {
+                    name,
+                    alias,
+                    args: None,
+                    sample: None,
+                    version: None,
+                    json_path: None,
+                    with_ordinality: false,
+                    with_hints,
+                    partitions,
+                    index_hints,
+                },
+            joins,
+        } = table
         else {
             return Err(unsupported("changing anything but one table"));
         };
+        refuse([
+            (!joins.is_empty(), "changing anything but one table"),
+            (!with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(), "a hint or a partition"),
+            (alias.as_ref().is_some_and(|it| !it.columns.is_empty()), "renaming the columns of a table to change"),
+        ])?;
         let target = self.target(name, [])?;
         let row = self.row(&target, alias.as_ref().map(|alias| fold(&alias.name)));
         Ok((target, row))
     }
 
     pub(in crate::bind) fn update(&mut self, update: &ast::Update) -> Result<Statement> {
+        let ast::Update {
+            table,
+            assignments,
+            from,
+            selection,
+            returning,
+            output,
+            or,
+            order_by,
+            limit,
+            update_token: _,
+            optimizer_hints: _,
+        } = update;
         refuse([
-            (update.from.is_some(), "UPDATE ... FROM"),
-            (
-                update.or.is_some() || update.output.is_some() || update.limit.is_some() || !update.order_by.is_empty(),
-                "this form of UPDATE",
-            ),
+            (from.is_some(), "UPDATE ... FROM"),
+            (or.is_some() || output.is_some() || limit.is_some() || !order_by.is_empty(), "this form of UPDATE"),
         ])?;
-        let (target, row) = self.edited(&update.table)?;
-        let tests = self.tests(update.selection.as_ref())?;
-        let new_row = self.new_row(&target, &update.assignments, &row)?;
-        self.edit(&target, row, tests, Some(new_row), update.returning.as_deref())
+        let (target, row) = self.edited(table)?;
+        let tests = self.tests(selection.as_ref())?;
+        let new_row = self.new_row(&target, assignments, &row)?;
+        self.edit(&target, row, tests, Some(new_row), returning.as_deref())
     }
 
     pub(in crate::bind) fn delete(&mut self, delete: &ast::Delete) -> Result<Statement> {
-        let (FromTable::WithFromKeyword(tables) | FromTable::WithoutKeyword(tables)) = &delete.from;
+        let ast::Delete {
+            from: FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from),
+            using,
+            selection,
+            returning,
+            tables,
+            output,
+            order_by,
+            limit,
+            delete_token: _,
+            optimizer_hints: _,
+        } = delete;
         refuse([
-            (delete.using.is_some(), "DELETE ... USING"),
+            (using.is_some(), "DELETE ... USING"),
             (
-                tables.len() != 1
-                    || delete.output.is_some()
-                    || !delete.tables.is_empty()
-                    || delete.limit.is_some()
-                    || !delete.order_by.is_empty(),
+                from.len() != 1 || output.is_some() || !tables.is_empty() || limit.is_some() || !order_by.is_empty(),
                 "this form of DELETE",
             ),
         ])?;
-        let (target, row) = self.edited(&tables[0])?;
-        let tests = self.tests(delete.selection.as_ref())?;
-        self.edit(&target, row, tests, None, delete.returning.as_deref())
+        let (target, row) = self.edited(&from[0])?;
+        let tests = self.tests(selection.as_ref())?;
+        self.edit(&target, row, tests, None, returning.as_deref())
     }
 
     /// The statement that gives a `new_row` to each row that passes `tests`, or else deletes it.
@@ -319,6 +392,8 @@ impl Binder<'_> {
         let mut new = vec![None; target.relation.columns.len()];
         for (name, value) in pairs {
             let index = self.column_of(target, only_ident(name)?)?;
+            let asks_for_number = is_serial(&target.relation.columns[index]) && is_default(value);
+            refuse([(asks_for_number, "setting a serial column to DEFAULT")])?;
             let mut value = self.of_one_row("UPDATE", |binder| binder.given(&target.relation.columns[index], value))?;
             if target.key().contains(&index) {
                 value = value.key();

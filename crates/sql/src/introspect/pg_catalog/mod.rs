@@ -9,9 +9,9 @@ mod rows;
 
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption, Expr, ObjectName};
+use datafusion::sql::sqlparser::ast::ObjectName;
 
-use crate::parse::{NewView, Syntax, fold, statements};
+use crate::parse::{NewColumn, NewView, Syntax, fold, statements};
 use crate::value::Type;
 
 const SCHEMA: &str = include_str!("schema.sql");
@@ -42,12 +42,9 @@ pub struct CatalogTable {
 }
 
 impl CatalogTable {
-    fn new(name: &ObjectName, columns: &'static [ColumnDef]) -> Self {
-        let ty = |column: &ColumnDef| Type::named(&column.data_type.to_string().to_lowercase()).expect("our own SQL");
-        let default = |column: &ColumnDef| match &column.options.first()?.option {
-            ColumnOption::Default(Expr::Value(text)) => text.value.clone().into_string(),
-            _ => None,
-        };
+    fn new(name: &ObjectName, columns: &'static [NewColumn]) -> Self {
+        let ty = |column: &NewColumn| Type::named(&column.data_type.to_string().to_lowercase()).expect("our own SQL");
+        let default = |column: &NewColumn| column.default.as_ref().map(|text| text.trim_matches('\'').to_owned());
         Self {
             name: split(name).1,
             columns: columns.iter().map(|column| (column.name.value.as_str(), ty(column))).collect(),

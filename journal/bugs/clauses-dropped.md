@@ -1,0 +1,22 @@
+# Clauses were dropped, or refused with the wrong code
+
+- **Showed as.** `CREATE TABLE twin (LIKE date)` made a table with one column, called "like". A frame's `EXCLUDE` was a syntax error.
+- **Cause.** The parser's library reads many dialects, and fields of its nodes went unread.
+- **Fix.** The nodes of `INSERT`, `UPDATE`, `DELETE`, keys and column options are destructured in full, so a new field doesn't compile. Column lists are read here.
+- **Also checked.** Every statement but queries:
+
+  | statement | found, and fixed | found sound |
+  | --- | --- | --- |
+  | `CREATE TABLE` | `LIKE`; a second `DEFAULT`, or one on `serial`; `NULL NOT NULL`; a key's direction; an option given twice | constraints, identity options, collations, `AS`, all that follows the list |
+  | `ALTER` | `IF EXISTS` with a retention or a rate limit; `RESET` of any name that began with `retention` | `ADD`, `DROP`, `TYPE`, `USING`, `RENAME`, `SET` |
+  | `TRUNCATE` | [`RESTART IDENTITY`](restart-identity-ignored.md); a second `ONLY` | `CASCADE` |
+  | `INSERT` | `FOR UPDATE` after `VALUES`; `OVERRIDING`; other dialects' clauses | `ON CONFLICT`, `DEFAULT VALUES`, `WITH` |
+  | `UPDATE`, `DELETE` | an alias's columns; hints; `CURRENT OF`; `SET` of a serial column to `DEFAULT` | `FROM`, `USING`, `LIMIT`, `ONLY` |
+  | `COPY` | an option without its value meant `true` | formats, `FORCE_*`, `WHERE`, `ENCODING`, `FREEZE`, files |
+  | views, `REFRESH` | the codes of `WITH CHECK OPTION` and `WITH NO DATA` | `WITH (...)`, `CONCURRENTLY` |
+  | transactions | [their modes](isolation-not-honoured.md); the codes of `SET CONSTRAINTS` and `SNAPSHOT`; `DISCARD ALL` in a block | `AND CHAIN`, `PREPARED`, `DEFERRABLE`, savepoints |
+  | indexes, cursors, schemas, `DROP`, `EXPLAIN` | | all their options |
+
+  Still open: the name of a primary key is not kept.
+- **Cost.** Those refusals.
+- **Tests.** `test_writes.py`: `what_is_not_built_is_refused_as_such`, `no_clause_is_dropped`.

@@ -1,0 +1,280 @@
+"""A write does what it says: any error but 40003 means that nothing happened, and all that is accepted is honoured."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import in_background, known_issue, outcome, until
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=2)
+
+
+def commits(connection, *statements):
+    """Runs a block, and says whether it committed. It may only be refused for a conflict, and then whole."""
+    for statement in ["BEGIN", *statements]:
+        statement() if callable(statement) else connection.execute(statement)
+    state = outcome(connection, "COMMIT").sqlstate
+    assert state in (None, "40001")
+    return state is None
+
+
+@pytest.mark.parametrize("way", ["statement", "reversed", "string", "block", "other_connection"])
+def test_a_serial_number_never_replaces_a_row(cluster, way):
+    """One row is given its key by hand, and another by `serial`. Both are kept, unless a block is refused."""
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, what text)")
+    by_hand, by_serial = "INSERT INTO t VALUES (1, 'by hand')", "INSERT INTO t (what) VALUES ('by serial')"
+    expected = [("by hand",), ("by serial",)]
+    with cluster.connect() as connection:
+        if way == "statement":
+            connection.execute(f"{by_hand}, (DEFAULT, 'by serial')")
+        elif way == "reversed":
+            connection.execute("INSERT INTO t VALUES (DEFAULT, 'by serial'), (1, 'by hand')")
+        elif way == "string":
+            connection.execute(f"{by_hand}; {by_serial}")
+        elif way == "block":
+            expected = expected if commits(connection, by_hand, by_serial) else []
+        elif not commits(connection, by_serial, lambda: cluster.sql(f"{by_hand} ON CONFLICT DO NOTHING", worker=1)):
+            expected.pop()
+    assert cluster.sql("SELECT what FROM t ORDER BY 1") == expected
+
+
+@pytest.mark.parametrize("hand_worker", [0, 1])
+def test_serial_numbers_give_way_to_keys_that_have_yet_to_commit(cluster, hand_worker):
+    cluster.sql("CREATE TABLE t (kind text, id serial, what text, PRIMARY KEY (kind, id))")
+    cluster.sql("CREATE MATERIALIZED VIEW counts AS SELECT what, count(*) FROM t GROUP BY what")
+    cluster.sql("INSERT INTO t (kind, what) VALUES ('a', 'serial')")
+    by_serial = "INSERT INTO t (kind, what) SELECT 'a', 'serial' FROM generate_series(1, 20) RETURNING id"
+    with cluster.commits_held():
+        by_hand = in_background(lambda: cluster.sql("INSERT INTO t SELECT 'a', generate_series(2, 50), 'hand'", worker=hand_worker))
+        time.sleep(1)
+        numbered = [in_background(cluster.sql, by_serial) for _ in range(4)]
+        time.sleep(1)
+    by_hand.result()
+    returned = sorted(row.id for rows in numbered for row in rows.result())
+    assert cluster.sql("SELECT * FROM counts ORDER BY 1") == [("hand", 49), ("serial", 81)]
+    assert [row.id for row in cluster.sql("SELECT id FROM t WHERE what = 'serial' ORDER BY 1")] == [1, *returned]
+
+
+def test_a_block_of_numbered_rows_outlasts_changes_of_its_columns(cluster):
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, v int)")
+    with cluster.connect() as connection:
+        alter = "ALTER TABLE t ADD COLUMN more int DEFAULT 7, ALTER id TYPE bigint"
+        inserts = ["INSERT INTO t (v) VALUES (1)", "INSERT INTO t VALUES (1, 2)", "INSERT INTO t (v) VALUES (3)"]
+        assert commits(connection, *inserts, lambda: cluster.sql(alter))
+    assert cluster.sql("SELECT * FROM t ORDER BY 1") == [(1, 2, 7), (2, 3, 7)]
+
+
+def test_one_high_key_doesnt_use_up_a_serial_column(cluster):
+    """Only the numbers that rows have are skipped, however those lie."""
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, v text)", "INSERT INTO t VALUES (1, 'first'), (2147483647, 'unknown')")
+    assert cluster.sql("INSERT INTO t (v) VALUES ('next') RETURNING id") == [(2,)]
+    cluster.sql("INSERT INTO t SELECT n, 'imported' FROM generate_series(3, 100000) n WHERE n % 1000 <> 0")
+    given = cluster.sql("INSERT INTO t (v) SELECT 'next' FROM generate_series(1, 102) RETURNING id")
+    assert sorted(row.id for row in given) == [*range(1000, 100001, 1000), 100001, 100002]
+    assert cluster.value("SELECT count(*) FROM t") == 100003
+
+
+def test_truncate_restarts_identity_or_is_refused(cluster):
+    """It restarts it on all workers, and no number from before is written afterwards."""
+    insert = "INSERT INTO t (v) VALUES (0) RETURNING id"
+    cluster.sql("CREATE TABLE t (id serial, v int)", insert, "TRUNCATE t CONTINUE IDENTITY")
+    assert cluster.sql(insert) == [(2,)]
+    cluster.sql(insert, worker=1)
+    with cluster.connect() as connection:
+        assert not commits(connection, insert, lambda: cluster.sql("TRUNCATE t RESTART IDENTITY"))
+    assert cluster.sql(insert, worker=1) == [(1,)]
+    cluster.kill()
+    cluster.start()
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda worker: cluster.sql("INSERT INTO t (v) SELECT generate_series(1, 1500)", worker=worker), range(2)))
+    assert cluster.value("SELECT count(DISTINCT id) FROM t") == 3001
+
+
+@pytest.mark.parametrize("cause", ["altered_table", "timeout"])
+def test_a_write_with_returning_that_fails_has_written_nothing(cluster, cause):
+    """Its result is checked before the write, and once that is committed no timeout stops its rows."""
+    cluster.sql("CREATE TABLE t (id int, note text)")
+    with cluster.connect() as connection:
+        if cause == "altered_table":
+            insert = "INSERT INTO t VALUES (1, 'a') RETURNING *"
+            connection.execute(insert, prepare=True)
+            cluster.sql("DELETE FROM t", "ALTER TABLE t ADD COLUMN more int")
+            state = outcome(connection, insert, prepare=True).sqlstate
+        else:
+            connection.execute("SET statement_timeout = '4s'")
+            connection.pgconn.send_query(b"INSERT INTO t SELECT g, repeat('x', 1000) FROM generate_series(1, 25000) g RETURNING *")
+            time.sleep(6)
+            states = [it.error_field(psycopg.pq.DiagnosticField.SQLSTATE) for it in iter(connection.pgconn.get_result, None)]
+            state = states[-1] and states[-1].decode()
+    if state not in (None, "40003"):
+        assert cluster.sql("FLUSH", "SELECT count(*) FROM t") == [(0,)], f"the statement failed with {state}"
+
+
+def test_a_session_that_is_terminated_during_its_write_is_not_told_that_nothing_happened(cluster):
+    cluster.sql("CREATE TABLE t (id int)")
+    with cluster.connect() as victim, cluster.commits_held():
+        writing = in_background(outcome, victim, "INSERT INTO t VALUES (1)")
+        until(lambda: cluster.sql("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'INSERT%'"), "the insert has begun")
+        time.sleep(1)
+        cluster.sql(f"SELECT pg_terminate_backend({victim.info.backend_pid})")
+        state = writing.result().sqlstate
+    assert state == "40003" or cluster.sql("FLUSH", "SELECT * FROM t") == []
+
+
+def test_a_default_keeps_its_quotes(oracle):
+    """It means what was written, in `CREATE TABLE` and in `ADD COLUMN`."""
+    defaults = [
+        "text DEFAULT 'name <> '''''",
+        r"text DEFAULT 'a\''b' NOT NULL",
+        r"text DEFAULT E'\\n\'''é' || $x$'$x$",
+        "int DEFAULT - -1",
+        "int CONSTRAINT named DEFAULT 1 -- one\n + 2 NULL",
+        "interval DEFAULT interval(0) '1.6 s'",
+        "text[] DEFAULT ARRAY['''''', NULL]",
+        "text DEFAULT null",
+    ]
+    columns = ", ".join(f"c{place} {default}" for place, default in enumerate(defaults))
+    oracle.run(f"CREATE TABLE t (id int, {columns})", "INSERT INTO t (id) VALUES (1)")
+    oracle.run("ALTER TABLE t " + ", ".join(f"ADD d{place} {default}" for place, default in enumerate(defaults)))
+    oracle.run("INSERT INTO t (id) VALUES (2)", "SELECT * FROM t")
+
+
+def test_copy_reads_the_columns_that_it_names(cluster):
+    cluster.sql('CREATE TABLE "t""""" ("a""" int, "a""""" int)', 'INSERT INTO "t""""" VALUES (1, 2)')
+    with cluster.connect() as connection, connection.cursor().copy('COPY "t""""" ("a""""") TO STDOUT') as copy:
+        assert list(copy.rows()) == [("2",)]
+
+
+def test_no_clause_is_dropped(oracle):
+    oracle.run("CREATE TABLE t (id serial PRIMARY KEY, v int)", "CREATE TABLE u (id int)", "INSERT INTO t (v) VALUES (1), (2)")
+    for statement in [
+        "CREATE TABLE bad (id serial DEFAULT 5)",
+        "CREATE TABLE bad (id int DEFAULT 1 DEFAULT 2)",
+        "CREATE TABLE bad (id int NULL NOT NULL)",
+        "CREATE TABLE bad (id int,)",
+        "COPY t TO STDOUT (NULL)",
+        "ALTER TABLE IF EXISTS missing RESET (retention)",
+        "UPDATE ONLY t SET v = 3 WHERE id = 1",
+        "DELETE FROM ONLY t WHERE id = 2",
+        "SELECT * FROM t",
+        "TRUNCATE ONLY t, ONLY u RESTART IDENTITY CASCADE",
+        "INSERT INTO t (v) VALUES (4) RETURNING id",
+    ]:
+        oracle.same(statement)
+
+
+NOT_BUILT = """
+COPY t FROM 's3://bucket/key'; COPY t TO '/tmp/t'; COPY t FROM PROGRAM 'true'; COPY t FROM STDIN WHERE id > 0
+COPY t FROM STDIN (FORCE_NULL (v)); COPY t FROM STDIN (ENCODING 'latin1'); COPY (DELETE FROM t RETURNING id) TO STDOUT
+CREATE SINK s FROM t WITH (connector = 'kafka'); ALTER TABLE t SET (topic = 'other'); ALTER TABLE t RESET (retention_days)
+GRANT SELECT ON t TO ana; REVOKE ALL ON t FROM ana; ALTER TABLE t OWNER TO ana; CREATE POLICY p ON t; CREATE ROLE ana
+SET ROLE seamline; SET SESSION AUTHORIZATION seamline; SET LOCAL SESSION AUTHORIZATION ana; SET session_authorization = ana
+SELECT set_config('session_authorization', 'ana', false); SELECT set_config('role', 'ana', false)
+WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r; INSERT INTO t WITH RECURSIVE r AS (SELECT 5) SELECT * FROM r
+CREATE MATERIALIZED VIEW twin AS WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r; CREATE RECURSIVE VIEW twin (n) AS SELECT 1
+SELECT * FROM t ORDER BY v FETCH FIRST 1 ROW WITH TIES; SELECT rank(1) WITHIN GROUP (ORDER BY v) FROM t
+SELECT * FROM t TABLESAMPLE SYSTEM (10); SELECT sum(id) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM t
+SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES) FROM t
+SELECT * FROM t FOR UPDATE; INSERT INTO t VALUES (5) FOR UPDATE; LOCK t; SELECT pg_advisory_lock(1); PREPARE TRANSACTION 'a'
+COMMIT PREPARED 'a'; COMMIT AND CHAIN; SET CONSTRAINTS ALL DEFERRED; SET TRANSACTION SNAPSHOT '1'
+UPDATE t SET v = 1 FROM date; DELETE FROM t USING date; UPDATE t SET v = (SELECT 2); DELETE FROM t WHERE id IN (SELECT 1)
+MERGE INTO t USING date ON true WHEN MATCHED THEN DELETE; WITH w AS (DELETE FROM t RETURNING id) SELECT * FROM w
+WITH w AS (SELECT 5) INSERT INTO t SELECT * FROM w; INSERT INTO t VALUES (5) ON CONFLICT DO NOTHING RETURNING id
+UPDATE t SET id = DEFAULT; UPDATE t AS x (v, id) SET v = 5; DELETE FROM t WHERE CURRENT OF c; DELETE FROM t WITH ORDINALITY
+INSERT INTO t OVERRIDING USER VALUE VALUES (5); SELECT 1 INTO twin
+CREATE TABLE twin (id int UNIQUE); CREATE TABLE twin (id int, UNIQUE (id)); CREATE TABLE twin (id int CHECK (id > 0))
+CREATE TABLE twin (id int REFERENCES t); CREATE TABLE twin (id int, FOREIGN KEY (id) REFERENCES t); ALTER TABLE t ADD UNIQUE (v)
+CREATE TABLE twin (id int, n int GENERATED ALWAYS AS (id) STORED); CREATE TABLE twin (id int GENERATED ALWAYS AS IDENTITY)
+CREATE TABLE twin (id int GENERATED BY DEFAULT AS IDENTITY (START WITH 5)); CREATE TABLE twin (id int, PRIMARY KEY (id DESC))
+CREATE TABLE twin (id int PRIMARY KEY DEFERRABLE); CREATE TABLE twin (id int) WITH (fillfactor = 50); ALTER TABLE t ADD n serial
+CREATE UNIQUE INDEX ON t (v); CREATE INDEX ON t (v) WHERE v > 0; CREATE INDEX ON t ((v + 1)); CREATE INDEX ON t USING gin (v)
+CREATE TEMPORARY TABLE twin (id int); CREATE UNLOGGED TABLE twin (id int); CREATE TABLE twin (id int) PARTITION BY HASH (id)
+CREATE TABLE twin (id int) INHERITS (t); ALTER TABLE t ALTER v SET NOT NULL; ALTER TABLE t ALTER v SET DEFAULT 1
+ALTER TABLE t ALTER v TYPE bigint USING v + 1; CREATE TABLE twin (LIKE date); CREATE TABLE twin (n int, LIKE t INCLUDING ALL)
+CREATE VIEW twin AS SELECT * FROM t WITH CHECK OPTION; REFRESH MATERIALIZED VIEW twin WITH NO DATA
+CREATE SEQUENCE s; SELECT nextval('s'); CREATE FUNCTION f() RETURNS int RETURN 1; CALL p(); CREATE TYPE e AS ENUM ('a')
+CREATE TRIGGER g AFTER INSERT ON t EXECUTE FUNCTION f(); CREATE DOMAIN d AS int; CREATE EXTENSION hstore; CREATE DATABASE d
+COMMENT ON TABLE t IS 'a'; LISTEN c; CREATE MATERIALIZED VIEW twin AS SELECT random() FROM t
+CREATE MATERIALIZED VIEW twin AS SELECT name FROM seamline.views; CREATE MATERIALIZED VIEW twin AS SELECT id, now() FROM t
+CREATE TABLE twin (at time); CREATE TABLE twin (c char(3)); CREATE TABLE twin (a inet); SELECT ARRAY[[1], [2]]
+SELECT date 'infinity'; SELECT 'a' COLLATE "en_US"; CREATE TABLE twin (s text COLLATE "en_US")
+SET TIME ZONE 'Asia/Tokyo'; SET NAMES 'latin1'; SET DateStyle = German; SET extra_float_digits = 0; SET work_mem = '1GB'
+SET transaction_timeout = '1h'; SET transaction_read_only = on
+DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1; DECLARE c BINARY CURSOR WITH HOLD FOR SELECT 1; FETCH PRIOR c; MOVE c
+"""
+
+
+def test_what_is_not_built_is_refused_as_such(cluster):
+    """With 0A000, nothing changed, and the connection still usable."""
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, v int)", "CREATE TABLE date (day date)", "INSERT INTO t VALUES (1, 0)")
+    with cluster.connect() as connection:
+        statements = NOT_BUILT.strip().replace("\n", "; ").split("; ")
+        states = {statement: outcome(connection, statement).sqlstate for statement in statements}
+        assert {statement: state for statement, state in states.items() if state != "0A000"} == {}
+        assert connection.execute("SELECT *, current_user, to_regclass('twin') FROM t").fetchall() == [(1, 0, "seamline", None)]
+        connection.execute("RESET ROLE; SET ROLE NONE; SET SESSION AUTHORIZATION DEFAULT; RESET SESSION AUTHORIZATION")
+
+
+@known_issue("the name that is given to a primary key is not kept")
+def test_a_primary_key_keeps_its_name(oracle):
+    oracle.run("CREATE TABLE t (id int, CONSTRAINT own PRIMARY KEY (id))")
+    oracle.run("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT own DO NOTHING")
+
+
+def test_a_serializable_statement_is_isolated_or_refused(cluster):
+    """Outside a block too. Writes without a query are serial anyway, and still work."""
+    cluster.sql("CREATE TABLE bookings (seat int)")
+
+    def book(worker):
+        with cluster.connect(worker) as connection:
+            connection.execute("SET default_transaction_isolation = serializable")
+            outcome(connection, "INSERT INTO bookings SELECT 7 WHERE NOT EXISTS (SELECT 1 FROM bookings WHERE seat = 7)")
+            connection.execute("INSERT INTO bookings VALUES (1); UPDATE bookings SET seat = 2 WHERE seat = 1")
+
+    with cluster.commits_held():
+        bookings = [in_background(book, worker) for worker in range(2)]
+        time.sleep(2)
+    for booking in bookings:
+        booking.result()
+    assert cluster.value("SELECT count(*) FROM bookings WHERE seat = 7") <= 1
+
+
+def test_the_mode_of_a_transaction_is_honoured_or_refused(oracle):
+    oracle.run("CREATE TABLE t (id int)")
+    script = [
+        *["BEGIN", "INSERT INTO t VALUES (1)", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "COMMIT"],
+        *["BEGIN", "BEGIN READ ONLY", "INSERT INTO t VALUES (2)", "COMMIT"],
+        *["BEGIN ISOLATION LEVEL SERIALIZABLE", "SHOW transaction_isolation", "DISCARD ALL", "COMMIT", "SELECT * FROM t"],
+    ]
+
+    def seen(connection):
+        return [(it.sqlstate, it.tag, it.rows) for it in (outcome(connection, statement) for statement in script)]
+
+    with oracle.cluster.connect() as ours:
+        assert seen(ours) == seen(oracle.postgres)
+
+
+def test_a_time_zone_that_is_asked_for_in_the_options_is_honoured_or_refused(cluster):
+    """And so is any other setting."""
+    for option in ["TimeZone=America/New_York", "DateStyle=ISO,DMY", "extra_float_digits=0", "session_authorization=ana"]:
+        with pytest.raises(psycopg.OperationalError, match=option.split("=")[0]):
+            psycopg.connect(cluster.workers[0].sql, options=f"-c {option}").close()
+    psycopg.connect(cluster.workers[0].sql, options="-c TimeZone=UTC -c extra_float_digits=3").close()
+
+
+def test_a_block_that_is_left_idle_ends_at_its_timeout(cluster):
+    cluster.sql("CREATE TABLE t (id int)")
+    with cluster.connect() as connection:
+        connection.execute("SET idle_in_transaction_session_timeout = '200ms'")
+        time.sleep(0.5)
+        connection.execute("BEGIN; INSERT INTO t VALUES (1)")
+        is_listed = f"SELECT 1 FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+        until(lambda: not cluster.sql(is_listed), "the session has ended")
+        with pytest.raises(psycopg.Error):
+            connection.execute("COMMIT")
+    assert cluster.sql("FLUSH", "SELECT * FROM t") == []
