@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import in_background, known_issue, outcome, until
+from harness import in_background, outcome, until
 
 
 @pytest.fixture
@@ -157,6 +157,7 @@ def test_no_clause_is_dropped(oracle):
         "CREATE TABLE bad (id int DEFAULT 1 DEFAULT 2)",
         "CREATE TABLE bad (id int NULL NOT NULL)",
         "CREATE TABLE bad (id int,)",
+        "CREATE TABLE bad (id int AUTO_INCREMENT)",
         "COPY t TO STDOUT (NULL)",
         "ALTER TABLE IF EXISTS missing RESET (retention)",
         "UPDATE ONLY t SET v = 3 WHERE id = 1",
@@ -220,10 +221,12 @@ def test_what_is_not_built_is_refused_as_such(cluster):
         connection.execute("RESET ROLE; SET ROLE NONE; SET SESSION AUTHORIZATION DEFAULT; RESET SESSION AUTHORIZATION")
 
 
-@known_issue("the name that is given to a primary key is not kept")
 def test_a_primary_key_keeps_its_name(oracle):
-    oracle.run("CREATE TABLE t (id int, CONSTRAINT own PRIMARY KEY (id))")
-    oracle.run("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT own DO NOTHING")
+    oracle.run("CREATE TABLE t (id int, CONSTRAINT own PRIMARY KEY (id))", 'CREATE TABLE u (id int CONSTRAINT "Its" PRIMARY KEY)')
+    for table, name in [("t", "own"), ("t", "t_pkey"), ("u", '"Its"')]:
+        oracle.same(f"INSERT INTO {table} VALUES (1) ON CONFLICT ON CONSTRAINT {name} DO NOTHING")
+    oracle.run("SELECT conname::text FROM pg_constraint WHERE conrelid IN ('t'::regclass, 'u'::regclass)")
+    assert "CONSTRAINT own PRIMARY KEY (id)" in oracle.cluster.value("SHOW CREATE TABLE t")
 
 
 def test_a_serializable_statement_is_isolated_or_refused(cluster):
@@ -249,6 +252,7 @@ def test_the_mode_of_a_transaction_is_honoured_or_refused(oracle):
     script = [
         *["BEGIN", "INSERT INTO t VALUES (1)", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "COMMIT"],
         *["BEGIN", "BEGIN READ ONLY", "INSERT INTO t VALUES (2)", "COMMIT"],
+        *["BEGIN", "SAVEPOINT s", "SET TRANSACTION READ ONLY", "SELECT 1", "ROLLBACK TO s", "INSERT INTO t VALUES (3)", "COMMIT"],
         *["BEGIN ISOLATION LEVEL SERIALIZABLE", "SHOW transaction_isolation", "DISCARD ALL", "COMMIT", "SELECT * FROM t"],
     ]
 

@@ -7,7 +7,7 @@
 
   | statement | found, and fixed | found sound |
   | --- | --- | --- |
-  | `CREATE TABLE` | `LIKE`; a second `DEFAULT`, or one on `serial`; `NULL NOT NULL`; a key's direction; an option given twice | constraints, identity options, collations, `AS`, all that follows the list |
+  | `CREATE TABLE` | `LIKE`; a second `DEFAULT`, or one on `serial`; `NULL NOT NULL`; a key's name and direction; `AUTO_INCREMENT`; an option given twice | constraints, identity options, collations, `AS`, all that follows the list |
   | `ALTER` | `IF EXISTS` with a retention or a rate limit; `RESET` of any name that began with `retention` | `ADD`, `DROP`, `TYPE`, `USING`, `RENAME`, `SET` |
   | `TRUNCATE` | [`RESTART IDENTITY`](restart-identity-ignored.md); a second `ONLY` | `CASCADE` |
   | `INSERT` | `FOR UPDATE` after `VALUES`; `OVERRIDING`; other dialects' clauses | `ON CONFLICT`, `DEFAULT VALUES`, `WITH` |
@@ -17,6 +17,5 @@
   | transactions | [their modes](isolation-not-honoured.md); the codes of `SET CONSTRAINTS` and `SNAPSHOT`; `DISCARD ALL` in a block | `AND CHAIN`, `PREPARED`, `DEFERRABLE`, savepoints |
   | indexes, cursors, schemas, `DROP`, `EXPLAIN` | | all their options |
 
-  Still open: the name of a primary key is not kept.
-- **Cost.** Those refusals.
-- **Tests.** `test_writes.py`: `what_is_not_built_is_refused_as_such`, `no_clause_is_dropped`.
+- **Cost.** Those refusals, and the catalog's format.
+- **Tests.** `test_writes.py`: `what_is_not_built_is_refused_as_such`, `no_clause_is_dropped`, `a_primary_key_keeps_its_name`.

@@ -49,6 +49,8 @@ pub struct Relation {
     pub is_staging: bool,
     /// When its rows are deleted, if it is a table with a retention.
     pub expiry: Option<Expiry>,
+    /// The name that its primary key was given, if any: see [`Self::constraint_name`].
+    pub key_name: Option<String>,
 }
 
 /// A table's retention.
@@ -120,7 +122,13 @@ impl Relation {
             evolution: Evolution::default(),
             is_staging: false,
             expiry: None,
+            key_name: None,
         }
+    }
+
+    /// The name of its primary key, as a constraint.
+    pub fn constraint_name(&self) -> String {
+        self.key_name.clone().unwrap_or_else(|| format!("{}_pkey", super::name::split(&self.name).1))
     }
 
     /// An index on `upstream` that is yet to be built.

@@ -207,9 +207,11 @@ impl Command {
             Self::Bound(_, command) => command.role(user),
             Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
             Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,
-            Self::AdvanceSerial { .. } | Self::Refresh(_) | Self::Truncate { .. } | Self::Stage(_) | Self::Load { .. } => {
-                Role::Writer
-            }
+            Self::AdvanceSerial { .. }
+            | Self::Refresh(_)
+            | Self::Truncate { .. }
+            | Self::Stage(_)
+            | Self::Load { .. } => Role::Writer,
             Self::AlterTable { .. }
             | Self::SetExpiry(..)
             | Self::CreateSchema { .. }

@@ -206,7 +206,8 @@ impl Editor<'_> {
         let keys = changes.keys(self.latest.layout());
         let copies = self.latest.with(changes).weights(&self.host.store, &keys, self.host.tuning.put_bytes).await?;
         if copies.into_iter().any(|copies| copies > 1) {
-            let message = format!("duplicate key value violates unique constraint \"{}_pkey\"", self.table.name);
+            let message =
+                format!("duplicate key value violates unique constraint \"{}\"", self.table.constraint_name());
             return Err(SqlState::UNIQUE_VIOLATION.error(message));
         }
         Ok(())

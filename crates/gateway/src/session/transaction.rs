@@ -54,6 +54,7 @@ pub struct Savepoint {
     name: String,
     held: usize,
     applied: usize,
+    read_only: bool,
     settings: Arc<Settings>,
 }
 
@@ -109,6 +110,7 @@ impl Transaction {
             name: name.into(),
             held: self.held.changes.len(),
             applied: self.applied,
+            read_only: self.read_only,
             settings,
         });
     }
@@ -130,7 +132,10 @@ impl Transaction {
             return Err(SqlState::NOT_SUPPORTED.error(format!("cannot roll back: {not_undone}")));
         }
         self.held.truncate(savepoint.held);
-        self.block = Block::Open;
+        (self.block, self.read_only) = (Block::Open, savepoint.read_only);
+        if !self.reads_one_epoch() {
+            self.pin = None;
+        }
         Ok(savepoint.settings.clone())
     }
 

@@ -94,7 +94,8 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
             if column.not_null { " NOT NULL" } else { "" }
         )
     });
-    let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({})", columns(relation, key.iter().copied())));
+    let name = relation.key_name.as_ref().map(|name| format!("CONSTRAINT {} ", quote(name))).unwrap_or_default();
+    let key = (!key.is_empty()).then(|| format!("{name}PRIMARY KEY ({})", columns(relation, key.iter().copied())));
     let expiry = relation.expiry.iter().map(|Expiry { column, after }| {
         format!("retention = '{after}', retention_column = '{}'", relation.columns[*column].name.replace('\'', "''"))
     });

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use datafusion::sql::sqlparser::ast::{ColumnOption, Expr, ObjectName, OrderByExpr, TableConstraint};
+use datafusion::sql::sqlparser::ast::{
+    ColumnOption, Expr, ObjectName, OrderByExpr, PrimaryKeyConstraint, TableConstraint,
+};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token};
@@ -12,6 +14,10 @@ use seamline_core::{Error, Result, SqlState};
 
 use super::{Alteration, NewColumn, NewIndex, NewView, Reader, Syntax, fold, offset};
 use crate::error::unsupported;
+
+/// The first words of a column's options.
+const COLUMN_OPTIONS: &[&str] =
+    &["check", "collate", "default", "generated", "not", "null", "primary", "references", "unique"];
 
 impl NewColumn {
     /// The error for a `DEFAULT` beside another, or beside a serial number.
@@ -69,14 +75,19 @@ impl Reader<'_> {
         let (name, data_type) = (self.with(Parser::parse_identifier)?, self.with(Parser::parse_data_type)?);
         let mut column = NewColumn { name, data_type, options: Vec::new(), default: None };
         loop {
-            let is_named = self.eat("constraint") && self.identifier().map(|_| true)?;
+            let name = if self.eat("constraint") { Some(self.with(Parser::parse_identifier)?) } else { None };
+            // The parser would skip some words of other dialects, such as `AUTO_INCREMENT`.
+            if !self.word(0).is_some_and(|word| COLUMN_OPTIONS.contains(&&*word)) {
+                return if name.is_some() { Err(self.unexpected()) } else { Ok(column) };
+            }
             let first = self.parser.index();
-            match self.with(Parser::parse_optional_column_option)? {
-                Some(ColumnOption::Default(_)) if column.default.is_some() => return Err(column.second_default()),
-                Some(ColumnOption::Default(_)) => column.default = Some(self.text_from(first + 1).into()),
-                Some(option) => column.options.push(option),
-                None if is_named => return Err(self.unexpected()),
-                None => return Ok(column),
+            match self.with(Parser::parse_optional_column_option)?.ok_or_else(|| self.unexpected())? {
+                ColumnOption::Default(_) if column.default.is_some() => return Err(column.second_default()),
+                ColumnOption::Default(_) => column.default = Some(self.text_from(first + 1).into()),
+                ColumnOption::PrimaryKey(key) => {
+                    column.options.push(ColumnOption::PrimaryKey(PrimaryKeyConstraint { name, ..key }));
+                }
+                option => column.options.push(option),
             }
         }
     }

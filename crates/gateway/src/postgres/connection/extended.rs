@@ -214,7 +214,10 @@ impl Connection<'_> {
             }
             (_, Progress::Fetching(rows)) => {
                 self.settle().await?;
-                rows.interrupt(&interrupt).guard(self.session.confirm(Role::Reader)).await.map_err(|error| rows.failure(error))?;
+                rows.interrupt(&interrupt)
+                    .guard(self.session.confirm(Role::Reader))
+                    .await
+                    .map_err(|error| rows.failure(error))?;
                 Some(rows)
             }
             (_, Progress::Done) => return Err(SqlState::NOT_READY.error(format!("portal \"{name}\" has run")).into()),

@@ -54,9 +54,9 @@ fn serial_type(written: &ast::DataType) -> Option<Type> {
     }
 }
 
-/// The name is not kept: a primary key is always called after its table.
-fn check_plain(key: &PrimaryKeyConstraint) -> Result<()> {
-    let PrimaryKeyConstraint { name: _, index_name, index_type, columns: _, include, index_options, characteristics } =
+/// The name that a primary key is given, unless it has an option.
+fn plain_key_name(key: &PrimaryKeyConstraint) -> Result<Option<String>> {
+    let PrimaryKeyConstraint { name, index_name, index_type, columns: _, include, index_options, characteristics } =
         key;
     refuse([
         (characteristics.is_some(), "a DEFERRABLE primary key"),
@@ -64,7 +64,8 @@ fn check_plain(key: &PrimaryKeyConstraint) -> Result<()> {
             !include.is_empty() || !index_options.is_empty() || index_type.is_some() || index_name.is_some(),
             "an option of a primary key's index",
         ),
-    ])
+    ])?;
+    Ok(name.as_ref().map(fold))
 }
 
 fn key_column(key: &ast::IndexColumn, columns: &[Column]) -> Result<usize> {
@@ -124,23 +125,27 @@ impl<'a> Binder<'a> {
             (columns(definitions.iter().map(|column| fold(&column.name)).zip(types.clone()))?, Vec::new());
         for (index, definition) in definitions.iter().enumerate() {
             self.apply_options(&name, definition, &mut columns[index])?;
-            let is_key = |option: &&ColumnOption| matches!(option, ColumnOption::PrimaryKey(_));
-            keys.extend(definition.options.iter().filter(is_key).map(|_| vec![index]));
+            for option in &definition.options {
+                if let ColumnOption::PrimaryKey(key) = option {
+                    keys.push((plain_key_name(key)?, vec![index]));
+                }
+            }
         }
         for constraint in constraints {
             let key = match constraint {
-                TableConstraint::PrimaryKey(key) => check_plain(key).map(|()| key)?,
+                TableConstraint::PrimaryKey(key) => key,
                 TableConstraint::Check(_) => return Err(unsupported("CHECK")),
                 other => return Err(unsupported(other)),
             };
-            keys.push(key.columns.iter().map(|column| key_column(column, &columns)).collect::<Result<_>>()?);
+            let indices = key.columns.iter().map(|column| key_column(column, &columns));
+            keys.push((plain_key_name(key)?, indices.collect::<Result<_>>()?));
         }
         if keys.len() > 1 {
             return Err(
                 INVALID_TABLE_DEFINITION.error(format!("multiple primary keys for table \"{name}\" are not allowed"))
             );
         }
-        let key = keys.pop().unwrap_or_default();
+        let (key_name, key) = keys.pop().unwrap_or_default();
         for (place, &index) in key.iter().enumerate() {
             if key[..place].contains(&index) {
                 return Err(SqlState::DUPLICATE_COLUMN
@@ -152,7 +157,7 @@ impl<'a> Binder<'a> {
             ])?;
             columns[index].not_null = true;
         }
-        Ok(Relation::new(name, columns, Kind::Table { key }))
+        Ok(Relation { key_name, ..Relation::new(name, columns, Kind::Table { key }) })
     }
 
     /// Gives a column of a `table` its default and its `NOT NULL`.
@@ -162,9 +167,8 @@ impl<'a> Binder<'a> {
         let mut is_serial = serial_type(data_type).is_some();
         for option in options {
             match option {
-                ColumnOption::Null => {}
+                ColumnOption::Null | ColumnOption::PrimaryKey(_) => {}
                 ColumnOption::NotNull => column.not_null = true,
-                ColumnOption::PrimaryKey(key) => check_plain(key)?,
                 ColumnOption::Generated {
                     generated_as: GeneratedAs::ByDefault,
                     sequence_options,

@@ -245,7 +245,7 @@ impl Binder<'_> {
                 }
             }
             Some(ConflictTarget::OnConstraint(name))
-                if key.is_empty() || self.qualified(name)?.1 != format!("{}_pkey", split(&target.relation.name).1) =>
+                if key.is_empty() || self.qualified(name)?.1 != target.relation.constraint_name() =>
             {
                 return Err(SqlState::UNDEFINED_OBJECT
                     .error(format!("constraint \"{name}\" for table \"{}\" does not exist", target.relation.name)));

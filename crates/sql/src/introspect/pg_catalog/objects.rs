@@ -76,7 +76,7 @@ pub struct Index<'a> {
 pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
     catalog.iter().filter_map(|(id, relation)| match &relation.kind {
         Kind::Table { key } if !key.is_empty() => {
-            let (name, table) = (format!("{}_pkey", name::split(&relation.name).1), (oid(id), &**relation));
+            let (name, table) = (relation.constraint_name(), (oid(id), &**relation));
             Some(Index { oid: oid(id) + 1, name, table, key, is_primary: true, is_ready: true })
         }
         _ => {
