@@ -17,7 +17,7 @@ CRATES = Path(__file__).parent.parent / "crates"
 RECORD = Path(__file__).with_name("formats.json")
 #: For each format: the file that has its version, and the types that are stored whole, each with its crate.
 FORMATS = {
-    "objects": ("store/src/bucket.rs", ["core::Revision", "store::Abridged", "store::Footer", "dataflow::Progress"]),
+    "objects": ("store/src/bucket.rs", ["core::Revision", "store::Abridged", "store::Footer", "dataflow::Positions"]),
     "log": ("store/src/log/mod.rs", ["store::Entry@log"]),
 }
 DEFINITION = re.compile(r"#\[derive\([^)]*\bSerialize\b[^)]*\)\]\s*(?:#\[.*\]\s*)*(?:pub\S* )?(?:struct|enum) (\w+)(?:[^{;]*;|(?s:.*?)\n\})")

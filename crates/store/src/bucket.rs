@@ -25,7 +25,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
-pub(crate) const FORMAT: &[u8; 8] = b"SEAM0014";
+pub(crate) const FORMAT: &[u8; 8] = b"SEAM0015";
 
 const FOLDER: &str = "objects";
 /// A path outside that folder, at which there is nothing of use.
