@@ -13,7 +13,8 @@ const SMALL: &str = "--workers 2 --threads 1 --partitions 8 --barrier-interval 5
 
 fn seamline(args: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_seamline"));
-    command.args(args.split_whitespace());
+    // Nodes keep a key there, which would otherwise be in the home of whoever runs the tests.
+    command.args(args.split_whitespace()).env("XDG_CONFIG_HOME", env!("CARGO_TARGET_TMPDIR"));
     command
 }
 
