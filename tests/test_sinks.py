@@ -12,6 +12,9 @@ from harness.producer import churn, recover
 from harness.relay import Relay
 from shop import orders
 
+#: The statements that wait for the advisory lock with which a test holds them up.
+GATED = "SELECT pid FROM pg_locks WHERE objid = 1 AND NOT granted"
+
 
 @pytest.fixture
 def receiver():
@@ -112,6 +115,34 @@ def test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user(clust
     assert sorted(receiver.sql("TABLE audit")) == [("DELETE",)] + [("INSERT",)] * 4
 
 
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_a_receiving_tables_functions_use_the_users_search_path_and_the_sinks_statements_do_not(small, receiver, key):
+    """Wherever the table calls them. That path begins with a schema in which all that the sink might name is a trap."""
+    receiver.sql(f"""CREATE FUNCTION inside(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT $1 IS NOT NULL';
+        CREATE FUNCTION outside(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT inside($1)';
+        CREATE DOMAIN checked AS int CHECK (outside(VALUE));
+        CREATE TABLE report (id int {key} CHECK (outside(id)), n checked, own boolean DEFAULT outside(1));
+        CREATE INDEX ON report (outside(id));
+        CREATE FUNCTION first() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM inside(1); RETURN NULL; END $$;
+        CREATE TRIGGER first BEFORE INSERT OR DELETE ON report EXECUTE FUNCTION first()""")
+    receiver.sql("""CREATE SCHEMA traps; CREATE DOMAIN traps.text AS int; CREATE DOMAIN traps.numeric AS boolean;
+        DO $$ DECLARE it record; BEGIN
+            FOR it IN SELECT oid, proname, pg_get_function_identity_arguments(oid) AS types FROM pg_proc
+                WHERE proname IN ('sum', 'abs', 'hashtextextended', 'generate_series', 'row_number', 'set_config') LOOP
+                EXECUTE format('CREATE FUNCTION traps.%I(%s) RETURNS void LANGUAGE plpgsql AS $f$BEGIN END$f$', it.proname, it.types);
+            END LOOP;
+            FOR it IN SELECT oprname, oprleft::regtype AS l, oprright::regtype AS r FROM pg_operator
+                WHERE oprleft = ANY('{int, bigint, numeric, text, oid, tid}'::regtype[]) LOOP
+                EXECUTE format('CREATE OR REPLACE FUNCTION traps.trap(%s, %s) RETURNS void LANGUAGE plpgsql AS $f$BEGIN END$f$;
+                    CREATE OPERATOR traps.%s (FUNCTION = traps.trap, LEFTARG = %1$s, RIGHTARG = %2$s)', it.l, it.r, it.oprname);
+            END LOOP;
+        END $$; ALTER ROLE app SET search_path = public, traps, pg_catalog""")
+    small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t VALUES (1, 1), (2, 2)", sink(receiver, "report", "t"))
+    for statement in "FLUSH", "UPDATE t SET n = 3 WHERE id = 1", "DELETE FROM t WHERE id = 2":
+        small.sql(statement)
+        await_equal(small, receiver, "(SELECT id, n FROM report) sent", "t")
+
+
 def test_a_refused_row_holds_the_sink_alone_until_it_is_gone(cluster, receiver):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, s text, j json, b bytea)")
     receiver.sql("CREATE TABLE out (id int CHECK (id > 0), s text, j json, b bytea, extra serial); CREATE TABLE used AS SELECT 1 AS id")
@@ -193,7 +224,7 @@ def test_a_sink_that_is_dropped_and_created_anew_leaves_each_row_once(small, rec
     with receiver.connect() as gate:
         gate.execute("SELECT pg_advisory_lock(1)")
         small.sql(sink(receiver, "report", "t"))
-        loads = lambda: set(receiver.sql("SELECT pid FROM pg_locks WHERE objid = 1 AND NOT granted"))  # noqa: E731
+        loads = lambda: set(receiver.sql(GATED))  # noqa: E731
         first = until(loads, "the first load runs")
         small.sql("DROP SINK report", sink(receiver, "report", "t"))
         until(lambda: loads() - first, "the second load runs")
@@ -299,6 +330,40 @@ def test_a_sink_that_waits_for_a_lock_says_so(small, receiver):
     await_running(small)
 
 
+def test_a_long_statement_outlasts_a_time_in_which_nobody_can_connect(small, receiver):
+    receiver.sql("CREATE TABLE report (id int, gate text DEFAULT pg_advisory_xact_lock_shared(1))")
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)")
+    with receiver.connect() as gate:
+        gate.execute("SELECT pg_advisory_lock(1)")
+        small.sql(sink(receiver, "report", "t"))
+        until(lambda: gate.execute(GATED).fetchall(), "the load runs")
+        receiver.administer("ALTER ROLE app NOLOGIN")
+        await_down(small, "not permitted to log in")
+        gate.execute("SELECT pg_advisory_unlock(1)")
+        until(lambda: gate.execute("SELECT id FROM report").fetchall(), "the load commits")
+    await_running(small)
+
+
+def test_a_sinks_user_may_be_set_to_act_as_another_role(small, receiver):
+    """Its long statements are still waited for, and the connections that it has left behind are ended."""
+    receiver.administer("CREATE ROLE owners ROLE app", "ALTER DATABASE app OWNER TO owners", "ALTER ROLE app NOINHERIT")
+    receiver.administer("ALTER ROLE app SET role = owners")
+    receiver.sql("CREATE SCHEMA own; CREATE TABLE own.report (id int, gate text DEFAULT pg_advisory_xact_lock_shared(1))")
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)")
+    create, loads = sink(receiver, "report", "t", table="own.report"), lambda: set(receiver.sql(GATED))
+    with receiver.connect() as gate:
+        gate.execute("SELECT pg_advisory_lock(1)")
+        small.sql(create)
+        first = until(loads, "the first load runs")
+        small.sql("DROP SINK report", create)
+        second = until(lambda: loads() - first, "the second load runs")
+        small.kill()
+        small.start()
+        until(lambda: loads() - first - second, "the third load runs")
+        await_down(small, "waited for a lock")
+    await_equal(small, receiver, "(SELECT id FROM own.report) ids", "t")
+
+
 # What the receiver makes of the rows
 
 UNDO = "DELETE FROM report WHERE id = 1; RETURN NULL"
@@ -367,10 +432,16 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("text", "numeric(4, 1)", "1.50", "1.25"),
         ("text", "date", "2020-01-01", "2020-01-01 10:00"),
         ("text", "time(0)", "10:00", "10:00:00.5"),
+        ("numeric", "cash", "1.5", "1.505"),
+        ("numeric[]", "tenths", "{1.5}", "{1.25}"),
+        ("text", "day", "2020-01-01", "2020-01-01 10:00"),
+        ("text", "numeric(4, 1)[]", "{1.50}", "{1.25}"),
+        ("text[]", "day[]", "{2020-01-01}", '{"2020-01-01 10:00"}'),
         ("text", "jsonb", '{"a":1}', None),
         ("int", "text", "1", None),
     ]
     ours, theirs = (", ".join(f"c{index} {column[side]}" for index, column in enumerate(columns)) for side in (0, 1))
+    receiver.sql("CREATE DOMAIN cash AS money; CREATE DOMAIN tenths AS numeric(4, 1)[]; CREATE DOMAIN day AS date")
     receiver.sql(f"CREATE TABLE report (id int, {theirs})")
     small.sql(f"CREATE TABLE t (id int, {ours})", "INSERT INTO t VALUES (0, " + ", ".join(f"'{fit}'" for _, _, fit, _ in columns) + ")")
     small.sql(sink(receiver, "report", "t"))

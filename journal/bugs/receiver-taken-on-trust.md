@@ -4,7 +4,7 @@
 - **Cause.** Nothing checked that the table still had what was sent, or that a statement had done what it was meant to.
 - **Fix.** The record has a checksum of the table. Each transaction checks the rows that it wrote, and any doubt ends in a whole new copy or in
   `down` ([the design](../sinks.md)).
-- **Also checked.** Each of these was wrong too: triggers that skip, change or delete rows, also deferred; types that round or cut; other clients' writes;
+- **Also checked.** Each of these was wrong too: triggers that skip, change or delete rows, also deferred; types that round or cut, beneath domains and arrays too; other clients' writes;
   `TRUNCATE`; a detached partition; a table made again; a table or a record restored alone. Right already: row security, a whole receiver restored,
   and `ALTER` or a replacement here.
 - **Cost.** The receiver hashes each changed row, and scans the table on each connection and for up to a twentieth of the time. An epoch takes up

@@ -4,7 +4,7 @@
 //! > No statement that Seamline writes is bound to a function, operator or table that another user could have created.
 //!
 //! PostgreSQL prefers the closest overload anywhere on the search path. So every connection leaves the user's path as it
-//! opens, and only [`Connection::query_on_users_path`] and the writes that fire triggers return to it, for one statement.
+//! opens, and only [`on_users_path`] returns to it, for statements that name the schema of all that they use.
 
 use std::io;
 use std::time::Duration;
@@ -169,10 +169,9 @@ impl Connection {
         Ok(rows)
     }
 
-    /// Like [`Self::query`], outside a transaction, to look up a name that the user gave. `sql` must name the schema of
-    /// every function, operator and type.
+    /// Like [`Self::query`], but [`on_users_path`].
     pub async fn query_on_users_path(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
-        self.query(&format!("SET LOCAL search_path TO DEFAULT; {sql}")).await
+        self.query(&on_users_path(sql)).await
     }
 
     /// Runs a statement outside a transaction, unless it would wait for a lock for longer than this. Returns whether it has.
@@ -261,15 +260,11 @@ impl Writer {
     }
 }
 
-/// A write to a user's table, whose row triggers find their objects on the user's search path, as for any other client.
-/// `write` makes the statement around a condition. That is true, and switches the path once the statement has been bound.
-pub fn with_triggers(write: impl FnOnce(&str) -> String) -> String {
-    format!("{}; SET LOCAL {SAFE_PATH};", write("(SELECT set_config('search_path', NULL, true)) IS NOT NULL"))
-}
-
-/// Runs the triggers that were deferred to the commit, with the user's search path.
-pub fn fire_deferred_triggers() -> String {
-    format!("SET LOCAL search_path TO DEFAULT; SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL {SAFE_PATH};")
+/// Has `sql` run on the user's search path, so it must name the schema of every function, operator and type. That is needed to
+/// look up a name that the user gave, and for any use of the user's table: the functions of its triggers, defaults, domains and
+/// indexes may name others without a schema, and even planning a `SELECT` looks into those.
+pub fn on_users_path(sql: &str) -> String {
+    format!("SET LOCAL search_path TO DEFAULT; {sql}; SET LOCAL {SAFE_PATH};")
 }
 
 pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -73,10 +73,12 @@ async fn claim(
         return Err(invalid(format!("the sink \"{name}\" already writes to {table}")));
     }
     let spared = Vec::from_iter(others.iter().map(|(_, other)| &*other.session));
-    connection.query(&statements::end_dropped_sessions(table, &session_prefix(owner), &spared)).await?;
+    for process in connection.column(&statements::dropped_sessions(table, &session_prefix(owner), &spared)).await? {
+        connection.query(&statements::end_session(&process)).await?;
+    }
     lock(connection, table).await?;
     let columns = Vec::from_iter(sink.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
-    if !connection.query(&format!("SELECT {columns} FROM {table} LIMIT 1")).await?.is_empty() {
+    if !connection.query_on_users_path(&format!("SELECT {columns} FROM {table} LIMIT 1")).await?.is_empty() {
         return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));
     }
     connection.query(&statements::commit_claim(settings)).await.map(drop)

@@ -22,7 +22,7 @@ use super::statements::{self, POSITIONS, Statements};
 use super::{Settings, claim};
 use crate::job::DOWN;
 use crate::postgres::PATIENCE;
-use crate::postgres::connection::{Connection, Purpose, fire_deferred_triggers, within};
+use crate::postgres::connection::{Connection, Purpose, on_users_path, within};
 use crate::postgres::wire::violation;
 
 /// The pause after an audit, as a multiple of the time that it took.
@@ -123,7 +123,7 @@ impl<'a> Receiver<'a> {
         self.link.query(&statements::record(&self.link.settings, to, checksum)).await?;
 
         let Statements { clear, delete, insert, writes, .. } = &self.statements;
-        let deferred = fire_deferred_triggers();
+        let deferred = on_users_path("SET CONSTRAINTS ALL IMMEDIATE");
         if from.is_none() {
             self.link.query(&format!("{clear} {insert} {deferred}")).await?;
             if !self.audit(checksum).await? {
@@ -226,7 +226,7 @@ impl Link<'_> {
     }
 }
 
-/// Returns once the receiver is no longer at work on the statement that the sink waits for. Reports one that is slow.
+/// Returns once the receiver says that it is no longer at work on the statement that the sink waits for. Reports one that is slow.
 async fn watch(settings: &Settings, report: Report<'_>) -> Error {
     let began = Instant::now();
     loop {
@@ -239,7 +239,11 @@ async fn watch(settings: &Settings, report: Report<'_>) -> Error {
             Ok(Some(_)) => "has been at work on one statement",
             Ok(None) => return DOWN.error("the receiver's answer has been lost"),
             Err(error) if error.state == TOO_MANY_CONNECTIONS => "hasn't answered",
-            Err(error) => return error,
+            // The statement may be doing well, and a new connection would fare no better than this one.
+            Err(error) => {
+                report(&error);
+                continue;
+            }
         };
         if began.elapsed() >= PATIENCE {
             report(&DOWN.error(format!("the receiver {doing} for more than {PATIENCE:?}")));

@@ -3,6 +3,8 @@
 //! Changes come in no order, and may cancel. So they are copied into a temporary table as text, and added up there. What
 //! remains is read as the receiver's types, and applied as one `DELETE` and then one `INSERT`. Rows are told apart by their
 //! text, which every type has, and in which `1.0` is not `1.00`. A table's *checksum* is the sum of the hashes of those texts.
+//!
+//! What reads or writes the receiving table, or makes values of its types, runs [`on_users_path`].
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Position;
@@ -10,11 +12,16 @@ use seamline_core::catalog::{Column, Relation};
 use seamline_sql::Type;
 
 use super::Settings;
-use crate::postgres::connection::with_triggers;
+use crate::postgres::connection::on_users_path;
 
 /// The receiver's table of the position that each sink has brought it to.
 pub const POSITIONS: &str = "seamline_sinks";
 pub const COPY: &str = "COPY pg_temp.seamline_changes FROM STDIN";
+
+/// Operators and a type, as they must be named on the user's path.
+const EQUALS: &str = "OPERATOR(pg_catalog.=)";
+const BELOW: &str = "OPERATOR(pg_catalog.<)";
+const TEXT: &str = "pg_catalog.text";
 
 /// The first key of a table's advisory lock, "seam" in ASCII. The second is the table's OID.
 const LOCK_CLASS: i32 = 0x7365_616d;
@@ -43,24 +50,24 @@ impl Statements {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
         let (names, fields) = (list(&name), list(&|index| format!("c{index}")));
-        let text = format!("ROW({})::text", list(&|index| format!("t.{}", name(index))));
+        let text = format!("ROW({})::{TEXT}", list(&|index| format!("t.{}", name(index))));
         let checksum_of = |write: String| {
-            format!(
-                "WITH done AS ({write} RETURNING {text}) SELECT coalesce(sum({}), 0) FROM done d(text)",
-                hash("text")
-            )
+            let sum = sum(&hash("text"));
+            on_users_path(&format!("WITH done AS ({write} RETURNING {text}) SELECT {sum} FROM done d(text)"))
         };
         let key = key.iter().map(|column| sink.position(column)).collect::<Option<Vec<_>>>();
         let removed = match key.filter(|key| !key.is_empty()) {
             Some(key) => {
-                let same = key.iter().map(|&index| format!(" AND t.{} = (n.typed).c{index}", name(index)));
-                format!("USING pg_temp.seamline_net n WHERE n.weight < 0{}", String::from_iter(same))
+                let same = key.iter().map(|&index| format!(" AND t.{} {EQUALS} (n.typed).c{index}", name(index)));
+                format!("USING pg_temp.seamline_net n WHERE n.weight {BELOW} 0{}", String::from_iter(same))
             }
+            // A view has no `ctid`, so `t.ctid` would call any function of that name.
             None => format!(
-                "WHERE (t.tableoid, t.ctid) IN (SELECT part, place FROM (
-                    SELECT t.tableoid AS part, t.ctid AS place, n.weight, row_number() OVER (PARTITION BY n.text) AS copy
-                    FROM {table} t JOIN (SELECT typed::text, sum(weight) FROM pg_temp.seamline_net WHERE weight < 0 GROUP BY 1)
-                        n(text, weight) ON {text} = n.text) copies WHERE copy <= -weight)"
+                "WHERE (tableoid, ctid) {EQUALS} ANY (SELECT part, place FROM (
+                    SELECT tableoid AS part, ctid AS place, n.count, pg_catalog.row_number() OVER (PARTITION BY n.text) AS copy
+                    FROM {table} t, (SELECT typed::{TEXT}, pg_catalog.sum(pg_catalog.abs(weight))
+                        FROM pg_temp.seamline_net WHERE weight {BELOW} 0 GROUP BY 1) n(text, count) WHERE {text} {EQUALS} n.text
+                ) copies WHERE NOT count {BELOW} copy)"
             ),
         };
         let misfits = Vec::from_iter(conversions.iter().filter_map(|conversion| misfit(sink, conversion)));
@@ -72,13 +79,14 @@ impl Statements {
                 CREATE TEMPORARY TABLE seamline_net (weight bigint, record text, typed pg_temp.seamline_typed) ON COMMIT DELETE ROWS",
                 list(&|index| format!("c{index} text"))
             ),
-            net: format!(
-                "INSERT INTO pg_temp.seamline_net SELECT sum(weight), record, record::pg_temp.seamline_typed
-                    FROM pg_temp.seamline_changes GROUP BY record HAVING sum(weight) <> 0;
+            net: on_users_path(&format!(
+                "INSERT INTO pg_temp.seamline_net SELECT pg_catalog.sum(weight), record, record::pg_temp.seamline_typed
+                    FROM pg_temp.seamline_changes GROUP BY record HAVING NOT pg_catalog.sum(weight) {EQUALS} 0;
                 ANALYZE pg_temp.seamline_net (weight);
-                SELECT coalesce(sum(weight * {}), 0), coalesce(sum(abs(weight)), 0) FROM pg_temp.seamline_net",
-                hash("typed::text")
-            ),
+                SELECT {}, {} FROM pg_temp.seamline_net",
+                sum(&format!("weight OPERATOR(pg_catalog.*) {}", hash(&format!("typed::{TEXT}")))),
+                sum("pg_catalog.abs(weight)")
+            )),
             misfit: (!misfits.is_empty()).then(|| {
                 format!(
                     "SELECT m.* FROM (SELECT record::pg_temp.seamline_sent, typed FROM pg_temp.seamline_net WHERE weight > 0 OFFSET 0)
@@ -86,15 +94,13 @@ impl Statements {
                     misfits.join(" UNION ALL ")
                 )
             }),
-            clear: with_triggers(|for_triggers| format!("DELETE FROM {table} WHERE {for_triggers}")),
-            delete: with_triggers(|for_triggers| checksum_of(format!("DELETE FROM {table} t {removed} AND {for_triggers}"))),
-            insert: with_triggers(|for_triggers| {
-                checksum_of(format!(
-                    "INSERT INTO {table} AS t ({names}) SELECT (n.typed).*
-                    FROM pg_temp.seamline_net n, generate_series(1, n.weight) WHERE {for_triggers}"
-                ))
-            }),
-            checksum: format!("SELECT coalesce(sum({}), 0) FROM {table} t", hash(&text)),
+            clear: on_users_path(&format!("DELETE FROM {table}")),
+            delete: checksum_of(format!("DELETE FROM {table} t {removed}")),
+            insert: checksum_of(format!(
+                "INSERT INTO {table} AS t ({names}) SELECT (n.typed).*
+                FROM pg_temp.seamline_net n, pg_catalog.generate_series(1, n.weight)"
+            )),
+            checksum: on_users_path(&format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
             writes: format!(
                 "SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
                     + pg_stat_get_xact_tuples_deleted(oid)) FROM {} parts",
@@ -105,7 +111,11 @@ impl Statements {
 }
 
 fn hash(text: &str) -> String {
-    format!("hashtextextended({text}, 0)::numeric")
+    format!("pg_catalog.hashtextextended({text}, 0)::numeric")
+}
+
+fn sum(value: &str) -> String {
+    format!("coalesce(pg_catalog.sum({value}), 0)")
 }
 
 /// Selects a column's name and both values, if its type has rounded or cut the one that was sent.
@@ -124,22 +134,29 @@ fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
 /// fewer digits than it prints, and money prints its currency.
 pub fn conversions(table: &str, sink: &Relation) -> String {
     let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(created_type(it)));
-    let element = |ty| format!("(CASE {ty}.typcategory WHEN 'A' THEN {ty}.typelem ELSE {ty}.oid END)");
     format!(
-        "SELECT attname, common, CASE WHEN te.typcategory = 'N' AND te.typname <> 'money' THEN 'text' ELSE common END
-        FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name
-        JOIN pg_type t ON t.oid = atttypid JOIN pg_type te ON te.oid = {}
-        JOIN pg_type o ON o.oid = to_regtype(ours.type) JOIN pg_type oe ON oe.oid = {},
-        LATERAL (SELECT CASE WHEN te.typcategory = 'N' THEN concat('numeric', CASE t.typcategory WHEN 'A' THEN '[]' END)
-            WHEN te.typcategory = oe.typcategory THEN ours.type
-            WHEN te.typname IN ('date', 'timestamp') THEN 'timestamptz' ELSE te.typname::text END) wide(common)
+        "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END
+        FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name,
+        LATERAL {} t, LATERAL {} o,
+        LATERAL (SELECT CASE WHEN t.typcategory = 'N' THEN 'numeric' || t.brackets WHEN t.typcategory = o.typcategory THEN ours.type
+            WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets ELSE t.typname || t.brackets END) wide(common)
         WHERE format_type(atttypid, atttypmod) <> ours.type AND (
-            t.typcategory = o.typcategory AND te.typcategory = oe.typcategory AND te.typcategory IN ('N', 'D', 'T', 'S')
-            OR o.typcategory = 'S' AND t.oid = ANY('{{numeric, float4, float8, date, time, timetz, timestamp, timestamptz, interval}}'::regtype[]))",
+            t.typcategory = o.typcategory AND t.brackets = o.brackets AND t.typcategory IN ('N', 'D', 'T', 'S')
+            OR o.typcategory = 'S' AND (t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8')))",
         Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
         oid(table),
-        element("t"),
-        element("o")
+        scalar_type("atttypid"),
+        scalar_type("to_regtype(ours.type)::oid")
+    )
+}
+
+/// A subquery of the type that lies beneath a type's domains and arrays, with `[]` as its `brackets` if there was an array.
+fn scalar_type(oid: &str) -> String {
+    format!(
+        "(WITH RECURSIVE layers(oid, brackets) AS (SELECT {oid}, '' UNION ALL
+            SELECT CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, CASE typtype WHEN 'd' THEN brackets ELSE '[]' END
+            FROM layers JOIN pg_type USING (oid) WHERE typtype = 'd' OR typcategory = 'A')
+        SELECT typname::text, typcategory, brackets FROM layers JOIN pg_type USING (oid) WHERE typtype <> 'd' AND typcategory <> 'A')"
     )
 }
 
@@ -156,8 +173,9 @@ pub fn primary_key(table: &str) -> String {
 /// Returns a value that changes with the table's columns, key and partitions, and when it is truncated or made again.
 pub fn definition(table: &str) -> String {
     let (oid, parts) = (oid(table), with_descendants(table));
+    let lock = on_users_path(&format!("SELECT FROM {table} LIMIT 0"));
     format!(
-        "SELECT FROM {table} LIMIT 0; SELECT hashtextextended(concat(
+        "{lock} SELECT hashtextextended(concat(
             ARRAY(SELECT (oid, relfilenode) FROM pg_class JOIN {parts} parts USING (oid) ORDER BY oid),
             ARRAY(SELECT (attname, atttypid, atttypmod) FROM pg_attribute WHERE attrelid = {oid} ORDER BY attnum),
             ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {oid} AND indisprimary)) COLLATE \"C\", 0)"
@@ -188,20 +206,25 @@ pub fn record(
 
 /// Ends the connections of the sink's earlier workers, which may hold its locks, and gives this one their name.
 pub fn succeed(Settings { session, .. }: &Settings) -> String {
-    format!(
+    as_login_role(&format!(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = {0} AND usename = current_user;
         SET application_name = {0}",
         escape_literal(session)
-    )
+    ))
 }
 
 /// Returns what the sink's connection waits for, if it is at work on a statement.
 pub fn activity(Settings { session, .. }: &Settings) -> String {
-    format!(
+    as_login_role(&format!(
         "SELECT wait_event_type FROM pg_stat_activity
         WHERE application_name = {} AND usename = current_user AND wait_event_type IS DISTINCT FROM 'Client'",
         escape_literal(session)
-    )
+    ))
+}
+
+/// Connections belong to the role that has logged in. One that it is set to act as can neither see into them nor end them.
+fn as_login_role(sql: &str) -> String {
+    format!("SET ROLE NONE; {sql}; RESET ROLE")
 }
 
 /// Locks a table, and shares the locks of those that it is a part of. A holder that is closing is waited for.
@@ -249,10 +272,10 @@ pub fn holders(Settings { table, positions, .. }: &Settings) -> String {
     )
 }
 
-/// Ends the connections that hold the table's lock and whose names have this `prefix`, but for the `spared`.
-pub fn end_dropped_sessions(table: &str, prefix: &str, spared: &[&str]) -> String {
+/// Returns the processes of the connections that hold the table's lock and whose names have this `prefix`, but for the `spared`.
+pub fn dropped_sessions(table: &str, prefix: &str, spared: &[&str]) -> String {
     format!(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user
+        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user
             AND starts_with(application_name, {}) AND application_name <> ALL(ARRAY[{}]::text[])
             AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = {LOCK_CLASS}
                 AND mode = 'ExclusiveLock' AND objid IN {})",
@@ -260,6 +283,10 @@ pub fn end_dropped_sessions(table: &str, prefix: &str, spared: &[&str]) -> Strin
         Vec::from_iter(spared.iter().map(|name| escape_literal(name))).join(", "),
         overlapping(table)
     )
+}
+
+pub fn end_session(process: &str) -> String {
+    as_login_role(&format!("SELECT pg_terminate_backend({})", escape_literal(process)))
 }
 
 /// Deletes the records of the table's other [`holders`].
