@@ -86,6 +86,8 @@ pub struct Leader {
     damage_met_at: Option<Duration>,
     /// The views that the next generation is to mend, with what they met.
     stuck: BTreeMap<RelationId, Error>,
+    /// Those that generations have mended since the last commit. A recovery undoes that, so each new one does it again.
+    mended: BTreeMap<RelationId, Error>,
     has_reserve: bool,
     clock: SteadyClock,
     next_tick: Duration,
@@ -119,6 +121,7 @@ impl Leader {
             commands: Vec::new(),
             damage_met_at: None,
             stuck: BTreeMap::new(),
+            mended: BTreeMap::new(),
             has_reserve: false,
             clock: SteadyClock::default(),
             next_tick: Duration::ZERO,
@@ -390,7 +393,8 @@ impl Leader {
         self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
-        live.mend(&take(&mut self.stuck));
+        self.mended.append(&mut self.stuck);
+        live.mend(&self.mended);
         self.phase = Phase::Running(Box::new(live));
     }
 
@@ -408,6 +412,7 @@ impl Leader {
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
         self.skipped_epochs = 0;
         self.silent.clear();
+        self.mended.clear();
         if self.recent_commits.len() == RECENT_COMMITS {
             self.recent_commits.pop_front();
         }

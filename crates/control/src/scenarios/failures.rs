@@ -20,6 +20,21 @@ fn a_view_that_met_a_missing_object_is_built_again_with_the_views_on_it() {
 }
 
 #[test]
+fn views_that_each_stop_a_first_epoch_are_mended_together() {
+    let mut story = backfilling(true);
+    story.create("w", Some(2)).finish_stages("a", 2).finish_stages("b", 2).wait(2000);
+    story.stall(|event| RAN(event) || UPLOADS(event));
+    for view in [3, 4] {
+        let impasse = Progress::Impasse(Some(RelationId(view)), SqlState::CORRUPT.error("trouble"));
+        story.skip().report("a", impasse).wait(3000);
+    }
+    let trace = story.trace.join("; ");
+    assert!(trace.contains("v:queued") && trace.contains("w:queued"), "{trace}");
+    story.resume().wait(2000).skip().lose("b").wait(3000);
+    assert!(story.trace.iter().all(|line| !line.contains("queued")), "they were mended twice");
+}
+
+#[test]
 fn lasting_damage_is_tried_ever_more_seldom() {
     let mut story = failed(|_, report| meet(report, SqlState::CORRUPT));
     let tries = story.skip().wait(100_000).trace.iter().filter(|line| line.contains("v:stage0")).count();

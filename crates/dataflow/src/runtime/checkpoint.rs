@@ -55,9 +55,12 @@ impl Dataflow {
         let mut positions = Positions::default();
         for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
             let had = commit.ownership.partitions_of(owner).collect();
-            self.state.adopt(&manifest, kept, &had);
             let theirs: Positions =
                 postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
+            // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
+            let misfits =
+                self.views.iter().filter(|(id, view)| theirs.made_by.get(id).is_some_and(|it| *it != view.made_by));
+            self.state.adopt(&manifest.without(&misfits.map(|(id, _)| *id).collect()), kept, &had);
             positions.made_by.extend(theirs.made_by);
             for (flow, progress) in theirs.by_flow {
                 positions

@@ -282,6 +282,22 @@ fn scan_positions_are_never_taken_up_by_other_flows_than_made_them() {
 }
 
 #[test]
+fn rows_that_other_flows_stored_in_another_layout_do_not_keep_a_worker_from_starting() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 1000, 1 << 30, 1 << 30).await;
+        let view = cluster.create_view(*scan(table), Some(20), Placement::Owner);
+        let other = cluster.create_view(self_join(table), Some(0), Placement::Owner);
+        for _ in 0..20 {
+            cluster.commit().await;
+        }
+        cluster.forge(Definition::Swap(view, other)).await;
+        cluster.restart(2).await;
+        let (blamed, error) = cluster.failing_epoch().await;
+        assert!(blamed == Some(view) && error.is_damage(), "{error}");
+    });
+}
+
+#[test]
 fn a_view_does_not_run_on_once_its_input_has_another_key() {
     for_seeds(4, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;

@@ -126,6 +126,19 @@ impl ManifestWriter {
 }
 
 impl Manifest {
+    /// The same without any state of these relations.
+    pub fn without(self: Arc<Self>, relations: &BTreeSet<RelationId>) -> Arc<Self> {
+        if relations.is_empty() {
+            return self;
+        }
+        let (mut rest, stays) = (Arc::unwrap_or_clone(self), |id: &ArrangementId| !relations.contains(&id.relation));
+        rest.traces.retain(|id, _| stays(id));
+        rest.backlogs.retain(|id, _| stays(id));
+        rest.histories.retain(|id, _| stays(id));
+        rest.merges.retain(|(id, _)| stays(id));
+        Arc::new(rest)
+    }
+
     /// That of a [`Chapter`](crate::Chapter), as it is to be stored. Its runs must be stored already.
     pub(crate) fn chapter(
         name: ObjectName,
