@@ -8,4 +8,5 @@
   inherits (`Run::inherit`), and so lists a segment once.
 - **Also checked.** A table's own runs had the same flaw, as copies of one layer make no merge due; they are joined too. A chapter goes to one heir, and isn't copied.
 - **Cost.** The format of manifests changes.
-- **Tests.** `test_rolling_restarts_with_a_subscriber_stay_within_memory`, `manifests_do_not_grow_with_how_often_partitions_have_moved`.
+- **Tests.** `test_rolling_restarts_with_a_subscriber_stay_within_memory`, `manifests_do_not_grow_with_how_often_partitions_have_moved`,
+  `no_row_is_lost_or_doubled_as_partitions_move_amid_merges_truncations_and_swaps`.

@@ -566,6 +566,66 @@ async fn manifests_do_not_grow_with_how_often_partitions_have_moved() {
     }
 }
 
+/// Each generation ends wherever its merges have got to, so the parts of a run that meet again have been cut in different places.
+#[tokio::test(start_paused = true)]
+async fn no_row_is_lost_or_doubled_as_partitions_move_amid_merges_truncations_and_swaps() {
+    const NEW: ArrangementId = ArrangementId { relation: RelationId(ID.relation.0 + 1), ..ID };
+    let (all, sorted) = (0..32, |rows: &[_]| Sorted::new(&layout(), sorted(rows).changes(), 32));
+    let partition_of = Vec::from_iter((0..200).map(|key| sorted(&[((key, 0), 1)]).partitions()[0]));
+    let background = never_idle();
+    for seed in 0..2 {
+        let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+        let (rng, mut model) = (&mut StdRng::seed_from_u64(seed), Model::new());
+        let mut before: Vec<(BTreeSet<Partition>, Upload)> = Vec::new();
+        for generation in 1..=30 {
+            let event = rng.random_range(0..16);
+            let (is_truncated, is_swapped) = (event == 0, event == 1);
+            model.retain(|_, _| !is_truncated && !is_swapped);
+            let mut rows = Vec::from_iter(
+                model.iter().step_by(*[2, 50, 500].choose(rng).unwrap()).map(|(row, weight)| (*row, -weight)),
+            );
+            let count = *[0, 30, 100, 5000].choose(rng).unwrap();
+            rows.extend((0..count).map(|_| ((rng.random_range(0..200), rng.random_range(0..1_000_000)), 1)));
+            add(&mut model, sorted(&rows).changes());
+
+            let mut shares = vec![BTreeSet::new(); rng.random_range(1..5)];
+            all.clone().for_each(|partition| _ = shares.choose_mut(rng).unwrap().insert(partition));
+            let (mut after, mut stored, mut changed) = (Vec::new(), Model::new(), Model::new());
+            for (worker, own) in shares.into_iter().filter(|own| !own.is_empty()).enumerate() {
+                let mut state = without_idle_time(&store, 10 * generation + worker as u64, background.handle());
+                for (had, upload) in before.iter().filter(|(had, _)| !had.is_disjoint(&own)) {
+                    state.adopt(&store.manifest(upload.manifest).await.unwrap(), &(had & &own), had);
+                }
+                state.keep_backlogs(&[(ID, Epoch(0))].into());
+                let is_own = |((key, _), _): &&((i64, i64), i64)| own.contains(&partition_of[*key as usize]);
+                for step in 0..8 {
+                    let rows = Vec::from_iter(rows.iter().filter(is_own).skip(step).step_by(8).copied());
+                    let (epoch, block) = (Epoch(8 * generation + step as u64), Block::pack(&sorted(&rows)));
+                    if step == 0 && is_swapped {
+                        state.create(NEW, Arc::new(layout()));
+                        state.append(NEW, epoch, block);
+                        state.succeed(NEW.relation, ID.relation, epoch);
+                    } else {
+                        if step == 0 && is_truncated {
+                            state.truncate(ID, epoch);
+                        }
+                        state.append(ID, epoch, block);
+                    }
+                    checkpoint(&mut state).await;
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                let upload = checkpoint(&mut state).await;
+                stored.extend(committed(&store, &upload).await.unwrap());
+                changed.extend(scan(&store, &state.changes_since(ID, Epoch(0)), 10_000).await.unwrap());
+                after.push((own, upload));
+            }
+            assert!(stored == model && changed == model, "seed {seed}, generation {generation}");
+            before = after;
+        }
+    }
+    background.shutdown_background();
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_heir_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
     let bucket = Bucket::new(Arc::new(InMemory::new())).slowed();
