@@ -101,6 +101,21 @@ def test_rows_that_have_expired_during_a_long_outage_are_deleted(launch):
     until(lambda: patiently(cluster.value, "SELECT count(*) FROM events") == 0, "they have expired")
 
 
+def test_a_subscribers_changes_outlive_jumps_of_the_clock_either_way(launch, tmp_path):
+    (setting := tmp_path / "clock").write_text("+0d")
+    cluster = launch(workers=2, environment=faked(FAKETIME_TIMESTAMP_FILE=str(setting), FAKETIME_CACHE_DURATION="1"))
+    cluster.sql("CREATE TABLE t (n int)")
+    subscribe = "DECLARE changes CURSOR WITH HOLD FOR SUBSCRIBE t"
+    [[epoch, *_]] = cluster.sql(subscribe, "FETCH 1 changes")
+    for years in 1, -1, 1, 0:
+        (later := tmp_path / "later").write_text(f"{365 * years:+}d")
+        later.rename(setting)
+        until(lambda: years_ahead(cluster) == years, "the clock has jumped")
+        cluster.sql(f"INSERT INTO t VALUES ({years})")
+    told = cluster.sql(f"{subscribe} SINCE {epoch}", "FETCH 8 changes")
+    assert [n for _, weight, n in told if weight] == [1, -1, 1, 0]
+
+
 def test_a_leader_whose_clock_is_a_little_ahead_forgets_no_subscribers_changes_too_soon(launch):
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE t (n int)")

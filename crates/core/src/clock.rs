@@ -15,7 +15,7 @@ const PROBATION: Duration = Duration::from_secs(3600);
 const MAX_DRIFT: Duration = Duration::from_secs(1);
 
 /// For how long a cluster's generations have run, by their leaders' monotonic clocks. It never goes back from one commit
-/// to the next, never runs faster than real time, and stands still during a recovery.
+/// to the next, never runs faster than real time, and within seconds stands still while nothing commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Uptime(pub Duration);
 

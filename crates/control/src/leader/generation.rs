@@ -80,7 +80,10 @@ enum Course {
 
 pub(crate) struct LiveGeneration {
     pub(crate) terms: Start,
-    started_at: Duration,
+    /// When the last barrier that commits was sent, or else the generation started; and the uptime then.
+    last_uptime: (Duration, Uptime),
+    /// The most uptime from one commit to the next. A longer gap is an outage, in which no subscriber can renew its lease.
+    max_uptime_step: Duration,
     /// The members' links, in the order of `terms.workers`.
     pub(crate) links: Vec<LinkId>,
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
@@ -89,7 +92,7 @@ pub(crate) struct LiveGeneration {
     /// The views that trail as of the last epoch that all have run, and those of them that are to try the next.
     trailing: BTreeSet<RelationId>,
     rejoining: Vec<RelationId>,
-    /// The views that are to replace others, and that the last commit has ready and not trailing.
+    /// The views that are to replace others, and that the last commit has ready, and neither it nor the next has trailing.
     whole_replacements: BTreeSet<RelationId>,
     /// Whether the running epoch may let views move between indexes.
     may_settle: bool,
@@ -117,7 +120,8 @@ impl LiveGeneration {
         let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         let mut generation = Self {
             governor: Governor::new(&settings, now),
-            started_at: now,
+            last_uptime: (now, terms.commit.as_ref().map_or(Uptime::default(), |commit| commit.uptime)),
+            max_uptime_step: settings.fixed_interval() + STUCK_AFTER,
             last_ran_at: now,
             is_building,
             protection: settings.protection,
@@ -310,6 +314,7 @@ impl LiveGeneration {
         if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
             committing.times.extend(report.time);
             committing.trailing.extend(report.builds.iter().filter_map(|part| Some((part.view, part.overrun?))));
+            self.whole_replacements.retain(|view| !committing.trailing.contains_key(view));
             for part in report.builds.iter().filter(|part| part.overrun.is_none()) {
                 let scanned = committing.scanned.entry(part.view).or_default();
                 scanned.so_far += part.rows_scanned;
@@ -426,8 +431,8 @@ impl LiveGeneration {
             return None;
         }
         let DueBarrier { epoch, commit, intake } = self.cadence.next(now.elapsed)?;
-        let uptime =
-            self.terms.commit.as_ref().map_or(Uptime::default(), |it| it.uptime) + (now.elapsed - self.started_at);
+        let (then, uptime) = self.last_uptime;
+        let uptime = uptime + (now.elapsed - then).min(self.max_uptime_step);
         self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
         // The leader's own steps can't be refused as a command is, but a new generation undoes them.
         if commit
@@ -438,6 +443,7 @@ impl LiveGeneration {
             return Some(Action::Alarm(format!("epoch {epoch} is not committed: {flaw}")));
         }
         if commit {
+            self.last_uptime = (now.elapsed, uptime);
             self.committing = Some(Committing {
                 epoch,
                 barrier_at: now,

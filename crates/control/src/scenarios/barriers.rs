@@ -21,6 +21,16 @@ fn barriers_go_on_while_a_commit_is_slow() {
 }
 
 #[test]
+fn uptime_keeps_pace_with_commits_and_all_but_stands_still_without_them() {
+    let uptime = |story: &mut Story| story.commit.as_ref().unwrap().uptime.0.as_secs();
+    for outage in [RAN, UPLOADS, LOG] {
+        let mut story = Story::running(true);
+        assert_eq!(uptime(story.wait(60_000)), 60);
+        assert!((70..=76).contains(&uptime(story.stall(outage).wait(20_000).resume().wait(10_000))));
+    }
+}
+
+#[test]
 fn a_waiting_statement_brings_the_commit_forward_only_if_allowed() {
     Story::running(true).report("a", Progress::Needs(Need::Commit, Epoch(2))).expect("2!; committed 2");
     Story::running(false)

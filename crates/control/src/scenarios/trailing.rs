@@ -88,6 +88,25 @@ fn a_replacement_that_starts_to_trail_during_its_commit_is_swapped_in_only_after
     assert_eq!(story.wait(3000).committed.find("v").unwrap().0, W);
 }
 
+/// Otherwise its last whole result would be older than the one that the view it replaces has just shown.
+#[test]
+fn a_replacement_that_trails_in_the_commit_in_flight_waits_for_the_next_though_it_has_rejoined() {
+    let mut story = backfilling(true);
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(2000).finish_stages("a", 1);
+    replace_v(&mut story).wait(2000).finish_stages("a", 2);
+    while !story.committed.get(W).unwrap().is_ready() {
+        story.resume().stall(LOG).wait(10);
+    }
+    story.trailing = [W].into();
+    let whole = story.wait(500).stalled.remove(0);
+    let next = story.step(whole);
+    story.play(next.into()).wait(2000);
+    assert!(story.commit.as_ref().unwrap().trailing.cause(W).is_some());
+    story.has_caught_up = true;
+    assert!(story.wait(3000).trailing.is_empty() && story.catalog.get(V).is_some(), "it was swapped in too soon");
+    assert_eq!(story.resume().wait(2000).committed.find("v").unwrap().0, W);
+}
+
 /// The estimate after `seconds`, of a backfill whose workers report this.
 fn eta(seconds: u64, symptoms: fn(&Barrier, &mut EpochReport)) -> Option<f64> {
     let mut story = backfilling(true);
