@@ -27,6 +27,8 @@ epoch, so the lease has the last epoch that anybody may have been told with othe
 - Ending the history at the swap would end those who stay too, as they read it. It would also miss one that stays, and resumes later.
 - Ending all subscriptions on any change of columns is simpler, but adding a column to a view would then break its consumers.
 - A list of columns in `SUBSCRIBE` would settle it, but only for clients that send one.
+- Telling those with old columns and those with new ones different epochs would let the latter always resume. But each would then miss some
+  commits, or be told epochs that no read has.
 
 **Chapters.** At first each manifest spelt out the whole history, so that had a bound of 4,096 commits, whatever the retention said. Single-row
 `INSERT`s, each with a commit of its own, reach that in a quarter of a minute. Now the oldest 256 commits move to a *chapter*, written once.

@@ -8,12 +8,13 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from collections import Counter
 
 import psycopg
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, in_background, patiently, refused, seamline, until
+from harness import LAGGING_COMMITS, PATIENCE_S, in_background, known_issue, patiently, refused, seamline, until
 from harness.memory import resident_mib
 from harness.postgres import program
 
@@ -210,7 +211,7 @@ def test_rolling_restarts_with_a_subscriber_stay_within_memory(launch):
         until(lambda: len(cluster.shares()) == 6, "all workers have partitions")
         patiently(cluster.sql, "FLUSH")
         sizes_kb.append(cluster.value("SELECT manifest_bytes / 1000 FROM seamline.commits ORDER BY epoch DESC LIMIT 1"))
-        assert max(map(resident_mib, cluster.workers)) <= 256 * 1.25, sizes_kb
+        assert max(map(resident_mib, cluster.workers)) <= 256, sizes_kb
         assert max(sizes_kb) < 500, sizes_kb
 
 
@@ -294,6 +295,31 @@ def test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_
     assert later.catch_up(cluster) == Counter(cluster.sql("SELECT * FROM totals"))
 
 
+@known_issue("while a subscriber keeps a replaced view's old columns, those that came later can't resume either")
+def test_a_subscriber_with_old_columns_keeps_no_later_one_from_resuming(cluster):
+    with staying(cluster, "totals") as (_, rows):
+        replace(cluster, "SELECT g, sum(n)::bigint AS total, count(*) FROM t GROUP BY g")
+        later = Subscriber("totals")
+        later.catch_up(cluster)
+        cluster.sql("DELETE FROM t WHERE id = 3")
+        assert rows() == [(1, 30)]
+        assert later.catch_up(cluster) == {(1, 30, 2): 1}
+
+
+def test_a_subscriber_with_old_columns_that_outlasts_a_leader_does_not_resume_with_others(launch):
+    """The new leader skips many epochs, far beyond those that were marked."""
+    cluster = launch(coordinators=2)
+    cluster.sql(TABLE, "INSERT INTO t VALUES (1, 1, 10), (2, 2, 5)", TOTALS)
+    with staying(cluster, "totals") as (stayer, rows):
+        replace(cluster, "SELECT sum(n)::bigint AS total, g FROM t GROUP BY g")
+        rows()
+        cluster.stop(cluster.leader(), signal.SIGKILL)
+        patiently(cluster.sql, "UPDATE t SET n = 6 WHERE id = 2")
+        assert rows() == [(1, 10), (2, 6)]
+    with refused("72000", "other columns"):
+        stayer.catch_up(cluster)
+
+
 def test_a_subscriber_stays_when_a_column_goes_that_it_never_had(cluster):
     with staying(cluster, "totals") as (_, rows):
         for extra in [", 0 AS extra", ""]:
@@ -314,6 +340,48 @@ def test_a_subscriber_that_comes_while_a_view_is_being_replaced_stays(cluster, c
     cluster.sql("INSERT INTO t VALUES (4, 4, 4)")
     with refused("72000") if columns.startswith("id") else contextlib.nullcontext():
         assert subscriber.catch_up(cluster) == {(2, 6): 1, (4, 4): 1}
+
+
+@pytest.mark.parametrize("victim", ["worker", "leader"])
+def test_a_subscriber_moves_to_a_successor_though_a_node_has_gone_since_its_last_progress(launch, victim):
+    """The rows that it had are read from a commit whose members, or whose leader, are no more."""
+    cluster = launch(coordinators=2, workers=3)
+    cluster.sql(TABLE, "INSERT INTO t SELECT i, i, i FROM generate_series(1, 2000) i", TOTALS)
+    replace(cluster, "SELECT g, n + 1 AS total FROM t", "SET background_ddl = on", "SET backfill_rate_limit = 0")
+    successor = cluster.value("SELECT name FROM seamline.views WHERE name <> 'totals'")
+    with cluster.connect() as connection:
+        connection.execute("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE totals")
+        told = connection.execute("FETCH 2001 c").fetchall()
+        cluster.stop(cluster.leader() if victim == "leader" else cluster.workers[2], signal.SIGKILL)
+        patiently(cluster.sql, "UPDATE t SET n = 0 WHERE id % 2 = 0")
+        patiently(cluster.set_rate, "DEFAULT", successor)
+        until(lambda: patiently(cluster.value, "SELECT min(total) FROM totals") == 1, "the view is replaced")
+        cluster.pass_commits(30)
+        latest = cluster.value("SELECT current_epoch()")
+        while told[-1][1] or told[-1][0] < latest:
+            told += connection.execute("FETCH 5000 c WITH (timeout = '200ms')")
+    copy = Counter()
+    for _, weight, *row in told:
+        copy[tuple(row)] += weight
+    assert copy == Counter(cluster.sql("SELECT * FROM totals"))
+
+
+def test_a_replacement_that_a_first_subscriber_overtakes_keeps_that_subscriber(cluster):
+    """The replacement is bound while the subscriber's lease is decided, but not yet committed."""
+    with cluster.connect(1) as connection:
+        with cluster.commits_held():
+            subscribing = in_background(connection.execute, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE totals")
+            time.sleep(1)
+            replacing = in_background(replace, cluster, "SELECT g, n AS total FROM t WHERE id = 3")
+            time.sleep(1)
+        subscribing.result(), replacing.result()
+        copy, latest = Counter(), cluster.value("SELECT current_epoch()")
+        while True:
+            [(epoch, weight, *row)] = connection.execute("FETCH 1 c")
+            copy[tuple(row)] += weight
+            if not weight and epoch >= latest:
+                break
+    assert copy == Counter([(2, 5)])
 
 
 def test_a_views_error_ends_the_stream_and_its_epochs_are_never_shown(cluster):
@@ -348,6 +416,18 @@ def test_a_stalled_subscriber_holds_nobody_up_and_is_told_when_it_is_too_late(cl
         assert sum(row[1] for row in connection.execute("FETCH 50003 c")) == 50002
         with refused("72000", "retained only since"):
             connection.execute("FETCH 1 c")
+
+
+def test_time_in_which_the_whole_cluster_is_paused_does_not_count_against_a_subscriber(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)")
+    subscribe = "DECLARE changes CURSOR WITH HOLD FOR SUBSCRIBE t"
+    [[epoch, *_]] = cluster.sql("SET subscribe_retention = '30s'", subscribe, "FETCH 1 changes")
+    cluster.sql("INSERT INTO t VALUES (1)")
+    with cluster.paused(cluster.leader(), *cluster.workers):
+        time.sleep(42)
+    patiently(cluster.pass_commits, 3)
+    assert cluster.sql(f"{subscribe} SINCE {epoch}", "FETCH 1 changes")[0][1:] == (1, 1)
 
 
 def test_nothing_is_kept_once_the_last_subscriber_has_been_gone_for_the_retention(cluster):

@@ -9,7 +9,9 @@
 - **Also checked.** A subscriber that stayed across the swap and resumed later had the same fault, and is refused too. `ALTER TABLE` and
   renames end the history. Sinks name their own columns.
 - **Cost.** While a subscriber with outdated columns stays connected, it takes one more commit in 32 epochs, and no subscriber of that view
-  can resume from those epochs. The catalog's format changes.
+  can resume from those epochs. That is a known issue:
+  `test_a_subscriber_with_old_columns_keeps_no_later_one_from_resuming`. The catalog's format changes.
 - **Tests.** `test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_told`, which also covers
   `test_a_subscriber_that_resumes_after_a_replacement_has_the_columns_that_it_had`;
-  `test_a_subscriber_stays_when_a_column_goes_that_it_never_had`.
+  `test_a_subscriber_stays_when_a_column_goes_that_it_never_had`;
+  `test_a_subscriber_with_old_columns_that_outlasts_a_leader_does_not_resume_with_others`.

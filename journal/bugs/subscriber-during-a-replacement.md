@@ -4,6 +4,8 @@
 - **Cause.** A view that nothing reads is replaced by one with another id and key. That is decided when the statement is bound.
 - **Fix.** The subscriber keeps the commit that it was last told while there is a successor. At the swap it gets those rows as going, and
   the successor's as coming.
-- **Also checked.** A first subscriber between the binding and the leader's decision. That replacement is refused with `40001`.
+- **Also checked.** A first subscriber between the binding and the leader's decision. That replacement is bound again, or in a block refused with `40001`.
 - **Cost.** That subscriber is sent both results whole, and holds one commit meanwhile.
-- **Tests.** `test_a_subscriber_that_comes_while_a_view_is_being_replaced_stays`.
+- **Tests.** `test_a_subscriber_that_comes_while_a_view_is_being_replaced_stays`,
+  `test_a_subscriber_moves_to_a_successor_though_a_node_has_gone_since_its_last_progress`,
+  `test_a_replacement_that_a_first_subscriber_overtakes_keeps_that_subscriber`.
