@@ -366,6 +366,16 @@ def test_a_subscriber_moves_to_a_successor_though_a_node_has_gone_since_its_last
     assert copy == Counter(cluster.sql("SELECT * FROM totals"))
 
 
+@known_issue("a first subscriber that came during a replacement, and is away at the swap, can't resume")
+def test_a_subscriber_that_came_while_a_view_was_being_replaced_resumes_after_the_swap(cluster):
+    replace(cluster, "SELECT g, n AS total FROM t WHERE id > 1", "SET background_ddl = on", "SET backfill_rate_limit = 0")
+    subscriber = Subscriber("totals")
+    subscriber.catch_up(cluster)
+    cluster.set_rate("DEFAULT", cluster.value("SELECT name FROM seamline.views WHERE name <> 'totals'"))
+    until(lambda: cluster.value("SELECT max(total) FROM totals") == 20, "the view is replaced")
+    assert subscriber.catch_up(cluster) == {(1, 20): 1, (2, 5): 1}
+
+
 def test_a_replacement_that_a_first_subscriber_overtakes_keeps_that_subscriber(cluster):
     """The replacement is bound while the subscriber's lease is decided, but not yet committed."""
     with cluster.connect(1) as connection:

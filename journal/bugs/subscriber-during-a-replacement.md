@@ -6,6 +6,8 @@
   the successor's as coming.
 - **Also checked.** A first subscriber between the binding and the leader's decision. That replacement is bound again, or in a block refused with `40001`.
 - **Cost.** That subscriber is sent both results whole, and holds one commit meanwhile.
+- **Open.** If it is away at the swap, `SINCE` gets `72000`, as the old view's history goes with its id:
+  `test_a_subscriber_that_came_while_a_view_was_being_replaced_resumes_after_the_swap`.
 - **Tests.** `test_a_subscriber_that_comes_while_a_view_is_being_replaced_stays`,
   `test_a_subscriber_moves_to_a_successor_though_a_node_has_gone_since_its_last_progress`,
   `test_a_replacement_that_a_first_subscriber_overtakes_keeps_that_subscriber`.
