@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use seamline_core::binding::Binding;
 use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, SerialCounter, ViewState, name};
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::login::Login;
@@ -93,12 +94,7 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                 Outcome::default(),
             ))
         }
-        Command::Bound(binding, command) => {
-            binding.check(catalog)?;
-            let (definitions, outcome) = decide(catalog, *command)?;
-            binding.login().map_or(Ok(()), |login| check_may_drop(catalog, login, &definitions))?;
-            Ok((definitions, outcome))
-        }
+        Command::Bound(binding, command) => under(&binding, catalog, || decide(catalog, *command)),
         Command::Fenced(_, command) => decide(catalog, *command),
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
@@ -161,6 +157,18 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
     }
+}
+
+/// Makes a decision if `binding` holds, and its client has the rights for all that comes of it.
+pub(crate) fn under(
+    binding: &Binding,
+    catalog: &Catalog,
+    decide: impl FnOnce() -> Result<Decision>,
+) -> Result<Decision> {
+    binding.check(catalog)?;
+    let (definitions, outcome) = decide()?;
+    binding.login().map_or(Ok(()), |login| check_may_drop(catalog, login, &definitions))?;
+    Ok((definitions, outcome))
 }
 
 /// Fails unless the client may drop all that `definitions` do, which by a cascade is more than it has named.

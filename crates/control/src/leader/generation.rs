@@ -239,11 +239,11 @@ impl LiveGeneration {
             self.uncommitted.drops.push((asker, command.clone()));
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
-        let decision = match command {
+        let decision = match *command.inner() {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
-                commands::cancel(&self.catalog, view)
+                commands::under(&command.binding(), &self.catalog, || commands::cancel(&self.catalog, view))
             }
-            command => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
+            _ => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
         };
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();

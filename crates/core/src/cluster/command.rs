@@ -159,6 +159,11 @@ impl Command {
         }
     }
 
+    /// Its binding, which may have no premises.
+    pub fn binding(&self) -> Binding {
+        if let Self::Bound(binding, _) = self { binding.clone() } else { Binding::default() }
+    }
+
     /// The command within any binding.
     pub fn inner(&self) -> &Self {
         if let Self::Bound(_, command) = self { command.inner() } else { self }

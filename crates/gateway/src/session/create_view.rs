@@ -8,8 +8,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use seamline_core::binding::Binding;
 use seamline_core::catalog::{Kind, Relation, ViewState};
 use seamline_core::cluster::{Command, Snapshot, ViewStatus};
+use seamline_core::user::Role;
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
@@ -104,11 +106,13 @@ impl Session {
         }
     }
 
-    /// Drops the view and fails with `cause`; or succeeds, if the view became ready first.
+    /// Drops the view and fails with `cause`; or succeeds, if the view became ready first. The view stays if the client may
+    /// not drop it, as when an admin has put a sink on it.
     async fn cancel_view(&self, view: RelationId, name: &str, cause: Error) -> Result<()> {
+        let command = Command::Cancel(view).bound(Binding::to_role(&self.login, Role::Writer));
         let cancel = async {
             loop {
-                persist(|| self.cluster.command(Command::Cancel(view))).await?;
+                persist(|| self.cluster.command(command.clone())).await?;
                 // A view that had just become ready is skipped, and may have failed since.
                 if let committed @ (_, None | Some(ViewState::Ready { .. })) = self.committed_state(view).await? {
                     return Result::<_>::Ok(committed);
@@ -119,7 +123,10 @@ impl Session {
             let message = format!("{}, but the drop of {name} is not confirmed", cause.message);
             return Err(SqlState::OUTCOME_UNKNOWN.error(message));
         };
-        match committed? {
+        let stays = |error: Error| {
+            SqlState::OUTCOME_UNKNOWN.error(format!("{}, but {name} stays: {}", cause.message, error.message))
+        };
+        match committed.map_err(stays)? {
             (_, Some(ViewState::Ready { .. })) => Ok(()),
             _ => Err(cause),
         }

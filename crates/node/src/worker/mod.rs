@@ -262,7 +262,7 @@ impl Shared {
     async fn command(&self, mut command: Command) -> Result<Outcome> {
         // The leader would refuse it too, but only after it had been lowered here and decoded there.
         catalog_size::check_change(catalog_size::of(&command), catalog_size::limit(self.host.memory_bytes))?;
-        let binding = if let Command::Bound(binding, _) = &command { binding.clone() } else { Default::default() };
+        let binding = command.binding();
         if let Some(relation) = command.created_mut()
             && let Kind::View(view) = &mut relation.kind
         {
@@ -276,8 +276,10 @@ impl Shared {
                 seamline_dataflow::list_seeds(&latest.catalog, view, &*self.host.compiler);
             }
         }
-        let can_be_repeated =
-            matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..));
+        let can_be_repeated = matches!(
+            command.inner(),
+            Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..)
+        );
         let line = self.leader()?;
         match line.ask(|ticket| ToLeader::Command(ticket, command, *line.heard_of.lock())).await? {
             Some(FromLeader::Outcome(_, outcome)) => outcome,
