@@ -74,3 +74,13 @@ the cluster's folder, for a container whose home doesn't last. The price is that
 | `up` makes a `--secret-file` | Nodes prove that to each other, so a worker that is started by hand could no longer join. |
 | A new key for each folder | Every restore, moved store and added worker would need a flag, even on the same machine. |
 | Refuse passwords without a secret | To follow a database is among the first things that one tries. |
+
+## Places for those who are logging in
+
+A login can take a hundred kilobytes or more, and a port has 5,000 connections. So only as many clients as memory allows may be logging in at once.
+
+| option | why it lost |
+| --- | --- |
+| Make each login small | TLS and HTTP/2 have buffers and tables of their own, which come to tens of kilobytes. |
+| Fewer connections on a small worker | A stranger could then shut a port with a few hundred silent ones. |
+| Cut off the oldest at once | A burst of honest clients would cut each other off. |

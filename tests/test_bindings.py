@@ -247,7 +247,7 @@ def test_a_prepared_statement_in_a_block_is_described_by_its_own_definitions(clu
 
 def test_a_block_refuses_what_would_need_the_rows_of_its_own_relations(cluster):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS a")
-    reads = ["TABLE t", "EXPLAIN SELECT * FROM t", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t JOIN t u USING (a)"]
+    reads = ["SELECT * FROM t", "EXPLAIN SELECT * FROM t", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t JOIN t u USING (a)"]
     with cluster.connect() as connection:
         for statements in [["CREATE TABLE t AS VALUES (5)"], *(["CREATE TABLE t (a int)", read] for read in reads)]:
             with refused("0A000"):

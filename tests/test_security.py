@@ -285,6 +285,20 @@ def test_a_writer_cant_drop_a_sink_by_cascade(closed):
             writer.execute("CREATE VIEW w AS SELECT * FROM v; DROP MATERIALIZED VIEW v CASCADE")
 
 
+def test_a_writer_cant_drop_a_sink_by_cancelling_its_view(closed):
+    closed.sql("ALTER USER eve ROLE writer")
+    with Upstream() as receiver, connect(closed, "eve", "secret") as writer:
+        receiver.sql("CREATE TABLE copy (id bigint PRIMARY KEY)")
+        writer.execute("SET backfill_rate_limit = 0")
+        creating = in_background(writer.execute, "CREATE MATERIALIZED VIEW v AS SELECT id FROM t")
+        until(lambda: closed.sql("SELECT 1 FROM pg_matviews"), "the view is defined")
+        closed.sql(f"CREATE SINK out FROM v {receiver.source('copy')}")
+        writer.cancel()
+        with refused("40003", "cannot drop sink out"):
+            creating.result()
+        assert closed.sql("SELECT name FROM seamline.sinks") == [("out",)]
+
+
 @pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "open"])
 def test_nobody_logs_in_without_a_password_while_the_log_is_down(stack, launch, is_closed):
     """The second worker has had no client, and so has never looked for users."""
@@ -312,19 +326,21 @@ def frame(kind, flags, stream, payload):
     return len(payload).to_bytes(3, "big") + struct.pack("!BBI", kind, flags, stream) + payload
 
 
+HTTP2 = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"") + frame(4, 1, 0, b"")
+
+
 @pytest.mark.parametrize("way", ["unfinished_frames", "calls_at_the_gate"])
 def test_a_stranger_cant_fill_a_workers_memory_through_the_flight_port(stack, launch, way):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     log = stack.enter_context(etcd())
     cluster = launch(workers=1, memory="256MiB", meta=f"etcd://127.0.0.1:{log.port}/cluster")
     cluster.sql("CREATE USER seamline PASSWORD 'secret' ROLE admin")
-    greeting = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"") + frame(4, 1, 0, b"")
     call = lambda id: frame(1, 4, id, b"\x83\x86\x84") + frame(0, 0, id, bytes(16000)) * 4  # noqa: E731
     count, sent = (1200, frame(250, 0, 0, bytes(1 << 20))[:-1]) if way == "unfinished_frames" else (60, b"".join(map(call, range(1, 500, 2))))
 
     def flood(stranger):
         with contextlib.suppress(OSError):
-            stranger.sendall(greeting + sent)
+            stranger.sendall(HTTP2 + sent)
 
     # While the log is silent, each call waits for seconds to be refused.
     with within_memory(cluster.workers[0], 256), cluster.paused(log):
@@ -332,6 +348,43 @@ def test_a_stranger_cant_fill_a_workers_memory_through_the_flight_port(stack, la
         for flooding in [in_background(flood, stranger) for stranger in strangers]:
             flooding.result()
         time.sleep(0.5)
+
+
+GUESS = basic("seamline", "guess").encode()
+STARTUP = struct.pack("!I", 3 << 16) + b"".join(b"%x\0v\0" % number for number in range(1600)) + b"user\0x\0\0"
+#: A port, and what each connection to it sends. In HTTP/2, the byte `be` repeats the last header that was spelled out.
+BEFORE_A_LOGIN = {
+    "one_byte": ("sql", b"\0"),
+    "parameters": ("sql", struct.pack("!I", len(STARTUP) + 4) + STARTUP + message(b"p", bytes(9000))[:-1]),
+    "short_calls": (
+        "flight",
+        HTTP2
+        + frame(1, 4, 1, b"\x83\x86\x84\x57%c%s" % (len(GUESS), GUESS))
+        + b"".join(frame(1, 4, id, b"\x83\x86\x84\xbe") for id in range(3, 500, 2)),
+    ),
+    "repeated_headers": ("flight", HTTP2 + frame(1, 0, 1, b"\x83\x86\x84\x40\x01a\0" + b"\xbe" * 450) + frame(9, 4, 1, bytes(16000))[:-1]),
+}
+
+
+@pytest.mark.parametrize("way", BEFORE_A_LOGIN)
+def test_strangers_on_all_of_a_ports_connections_fill_no_memory_and_keep_nobody_out(stack, launch, monkeypatch, way):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    monkeypatch.setenv("PGPASSWORD", "secret")
+    cluster = launch(workers=1, memory="256MiB")
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY)", "CREATE USER seamline PASSWORD 'secret' ROLE admin")
+    (port, sent), [worker] = BEFORE_A_LOGIN[way], cluster.workers
+    with within_memory(worker, 256):
+        for _ in range(4900):
+            stranger = stack.enter_context(socket.create_connection(address(getattr(worker, port))))
+            stranger.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            stranger.sendall(sent)
+
+        def gets_in():
+            with contextlib.suppress(psycopg.OperationalError, flight.FlightUnavailableError, flight.FlightTimedOutError):
+                put(open_stream(flight.connect(worker.flight), (b"authorization", basic("seamline", "secret").encode())), 1)
+                return cluster.sql("SELECT id FROM t")
+
+        assert until(gets_in, "a user gets in") == [(1,)]
 
 
 def test_the_first_user_closes_an_open_cluster_for_good(launch, monkeypatch):

@@ -16,6 +16,7 @@ mod flight;
 mod gateway;
 mod guard;
 mod http;
+mod lobby;
 mod login;
 mod port;
 mod postgres;

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::counters::Connected;
+use crate::lobby::{Lobby, Visit};
 
 /// On each port. It is above the limit on SQL sessions, so that one too many of those can be told why.
 const MAX_CONNECTIONS: usize = 5000;
@@ -60,7 +61,12 @@ impl Port {
     }
 
     /// Runs `serve` for each connection, in a task that ends when this is dropped. `protocol` is its name in ALPN.
-    pub(crate) async fn serve<F>(self, protocol: &str, serve: impl Fn(Box<dyn Socket>, Tls) -> F) -> Infallible
+    pub(crate) async fn serve<F>(
+        self,
+        protocol: &str,
+        lobby: Lobby,
+        serve: impl Fn(Box<dyn Socket>, Tls, Visit) -> F + Clone + Send + 'static,
+    ) -> Infallible
     where
         F: Future + Send + 'static,
     {
@@ -76,8 +82,9 @@ impl Port {
             match accepted {
                 Ok(_) if connections.len() >= MAX_CONNECTIONS => {}
                 Ok(socket) => {
-                    let (serving, connected) = (serve(socket, tls.clone()), Connected::by(protocol));
-                    connections.spawn(serving.map(|_| drop(connected)));
+                    let (serve, tls, connected) = (serve.clone(), tls.clone(), Connected::by(protocol));
+                    let serving = lobby.host(socket, move |socket, visit| serve(Box::new(socket), tls, visit));
+                    connections.spawn(serving.map(|()| drop(connected)));
                 }
                 // A stranger, or too few file descriptors. Neither must fill the log.
                 Err(error) => {

@@ -46,6 +46,7 @@ use self::turnstile::Turnstile;
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::joined;
+use crate::lobby::{Lobby, Visit};
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 
 /// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
@@ -64,16 +65,16 @@ const PING_EVERY: Duration = Duration::from_secs(300);
 
 /// Takes producers' streams until dropped.
 pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
-    let budget = Budget::within(gateway.memory_bytes);
-    port.serve("h2", |socket, tls| serve(socket, tls, gateway.clone(), budget.clone())).await
+    let (budget, lobby) = (Budget::within(gateway.memory_bytes), Lobby::within(gateway.memory_bytes));
+    port.serve("h2", lobby, move |socket, tls, visit| serve(socket, tls, visit, gateway.clone(), budget.clone())).await
 }
 
 /// Every call passes the gate before any of its messages is read.
-async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, budget: Budget) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, gateway: Arc<Gateway>, budget: Budget) {
     let Ok(socket) = tls.secure(socket).await else { return };
     let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
     let ingest = TowerToHyperService::new(ingest);
-    let turnstile = Turnstile::default();
+    let turnstile = Turnstile::new(visit.clone());
     let service = service_fn(|mut call: hyper::Request<Incoming>| {
         let (gateway, budget, ingest, turn) = (gateway.clone(), budget.clone(), ingest.clone(), turnstile.enter());
         async move {
@@ -100,7 +101,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, budget:
         .serve_connection(TokioIo::new(turnstile.guard(socket)), service);
     tokio::select! {
         _ = connection => {}
-        Err(_) = timeout(LOGIN_TIMEOUT, turnstile.passed()) => {}
+        Err(_) = timeout(LOGIN_TIMEOUT, visit.ended()) => {}
     }
 }
 

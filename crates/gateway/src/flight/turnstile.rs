@@ -12,18 +12,20 @@ use std::task::{Context, Poll, ready};
 
 use futures::task::AtomicWaker;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio_util::sync::CancellationToken;
 
+use crate::lobby::Visit;
 use crate::port::Socket;
 
+/// The most that is read at once before a call has passed. A call can be as short as twelve bytes, and takes kilobytes.
+const READ_BYTES: usize = 128;
+
 /// The calls of one connection.
-#[derive(Clone, Default)]
 pub(super) struct Turnstile(Arc<State>);
 
-#[derive(Default)]
 struct State {
     waiting_calls: AtomicUsize,
-    passed: CancellationToken,
+    /// Ends when any call passes.
+    visit: Visit,
     reader: AtomicWaker,
 }
 
@@ -31,14 +33,13 @@ struct State {
 pub(super) struct Turn(Arc<State>);
 
 impl Turnstile {
+    pub fn new(visit: Visit) -> Self {
+        Self(Arc::new(State { waiting_calls: AtomicUsize::new(0), visit, reader: AtomicWaker::new() }))
+    }
+
     pub fn enter(&self) -> Turn {
         self.0.waiting_calls.fetch_add(1, SeqCst);
         Turn(self.0.clone())
-    }
-
-    /// Waits until any call has passed.
-    pub async fn passed(&self) {
-        self.0.passed.cancelled().await
     }
 
     pub fn guard(&self, socket: Box<dyn Socket>) -> impl Socket + use<> {
@@ -49,7 +50,7 @@ impl Turnstile {
 
 impl Turn {
     pub fn pass(self) {
-        self.0.passed.cancel();
+        self.0.visit.end();
     }
 }
 
@@ -68,18 +69,22 @@ struct Guarded<R> {
 
 impl<R: AsyncRead + Unpin> AsyncRead for Guarded<R> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if !self.state.passed.is_cancelled() {
-            self.state.reader.register(context.waker());
-            // Only once a read has to wait does HTTP/2 hand over the calls that have arrived.
-            if std::mem::take(&mut self.has_just_read) {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
-            }
-            if self.state.waiting_calls.load(SeqCst) > 0 {
-                return Poll::Pending;
-            }
+        if self.state.visit.has_ended() {
+            return Pin::new(&mut self.socket).poll_read(context, buffer);
         }
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        self.state.reader.register(context.waker());
+        // Only once a read has to wait does HTTP/2 hand over the calls that have arrived.
+        if std::mem::take(&mut self.has_just_read) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if self.state.waiting_calls.load(SeqCst) > 0 {
+            return Poll::Pending;
+        }
+        let mut piece = ReadBuf::new(buffer.initialize_unfilled_to(READ_BYTES.min(buffer.remaining())));
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut piece))?;
+        let read = piece.filled().len();
+        buffer.advance(read);
         self.has_just_read = true;
         Poll::Ready(Ok(()))
     }

@@ -22,7 +22,9 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use futures::future::BoxFuture;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use seamline_core::login::Login;
@@ -30,6 +32,7 @@ use seamline_core::{Error, Result, SqlState};
 use tokio::time::timeout;
 
 use crate::gateway::Gateway;
+use crate::lobby::{Lobby, Visit};
 use crate::port::Port;
 
 /// A probe or a scraper should hear "no" before its own patience ends.
@@ -65,7 +68,7 @@ pub async fn serve_http(port: Port, gateway: Arc<Gateway>, host: String) -> Infa
     for (path, kind, text) in FILES {
         routes = routes.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], text)));
     }
-    serve(port, routes.with_state(Arc::new(Site { gateway, host }))).await
+    serve(port, Lobby::within(gateway.memory_bytes), routes.with_state(Arc::new(Site { gateway, host }))).await
 }
 
 /// Serves a coordinator's. It is ready as soon as it is up, and sends all other requests to the worker whose HTTP
@@ -79,13 +82,17 @@ pub async fn serve_signpost(
         let worker = find_worker().await.map_err(refusal)?;
         Ok::<_, Refusal>(Redirect::temporary(&format!("{scheme}://{worker}/{}", uri.path().trim_start_matches('/'))))
     };
-    serve(port, Router::new().route("/ready", get(async || "ready\n")).fallback(redirect)).await
+    serve(port, Lobby::within(0), Router::new().route("/ready", get(async || "ready\n")).fallback(redirect)).await
 }
 
-async fn serve(port: Port, routes: Router) -> Infallible {
+async fn serve(port: Port, lobby: Lobby, routes: Router) -> Infallible {
     let service = TowerToHyperService::new(routes.route("/health", get(async || "ok\n")).layer(map_response(confine)));
-    port.serve("http/1.1", |socket, tls| {
+    port.serve("http/1.1", lobby, move |socket, tls, visit| {
         let service = service.clone();
+        let service = service_fn(move |mut request: hyper::Request<Incoming>| {
+            request.extensions_mut().insert(visit.clone());
+            service.call(request)
+        });
         async move {
             let socket = TokioIo::new(tls.secure(socket).await.ok()?);
             let mut http = http1::Builder::new();
@@ -133,7 +140,10 @@ struct Admitted(Login);
 impl FromRequestParts<Arc<Site>> for Admitted {
     type Rejection = Refusal;
 
-    async fn from_request_parts(Parts { headers, .. }: &mut Parts, site: &Arc<Site>) -> Result<Self, Refusal> {
+    async fn from_request_parts(
+        Parts { headers, extensions, .. }: &mut Parts,
+        site: &Arc<Site>,
+    ) -> Result<Self, Refusal> {
         let host = text(headers, header::HOST);
         let origin = text(headers, header::ORIGIN).split_once("://").map(|(_, authority)| authority);
         if headers.contains_key(header::ORIGIN) && origin != Some(host) {
@@ -145,7 +155,10 @@ impl FromRequestParts<Arc<Site>> for Admitted {
                     format!("a cluster without users answers only to an IP address, localhost or {}", site.host);
                 Err(refusal(SqlState::FORBIDDEN.error(message)))
             }
-            login => Ok(Self(login)),
+            login => {
+                extensions.get::<Visit>().expect("each request has its connection's").end();
+                Ok(Self(login))
+            }
         }
     }
 }

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use self::connection::Connection;
 use self::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
+use crate::lobby::{Lobby, Visit};
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 use crate::registry::Registry;
 use crate::session::{Notice, Settings, WARNING};
@@ -32,11 +33,12 @@ const OPEN: &str = "this cluster has no users, so anyone on its network is an ad
 
 /// Serves SQL clients until dropped, which closes their connections.
 pub async fn serve_sql(port: Port, gateway: Arc<Gateway>) -> Infallible {
-    let is_exposed = port.is_exposed;
-    port.serve("postgresql", |socket, tls| serve(socket, tls, is_exposed, gateway.clone())).await
+    let (is_exposed, lobby) = (port.is_exposed, Lobby::within(gateway.memory_bytes));
+    port.serve("postgresql", lobby, move |socket, tls, visit| serve(socket, tls, visit, is_exposed, gateway.clone()))
+        .await
 }
 
-async fn serve(socket: Box<dyn Socket>, tls: Tls, is_exposed: bool, gateway: Arc<Gateway>) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool, gateway: Arc<Gateway>) {
     let mut wire = Wire::new(socket);
     let served = async {
         let greeted = timeout(LOGIN_TIMEOUT, async {
@@ -46,15 +48,19 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, is_exposed: bool, gateway: Arc
         let (login, settings) = greeted.await.map_err(|_| Failure::Disconnected)??;
         let (gate, login) = (login.is_none().then_some(&gateway.gate), login.unwrap_or(Login::Anonymous));
         let registration = gateway.sessions.register(login.name())?;
+        visit.end();
         wire.welcome();
         wire.send(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret())));
         if is_exposed && matches!(login, Login::Anonymous) {
             wire.send_notice(Notice { severity: "WARNING", content: WARNING.error(OPEN) });
         }
+        let terminated = registration.terminated();
+        // Boxed, so that its state takes no memory before a login.
+        let serving = Box::pin(Connection::new(&mut wire, &gateway, login, settings, registration).serve(gate));
         tokio::select! {
             biased;
-            error = registration.terminated() => Err(Failure::Fatal(error)),
-            served = Connection::new(&mut wire, &gateway, login, settings, registration).serve(gate) => served,
+            error = terminated => Err(Failure::Fatal(error)),
+            served = serving => served,
         }
     };
     if let Err(Failure::Fatal(error) | Failure::Statement(error, _)) = served.await {

@@ -22,6 +22,7 @@ const MAX_SQL_BYTES: usize = 32 << 20;
 /// Of any other message, such as the parameters of a statement.
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 32 << 10;
+const LOGIN_READ_BYTES: usize = 1 << 10;
 /// Output is sent once there is this much, asked for or not.
 pub const FULL_BYTES: usize = 256 << 10;
 /// How long a client waits for an answer before its socket is watched. Until then, one that has sent its statements and
@@ -106,7 +107,7 @@ impl Wire {
     }
 
     async fn read(&mut self) -> Result<(), Failure> {
-        self.input.reserve(READ_BYTES);
+        self.input.reserve(if self.context.authentication_in_progress { LOGIN_READ_BYTES } else { READ_BYTES });
         if !self.ahead.is_empty() {
             self.input.unsplit(std::mem::take(&mut self.ahead));
         } else if !matches!(self.socket.read_buf(&mut self.input).await, Ok(1..)) {
