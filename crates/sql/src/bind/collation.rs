@@ -23,9 +23,10 @@ impl InC {
     fn has(&self, value: &Scalar) -> bool {
         match &value.node {
             _ if !value.ty.is_collatable() => false,
-            _ if value.ty == Type::Name => true,
             Node::Column(id) => self.0.contains(id),
-            Node::Literal(_) => false,
+            // A `name` is in `C`, unless it was made of other text.
+            Node::Literal(_) => value.ty == Type::Name,
+            Node::Call(_, of) if value.ty == Type::Name && !of.iter().any(|it| it.ty.is_collatable()) => true,
             // Only `collate` makes such a cast.
             Node::Call(Function::Cast, of) if of[0].ty == value.ty => true,
             Node::Call(_, operands) => operands.iter().any(|operand| self.has(operand)),
