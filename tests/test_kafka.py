@@ -1,17 +1,19 @@
 """Tables fed by Kafka topics."""
 
+import contextlib
 import datetime
 import json
 import os
 import re
 import signal
 import ssl
+import time
 from decimal import Decimal
 
 import pytest
 from confluent_kafka import Producer
 
-from harness import in_background, patiently, refused, until
+from harness import in_background, known_issue, patiently, refused, until
 from harness.kafka import Front, Mock, Tansu
 from harness.keys import Keys
 from harness.relay import Relay
@@ -189,6 +191,31 @@ def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, 
     assert cluster.sql("SELECT source_offset FROM t_rejected") == ([] if expected else [(1,)])
 
 
+def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):
+    """The padding ends a batch between the two. Its neighbours, which share half of its key, take their updates."""
+    cluster.sql(f"CREATE TABLE t (a text, b int, note text, n int, PRIMARY KEY (b, a)) {mock.source('t', format='debezium-json')}")
+    mock.send("t", [{"op": "c", "after": {"a": a, "b": b, "note": a}} for a in "xy" for b in range(10)])
+    await_offsets(cluster, {"t/0": 19})
+    cluster.kill()
+    padding = [{"op": "d", "before": {"a": "z", "b": 0}, "padding": " " * 800_000}] * 3
+    for b in range(10):
+        updates = [{"op": "u", "after": {"a": a, "b": b, "note": UNAVAILABLE, "n": 1}} for a in "xy"]
+        mock.send("t", [{"op": "d", "before": {"a": "x", "b": b}}, *padding, *updates])
+    cluster.start()
+    await_offsets(cluster, {"t/0": 79})
+    assert cluster.sql("SELECT a, note, sum(n) FROM t GROUP BY 1, 2") == [("y", "y", 10)]
+    assert cluster.value("SELECT count(*) FROM t_rejected") == 10
+
+
+@known_issue("a placeholder that Debezium was configured to spell otherwise is stored as a value")
+def test_a_placeholder_of_another_spelling_is_not_stored(cluster, mock):
+    """An update that really sets the column to that text is the very same message."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text) {mock.source('t', format='debezium-json')}")
+    mock.send("t", [{"op": "c", "after": {"id": 1, "note": "long"}}, {"op": "u", "after": {"id": 1, "note": "omitted"}}])
+    await_offsets(cluster, {"t/0": 1})
+    assert cluster.value("SELECT note FROM t") == "long"
+
+
 def test_a_number_means_the_same_date_in_a_key_as_in_a_value(cluster, mock):
     cluster.sql(f"CREATE TABLE t (day date PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
     mock.send("t", [(19723, {"day": 19723, "n": 1}), (b"2024-01-02", {"n": 2}), (200101, {"n": 3}), ("2020-01-01", None)])
@@ -304,10 +331,10 @@ def test_a_topic_that_is_made_anew_stops_its_table_though_the_broker_has_no_ids(
             assert offsets(cluster) == {"t/0": 2}
 
 
-@pytest.mark.parametrize("unseen", [False, True])
-def test_a_table_notices_that_its_broker_has_gone_back_in_time(cluster, tmp_path, unseen):
+@pytest.mark.parametrize("when", ["running", "down", "paused"])
+def test_a_table_notices_that_its_broker_has_gone_back_in_time(cluster, tmp_path, when):
     """Another broker plays the restored one: the relay gives its topic the same id. Its log has passed the old offset."""
-    with Relay() as relay, Tansu(tmp_path, relay) as restored:
+    with Relay() as relay, Tansu(tmp_path, relay) as restored, contextlib.ExitStack() as pause:
         restored.create("t", 1)
         restored.send("t", [{"n": 1}] + [{"n": 10}] * 5)
         restored_id = restored.id("t")
@@ -317,14 +344,38 @@ def test_a_table_notices_that_its_broker_has_gone_back_in_time(cluster, tmp_path
             first_id = first.id("t")
             cluster.sql(f"CREATE TABLE t (n int) {first.source('t')}")
             await_offsets(cluster, {"t/0": 2})
-            if unseen:
+            if when == "down":
                 cluster.kill()
+            elif when == "paused":
+                pause.enter_context(cluster.paused(*cluster.nodes))
+                # After a minute, librdkafka makes little of losing a connection.
+                time.sleep(62)
         relay.change = lambda data: data.replace(restored_id, first_id) if restored_id in data else data.replace(first_id, restored_id)
         relay.port = restored.port
-        if unseen:
+        pause.close()
+        if when == "down":
             cluster.start()
-        assert "no longer has the message" in patiently(await_state, cluster, "stopped")
+        state = "SELECT state FROM seamline.sources"
+        until(lambda: offsets(cluster) != {"t/0": 2} or patiently(cluster.value, state) == "stopped", "it has stopped or read on")
         assert offsets(cluster) == {"t/0": 2}
+        assert "no longer has the message" in patiently(await_state, cluster, "stopped")
+
+
+@known_issue("another history of a Kafka topic goes unnoticed, but for a new id, once the last offset that was read has been deleted")
+def test_a_table_notices_another_history_whose_first_messages_are_gone(cluster, mock):
+    mock.hide_ids()
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    mock.send("t", [{"n": 1}] * 3)
+    await_offsets(cluster, {"t/0": 2})
+    cluster.kill()
+    mock.delete("t")
+    for _ in range(6):
+        mock.send("t", [{"n": 10}])
+    mock.trim("t", 3)
+    cluster.start()
+    state = "SELECT state FROM seamline.sources"
+    until(lambda: offsets(cluster) != {"t/0": 2} or patiently(cluster.value, state) == "stopped", "it has stopped or read on")
+    assert offsets(cluster) == {"t/0": 2}
 
 
 def test_partitions_are_followed_to_new_leaders(cluster, mock):

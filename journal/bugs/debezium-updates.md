@@ -6,5 +6,7 @@
   remedy (`kafka/omitted.rs`). A change of key deletes the old row, and both halves are rejected together.
 - **Also checked.** The placeholder as bytes, in arrays of text, numbers or UUIDs, and in a map. In a `c` event, as Debezium sends for a new
   key, it is rejected.
-- **Cost.** A lookup for each such update. A placeholder that Debezium was configured to spell otherwise is still an ordinary value.
-- **Tests.** `test_a_debezium_update_is_applied_or_rejected`.
+- **Cost.** A lookup for each such update, whose batch first waits for the ones before it to commit. A placeholder that Debezium was configured to spell otherwise is still an ordinary value:
+  the message is the same as that of an update to that text, so nothing can tell them apart.
+- **Tests.** `test_a_debezium_update_is_applied_or_rejected`,
+  `test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed`.

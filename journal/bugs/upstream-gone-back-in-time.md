@@ -8,8 +8,10 @@
   start, and a table whose witness differs, or whose offset is beyond the log's end, is copied again. A Kafka table fetches its last message
   again before it reads on, also after any lost connection, and after each batch where there are no ids; it stops if that differs.
 - **Also checked.** A copy's offset has no transaction yet, so it is bound to the server's start. The slot doesn't move until all witnesses
-  are checked. An ordinary crash upstream, which sets the slot back, costs no copy. A last message that retention or compaction has removed
-  proves nothing, and the table goes on.
+  are checked. librdkafka logs a connection that it loses after a minute's pause, or to a timeout, only when it debugs, so it always does.
+  An ordinary crash upstream, which sets the slot back, costs no copy. A last message that retention or compaction has removed
+  proves nothing, and the table goes on. That can't be mended: the broker then answers alike in both histories, and to stop in doubt would
+  stop every quiet topic's table at a restart.
 - **Cost.** The table of offsets has a fourth column. A session is sent the log from the slot's start. A Kafka table pauses for a second
   when a broker's connection is lost, and on brokers before 2.8 has a second client and one more fetch for each batch.
 - **Tests.** `test_a_table_notices_that_upstream_has_gone_back_in_time`, `test_a_restart_of_upstream_has_no_table_copied_again`,

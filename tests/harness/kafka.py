@@ -63,6 +63,19 @@ class Mock(Broker):
         """Moves a partition to the broker 1, 2 or 3."""
         assert self._call("mock_partition_set_leader", ctypes.c_int, self.cluster, topic.encode(), partition, broker) == 0
 
+    def hide_ids(self):
+        """Offers no version of `Fetch` or `Metadata` that has topics' ids, as before Kafka 2.8."""
+        for request, last in {1: 11, 3: 9}.items():
+            assert self._call("mock_set_apiversion", ctypes.c_int, self.cluster, request, 0, last) == 0
+
+    def delete(self, topic):
+        assert self._call("mock_topic_delete", ctypes.c_int, self.cluster, topic.encode()) == 0
+        self.producer = Producer(self.settings)
+
+    def trim(self, topic, offset):
+        """Deletes the first partition's messages before this offset."""
+        assert self._call("mock_partition_delete_records", ctypes.c_int, self.cluster, topic.encode(), 0, ctypes.c_int64(offset)) == 0
+
     @staticmethod
     def _call(name, returns, *arguments):
         """Python's client has librdkafka, but no way to steer its mock."""

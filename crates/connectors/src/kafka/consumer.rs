@@ -69,8 +69,9 @@ struct Complaints {
 impl ClientContext for Complaints {
     fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
         tracing::debug!("librdkafka: {message}");
-        // Only its log tells of a connection that it has quietly made anew.
-        if facility == "FAIL" && message.contains("in state UP") && !message.contains("GroupCoordinator") {
+        // Only its debug log tells of every connection that it makes anew. It destroys those to the bootstrap addresses itself.
+        let is_needed = !message.contains("GroupCoordinator") && !message.contains("(_DESTROY");
+        if facility == "FAIL" && message.contains("in state UP") && is_needed {
             self.has_lost_broker.store(true, Ordering::Relaxed);
         }
     }
@@ -87,7 +88,7 @@ impl ConsumerContext for Complaints {}
 type Client = BaseConsumer<Complaints>;
 
 fn connect(config: &mut ClientConfig) -> Result<Client> {
-    config.set_log_level(RDKafkaLogLevel::Info).create_with_context(Complaints::default()).map_err(
+    config.set("debug", "broker").set_log_level(RDKafkaLogLevel::Debug).create_with_context(Complaints::default()).map_err(
         |error| match error {
             // Printed whole, it would quote the value.
             KafkaError::ClientConfig(_, _, property, _) => DOWN.error(format!("librdkafka refuses the {property}")),
@@ -137,7 +138,11 @@ impl Consumer {
             Ok(survey) => return Ok(survey.partitions.into_iter().map_while(start).filter(|it| it.1 > 0).collect()),
             Err(error) => error,
         };
-        while self.client.poll(BATCH_TIME).is_some() && self.client.context().last.lock().is_none() {}
+        // A poll also returns for each line of the log.
+        let began = Instant::now();
+        while self.client.context().last.lock().is_none() && began.elapsed() < WATCH_EVERY / 4 {
+            drop(self.client.poll(BATCH_TIME));
+        }
         Err(self.client.context().last.lock().take().map_or(error, |complaint| DOWN.error(complaint)))
     }
 

@@ -27,11 +27,8 @@ pub type Incomplete = BTreeMap<usize, Reject>;
 /// Adds to `batch` the rejects of those that replace no row. `key` has the indices of the table's key.
 pub async fn account_for(job: &Job, key: &[usize], batch: &mut Batch, mut incomplete: Incomplete) -> Result<()> {
     let Some(Write::Replay(replay)) = batch.writes.first() else { return Ok(()) };
-    let mut unwritten = find_unwritten(&*job.inlet.snapshot().await?, key, &replay.put, &incomplete).await?;
-    if !unwritten.is_empty() {
-        // Their insertions may not have been committed yet.
-        unwritten = find_unwritten(&*job.settled().await?, key, &replay.put, &incomplete).await?;
-    }
+    // Earlier batches may have inserted or deleted their rows.
+    let unwritten = find_unwritten(&*job.settled().await?, key, &replay.put, &incomplete).await?;
     let mut rejects = Vec::from_iter(unwritten.iter().filter_map(|row| incomplete.remove(row)));
     batch.writes.extend(write_rejects(replay.put.table, &mut rejects));
     Ok(())
