@@ -101,9 +101,9 @@ A partition that is *created* has all its rows in the log, and one that is *atta
 difference is that `ATTACH` updates the rows of all its columns in `pg_attribute`, but not that of `ctid`. Dropping last month's partition costs a
 second copy, since nothing here says which rows were its. Evaluating the partition's bound on the stored rows would avoid reading upstream; not built.
 
-A partition, unlike a published table, can be made unlogged for a while. That leaves a new file and nothing else, just as `VACUUM FULL` does, so any
-rewritten partition costs a second copy. Publishing each partition would make PostgreSQL refuse `SET UNLOGGED`, and so break upstream's bulk loads. A `TRUNCATE`
-can be told apart, by the numbers of its files.
+A partition, unlike a published table, can be made unlogged for a while. That leaves a new file and a new TOAST table, as any rewrite by `ALTER TABLE` does, so
+those cost a second copy. `VACUUM FULL` and `CLUSTER` keep the TOAST table, and cost one only if there is none. Publishing each partition would make PostgreSQL refuse `SET UNLOGGED`, and so break upstream's bulk loads. A `TRUNCATE`
+can be told apart, by the numbers of its files. It makes up for rows that the log lacks, but only from then on, so no batch ends between a check that finds one and the log's end at that time.
 
 ## A wider integer
 

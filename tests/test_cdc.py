@@ -4,10 +4,12 @@ import contextlib
 import datetime
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -396,6 +398,19 @@ def test_a_stream_that_falls_silent_is_opened_anew(cluster, upstream):
         relay.drops = lambda connection, data, is_request: not is_request and connection.opened < cut and data[:1] == b"d"
         upstream.sql("INSERT INTO t VALUES (1)")
         agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_the_connections_of_a_waiting_copy_are_probed(cluster, upstream):
+    """Or else one that the network has forgotten would wait for good. Linux lists a socket's timer, with 2 for keepalive."""
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    mirror(cluster, upstream, "other", "id int PRIMARY KEY")
+    with upstream.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO t VALUES (1)")
+        cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t')}")
+        waiting = "SELECT client_port FROM pg_stat_activity WHERE wait_event = 'transactionid'"
+        [[port]] = until(lambda: upstream.sql(waiting), "the copy waits for the open transaction")
+        socket = rf":{port:04X} \w+:{upstream.port:04X} 01 \S+ 02:"
+        until(lambda: re.search(socket, Path("/proc/net/tcp").read_text()), "its connection is probed")
 
 
 def test_a_lock_on_a_table_that_has_stopped_holds_up_no_other(cluster, upstream):

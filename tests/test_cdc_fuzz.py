@@ -126,8 +126,14 @@ class Run:
             transactions[2:2] = ddl
         for transaction in transactions:
             self.apply(table, transaction)
+            table.may_recopy |= transaction.startswith("VACUUM") and self.has_partition_without_toast(table)
             if is_watched:
                 self.check_on_the_way(table)
+
+    def has_partition_without_toast(self, table):
+        """After `VACUUM FULL`, nothing else would show that it hasn't been unlogged."""
+        query = "SELECT FROM pg_partition_tree(%s) JOIN pg_class ON oid = relid WHERE isleaf AND level > 0 AND reltoastrelid = 0"
+        return self.theirs.execute(query, [table.name]).rowcount > 0
 
     def check_on_the_way(self, table):
         """What is read must be a state that upstream has had, and none from before the table's offset."""

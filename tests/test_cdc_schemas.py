@@ -8,13 +8,14 @@ from contextlib import closing, suppress
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, Upstream, in_background, patiently, refused, until
+from harness import PATIENCE_S, Upstream, in_background, known_issue, patiently, refused, until
 from harness.following import agree, await_error, catch_up
 from harness.relay import Bandwidth, Relay
 from test_subscribe import Subscriber
 
 #: Too large and too random to be stored inline, so the log omits it from an update that keeps it.
 TOASTED = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 300) i)"
+UNLOGGED = "ALTER TABLE low SET UNLOGGED; {}; ALTER TABLE low SET LOGGED".format
 
 
 @pytest.fixture
@@ -311,6 +312,77 @@ def test_rows_loaded_into_a_partition_while_it_was_unlogged_arrive(cluster, upst
     agree(cluster, upstream, "SELECT * FROM t")
 
 
+@pytest.mark.parametrize("rewrite", ["VACUUM FULL t", "CLUSTER low USING low_pkey"])
+def test_a_partition_with_a_toast_table_is_vacuumed_without_a_second_copy(cluster, upstream, rewrite):
+    """That table shows whether it has also been unlogged."""
+    upstream.sql(
+        "CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id)",
+        "CREATE TABLE low PARTITION OF t DEFAULT; INSERT INTO t VALUES (1)",
+    )
+    follow(cluster, upstream, "t")
+    for copies, load in enumerate(["INSERT INTO t VALUES (2)", UNLOGGED("INSERT INTO t VALUES (3)")]):
+        with cluster.paused(*cluster.workers):
+            upstream.sql(load, rewrite)
+        agree(cluster, upstream, "SELECT * FROM t")
+        assert bool(cluster.logged("has been copied again")) == bool(copies)
+
+
+@pytest.mark.parametrize(
+    "load, unload",
+    [
+        pytest.param(UNLOGGED("INSERT INTO t VALUES (2)"), "TRUNCATE t", id="unlogged"),
+        pytest.param(
+            "CREATE TABLE high (id int PRIMARY KEY); INSERT INTO high VALUES (200); ALTER TABLE t ATTACH PARTITION high DEFAULT",
+            "DROP TABLE high",
+            id="attached",
+            marks=known_issue("a partition that comes and goes between two checks is missing from the epochs in between", strict=False),
+        ),
+    ],
+)
+def test_no_epoch_of_a_backlog_lacks_rows_that_were_removed_later(cluster, upstream, load, unload):
+    """`t` has a row whenever `other` has some, which are enough for several epochs."""
+    upstream.sql(
+        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE other (id serial PRIMARY KEY, note text)",
+        "CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100)",
+    )
+    follow(cluster, upstream, "t", "other")
+    cluster.kill()
+    filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, 1000)"
+    upstream.sql(load, *[filler] * 60, f"DELETE FROM other; {unload}", "INSERT INTO t VALUES (3)")
+    cluster.start()
+
+    def has_ended():
+        with suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            [(last, others)] = patiently(cluster.sql, "SELECT (SELECT max(id) FROM t), (SELECT count(*) FROM other)")
+            assert last or not others
+            return last == 3
+
+    until(has_ended, "the backlog has been read")
+
+
+@pytest.mark.parametrize("ddl", ["DROP TABLE low", "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'"])
+def test_an_offset_does_not_pass_ddl_that_is_logged_but_not_yet_visible(cluster, upstream, ddl):
+    """Its commit waits for a standby, which draws out a moment that every commit has."""
+    upstream.settings += ["--synchronous_standby_names=absent", "--synchronous_commit=local"]
+    upstream.sql(
+        "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY, m mood) PARTITION BY RANGE (id)",
+        "CREATE TABLE low PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 'sad')",
+    )
+    upstream.crash()
+    upstream.start()
+    follow(cluster, upstream, "t")
+    commit = in_background(upstream.sql, "SET synchronous_commit = on", ddl)
+    [[pid]] = until(lambda: upstream.sql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"), "it is logged")
+    time.sleep(1)
+    with cluster.paused(*cluster.workers):
+        upstream.sql(f"SELECT pg_cancel_backend({pid})")
+        commit.result()
+        [[now]] = upstream.sql("SELECT pg_current_wal_lsn() - '0/0'")
+    if patiently(cluster.value, "SELECT last_offset FROM seamline.source_offsets") >= now:
+        assert cluster.logged("is copied again")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
 SWAP_LABELS = "; ".join(f"ALTER TYPE mood RENAME VALUE '{old}' TO '{new}'" for old, new in ["xz", "yx", "zy"])
 SWAP_COLUMNS = "ALTER TABLE t RENAME n TO spare; ALTER TABLE t RENAME {0} TO n; ALTER TABLE t RENAME spare TO {0}".format
 
@@ -457,6 +529,7 @@ def test_text_that_is_made_of_other_types_sorts_as_upstream_does_or_not_at_all(c
     agree(cluster, upstream, *(use.format(t=t, x=x) for use in uses for t in sortable for x in sortable[t]))
     agree(cluster, upstream, "SELECT m::text, count(DISTINCT doc ->> 'n') FROM t WHERE doc ->> 'n' LIKE '_' GROUP BY 1")
     unsortable = [("t", "(doc ->> 'n')"), ("t", "m::text"), ("t", '(c COLLATE "default")'), ("v", "made"), ("plain", "made")]
+    unsortable += [("t", "m::text::name::text")]
     for query in ["SELECT id FROM t ORDER BY doc", *(use.format(t=t, x=x) for use in uses for t, x in unsortable)]:
         with refused("0A000", "default collation"):
             cluster.sql(query)

@@ -225,8 +225,8 @@ class Table:
             self.columns[short[0]] = wider = Kind(self.random.choice(["varchar(50)", "text"]), [*WORDS, "'no longer short'"])
             return f"ALTER TABLE {name} ALTER {short[0]} TYPE {wider.name}"
         ddl = self.random.choice(choices)
-        # A partition that has been rewritten can't be told from one that has been unlogged.
-        self.may_recopy |= self.is_partitioned and any(word in ddl for word in ["random()", "STORED", "unused TYPE", "VACUUM"])
+        # A partition that `ALTER TABLE` has rewritten can't be told from one that has also been unlogged.
+        self.may_recopy |= self.is_partitioned and any(word in ddl for word in ["random()", "STORED", "unused TYPE"])
         return ddl
 
     def harmful_ddl(self):

@@ -88,13 +88,15 @@ impl ConsumerContext for Complaints {}
 type Client = BaseConsumer<Complaints>;
 
 fn connect(config: &mut ClientConfig) -> Result<Client> {
-    config.set("debug", "broker").set_log_level(RDKafkaLogLevel::Debug).create_with_context(Complaints::default()).map_err(
-        |error| match error {
+    config
+        .set("debug", "broker")
+        .set_log_level(RDKafkaLogLevel::Debug)
+        .create_with_context(Complaints::default())
+        .map_err(|error| match error {
             // Printed whole, it would quote the value.
             KafkaError::ClientConfig(_, _, property, _) => DOWN.error(format!("librdkafka refuses the {property}")),
             error => DOWN.error(error),
-        },
-    )
+        })
 }
 
 pub struct Consumer {

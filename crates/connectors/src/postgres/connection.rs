@@ -15,6 +15,7 @@ use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, Scr
 use postgres_protocol::message::backend::{self, Header};
 use postgres_protocol::message::frontend;
 use seamline_core::{Error, Result, SqlState};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -28,6 +29,9 @@ const READ_BYTES: usize = 256 << 10;
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 const MICROS_BEFORE_2000: i64 = 946_684_800_000_000;
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
+/// A copy may wait for hours, so no timeout tells it that its connection is lost. These probes do, in under a minute.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5)).with_retries(6);
 
 /// It is not among the [`SETTINGS`], which would replace the user's own path as the session's default.
 const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
@@ -90,6 +94,7 @@ impl Connection {
         let unreachable = |error| DOWN.error(format!("can't connect to {host}:{port}: {error}"));
         let mut socket = TcpStream::connect((host.as_str(), port)).await.map_err(unreachable)?;
         socket.set_nodelay(true).map_err(broken)?;
+        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).map_err(broken)?;
         if database.tls.iter().any(|tls| *tls != Tls::Disable) {
             let mut request = BytesMut::new();
             frontend::ssl_request(&mut request);

@@ -100,11 +100,13 @@ impl Follow<'_, '_> {
         let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
         let row_sizes = self.job.inlet.row_sizes();
         let (mut silence, mut has_heard, mut was_idle) = (pin!(sleep(SILENCE)), false, false);
+        // The log up to this place is admitted at once, like one transaction.
+        let mut held_until = None;
         loop {
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
                 level.notify_one();
             }
-            let may_cut = !log.in_transaction() && log.has_moved();
+            let may_cut = !log.in_transaction() && log.has_moved() && held_until.is_none_or(|it| it <= log.position());
             let is_due = may_cut && (!spool.is_empty() || log.bytes() >= BATCH_BYTES);
             tokio::select! {
                 biased;
@@ -140,6 +142,11 @@ impl Follow<'_, '_> {
             let misfits = self.validate(&mut log).await?;
             if !misfits.is_empty() {
                 return Ok(misfits);
+            }
+            // Only once for a batch, or else frequent truncations could keep it from ending.
+            if let (None, Some(from)) = (held_until.take(), log.whole_from()) {
+                held_until = Some(from.min(within(PATIENCE, self.validator.lock().await.keeper().flush()).await?));
+                continue;
             }
             let last = log.cut()?;
             spool.prepare(&last).await?;

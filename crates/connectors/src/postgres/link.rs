@@ -33,6 +33,8 @@ pub struct Link {
     enums: BTreeMap<String, u32>,
     /// The names at earlier checks, oldest first, each with the end of the log when others were seen.
     earlier: Vec<(Lsn, Names)>,
+    /// A place behind the last truncation that may have covered up a time without a log. No offset should fall short of it.
+    pub whole_from: Lsn,
 }
 
 impl Link {
@@ -78,8 +80,8 @@ impl Link {
             _ => None,
         });
         let key = key.iter().map(|&index| table.columns[index].name.clone()).collect();
-        let link =
-            Self { shape: shape.with_columns(columns), key, in_c, casts, enums: enums.collect(), earlier: Vec::new() };
+        let (own, enums) = (shape.with_columns(columns), enums.collect());
+        let link = Self { shape: own, key, in_c, casts, enums, earlier: Vec::new(), whole_from: 0 };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
                 non-ASCII text; with the option collation = 'C' they treat it as the C collation does";
@@ -128,7 +130,7 @@ impl Link {
         });
         let shape = now.with_columns(columns.collect::<Result<_, _>>()?);
         self.check_key(now.needs_no_key() && self.key.is_empty(), &now.key)?;
-        self.check_collations(Self { shape, earlier: Vec::new(), ..self.clone() })
+        self.check_collations(Self { shape, earlier: Vec::new(), whole_from: 0, ..self.clone() })
     }
 
     /// The link for a table that its user wants copied again from `shape`, whose columns are found anew by their names.
@@ -167,10 +169,7 @@ impl Link {
         if let Some((_, member)) = then.members.iter().find(|(oid, _)| !now.members.contains_key(oid)) {
             return Err(format!("{} was detached from {name}, or dropped", member.name));
         }
-        // A partition may be unlogged for a while. The only trace of that is a rewrite, which looks like any other.
-        let first_file = |oid| then.members.get(&oid).map_or(oid, |member| member.file);
-        let rewritten = now.leaves().find(|&(oid, leaf)| leaf.file != first_file(oid) && !leaf.was_truncated);
-        if let Some((_, leaf)) = rewritten.filter(|_| now.is_partitioned()) {
+        if let Some(leaf) = now.perhaps_unlogged_since(then).find(|leaf| !leaf.was_truncated) {
             return Err(format!("{} was rewritten, and may have been unlogged", leaf.name));
         }
         // A new partition's first file is not known.
@@ -202,7 +201,8 @@ impl Link {
         let names = Names::of(&self.shape);
         let replaced = (names != Names::of(&next.shape)).then_some((log_end, names));
         let earlier = self.earlier.iter().filter(|(until, _)| *until > log_start).cloned().chain(replaced);
-        Self { earlier: earlier.collect(), ..next }
+        let is_covered_up = next.shape.perhaps_unlogged_since(&self.shape).next().is_some();
+        Self { earlier: earlier.collect(), whole_from: if is_covered_up { log_end } else { self.whole_from }, ..next }
     }
 
     /// The names at the last check before a row was logged, unless they are still the same.

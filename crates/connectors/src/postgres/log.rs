@@ -63,6 +63,8 @@ pub struct Log {
 pub struct Evidence {
     /// The ids of the transactions.
     pub transactions: Vec<u32>,
+    /// The offset that they would give the tables.
+    pub end: Option<Lsn>,
     /// What each table has taken their rows to mean, with the first place at which it has.
     pub uses: BTreeMap<(RelationId, Use), Lsn>,
 }
@@ -132,6 +134,11 @@ impl Log {
 
     pub fn in_transaction(&self) -> bool {
         self.transaction.is_some()
+    }
+
+    /// A place ahead, if the log may lack rows until then. See [`Link::whole_from`].
+    pub fn whole_from(&self) -> Option<Lsn> {
+        self.followers.iter().map(|follower| follower.link.whole_from).max().filter(|&from| from > self.position)
     }
 
     /// Whether there is anything to cut.
@@ -235,7 +242,7 @@ impl Log {
     /// About the transactions that have been taken since the last call.
     pub fn take_evidence(&mut self) -> Evidence {
         self.followers.iter_mut().for_each(|follower| follower.noted.clear());
-        take(&mut self.evidence)
+        Evidence { end: (!self.in_transaction()).then_some(self.position), ..take(&mut self.evidence) }
     }
 
     /// All that has been taken since the last call. Inside a transaction it has no offsets, and must not commit alone.

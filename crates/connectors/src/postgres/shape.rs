@@ -48,6 +48,8 @@ pub struct Member {
     identity: char,
     /// `pg_class.relfilenode`, which changes when it is rewritten or truncated. It is 0 if it is partitioned.
     pub file: u32,
+    /// The OID of its TOAST table. A rewrite by `ALTER TABLE` changes it, but `VACUUM FULL`, `CLUSTER` and `TRUNCATE` don't.
+    toast: Option<u32>,
     /// Whether that file is known to have come from a `TRUNCATE`, and not from a rewrite.
     pub was_truncated: bool,
     /// Its own [`Shape::layout`], if that differs.
@@ -114,6 +116,15 @@ impl Shape {
     /// The members that hold its rows.
     pub fn leaves(&self) -> impl Iterator<Item = (u32, &Member)> {
         self.members.iter().map(|(&oid, member)| (oid, member)).filter(|(_, member)| member.file != 0)
+    }
+
+    /// The partitions that may have been unlogged for a while. The only trace of that is a rewrite by `ALTER TABLE`.
+    pub fn perhaps_unlogged_since(&self, then: &Self) -> impl Iterator<Item = &Member> {
+        let is_suspect = |(oid, leaf): &(u32, &Member)| match then.members.get(oid) {
+            Some(before) => leaf.file != before.file && (leaf.toast.is_none() || leaf.toast != before.toast),
+            None => leaf.file != *oid,
+        };
+        self.leaves().filter(|_| self.is_partitioned()).filter(is_suspect).map(|(_, leaf)| leaf)
     }
 
     /// The names of the columns in a member's rows in the log.

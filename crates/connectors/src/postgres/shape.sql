@@ -25,6 +25,7 @@ SELECT json_build_object(
             'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
             'identity', relreplident,
             'file', relfilenode::int8,
+            'toast', nullif(reltoastrelid::int8, 0),
             -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
             'was_truncated', EXISTS (
                 SELECT FROM pg_class part WHERE part.relfilenode::int8 = m.relfilenode::int8 + 1

@@ -85,6 +85,12 @@ impl Keeper {
         Ok(self.connection.query(&busy).await?.is_empty())
     }
 
+    /// The end of the log, which the slot's reader will soon pass: a transaction with an id has its commit flushed.
+    pub async fn flush(&mut self) -> Result<Lsn> {
+        let ends = self.connection.column("SELECT pg_current_wal_insert_lsn(), txid_current()").await?;
+        wire::lsn(ends.first().ok_or_else(violation)?)
+    }
+
     pub async fn remove(&mut self) -> Result<()> {
         let (literal, identifier) = (&self.literal, &self.identifier);
         let slot =

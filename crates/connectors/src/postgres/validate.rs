@@ -4,19 +4,22 @@
 //!
 //! So a table never takes an offset beyond DDL that has changed its rows behind the log's back. A check costs one small
 //! prepared query, for a digest of the catalog rows that matter; the shapes are read only when that has changed.
+//!
+//! A transaction that has only DDL isn't sent, so the log may pass its commit unnoticed, a moment before it is visible. That
+//! misleads whoever waits for a table to reach the log's end. So there, a check first waits for DDL that may be committing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::{RelationId, Result};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
 use super::shape::Shape;
 use super::slot::{self, Keeper};
-use super::wire::violation;
+use super::wire::{Lsn, violation};
 use crate::job::Job;
 use crate::vault::plain;
 
@@ -24,6 +27,17 @@ use crate::vault::plain;
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause before asking again whether a transaction is visible. Its commit reaches the log a moment before it is.
 const VISIBILITY_POLL: Duration = Duration::from_millis(2);
+/// How long DDL may be at work without writing to the log, before it is taken not to have been committing.
+const COMMIT_TIME: Duration = Duration::from_secs(2);
+
+/// If the log ends at `$3`: a row for each transaction that may be committing DDL on the relations `$1` or the types `$2`, with
+/// whether it is known to have. What another user's backend is doing may be hidden.
+const PREPARE_COMMITTING: &str = "PREPARE committing(oid[], oid[], numeric) AS
+    SELECT (SELECT wait_event = 'SyncRep' FROM pg_stat_activity WHERE pid = locks.pid) FROM pg_locks locks
+    WHERE pg_current_wal_flush_lsn() - '0/0' <= $3 GROUP BY virtualtransaction, pid
+    HAVING bool_and(granted) AND bool_or(locktype = 'transactionid')
+        AND bool_or((relation = ANY($1) OR objid = ANY($2)) AND mode !~ '^(AccessShare|Row)')
+        AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = locks.pid AND state LIKE 'idle in%')";
 
 /// A snapshot, and a digest of the catalog rows about the relations `$1` and the types `$2`.
 const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
@@ -54,7 +68,7 @@ impl<'a> Validator<'a> {
         slot: &'a str,
         links: BTreeMap<RelationId, Link>,
     ) -> Result<Self> {
-        within(TIMEOUT, keeper.connection().query(PREPARE_DIGEST)).await?;
+        within(TIMEOUT, keeper.connection().query(&format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}"))).await?;
         Ok(Self { job, keeper, slot, links, valid_digest: None })
     }
 
@@ -69,6 +83,9 @@ impl<'a> Validator<'a> {
 
     /// Returns the tables that must not take the transactions that `evidence` is of, nor any later ones.
     pub async fn check(&mut self, evidence: &Evidence) -> Result<Vec<Misfit>> {
+        if let Some(end) = evidence.end {
+            within(TIMEOUT, self.await_ddl(end)).await?;
+        }
         let digest = within(TIMEOUT, self.digest_after(&evidence.transactions)).await?;
         if self.valid_digest.as_ref() != Some(&digest) {
             let shapes = within(TIMEOUT, self.keeper.published()).await?;
@@ -86,12 +103,27 @@ impl<'a> Validator<'a> {
         Ok(BTreeMap::from_iter(misread).into_iter().map(|(table, reason)| Misfit::recopy(table, reason)).collect())
     }
 
-    /// The digest in a snapshot that sees all of these transactions.
-    async fn digest_after(&mut self, transactions: &[u32]) -> Result<String> {
+    /// The relations and the types that the links depend on, as two arguments.
+    fn objects(&self) -> String {
         let columns = || self.links.values().flat_map(|link| &link.shape.columns);
         let tables = self.links.values().flat_map(|link| link.shape.members.keys());
         let relations = array(tables.chain(columns().flat_map(|column| &column.part_relations)));
-        let query = format!("EXECUTE digest({relations}, {})", array(columns().flat_map(|it| &it.part_types)));
+        format!("{relations}, {}", array(columns().flat_map(|it| &it.part_types)))
+    }
+
+    /// Waits while the log ends at `end`, and may have the commit of DDL that isn't visible yet.
+    async fn await_ddl(&mut self, end: Lsn) -> Result<()> {
+        let (query, began) = (format!("EXECUTE committing({}, {end})", self.objects()), Instant::now());
+        let is_awaited = |has_committed: &String| has_committed == "t" || began.elapsed() < COMMIT_TIME;
+        while self.keeper.connection().column(&query).await?.iter().any(is_awaited) {
+            sleep(VISIBILITY_POLL.max(began.elapsed() / 10)).await;
+        }
+        Ok(())
+    }
+
+    /// The digest in a snapshot that sees all of these transactions.
+    async fn digest_after(&mut self, transactions: &[u32]) -> Result<String> {
+        let query = format!("EXECUTE digest({})", self.objects());
         loop {
             let row = self.keeper.connection().query(&query).await?.pop().ok_or_else(violation)?;
             let [snapshot, digest] = <[String; 2]>::try_from(row).map_err(|_| violation())?;
