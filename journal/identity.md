@@ -52,8 +52,9 @@ not a store that has lost everything.
 | **a new leader skips as many epochs as microseconds have passed since the last commit** | chosen: no abandoned history can have come that far |
 
 The lineage then refuses the skipped numbers. This rests on the clock only to keep the numbers apart, and a wrong one makes a collision
-unlikely instead of impossible. Whatever we store ourselves has the timeline too, and needs no clock. **Left out:** two clusters that were
-created apart both count from 1, so a bare epoch can't tell them apart.
+unlikely instead of impossible. Whatever we store ourselves has the timeline too, and needs no clock. Two clusters that were
+created apart have no last commit in common, so each starts at random, below 2^29. That keeps a young cluster's epochs to nine digits, and leaves a
+chance of about one in 500,000 that another's epoch is among a thousand retained ones.
 
 ## Every link and stored position
 
@@ -69,7 +70,7 @@ created apart both count from 1, so a bare epoch can't tell them apart.
 | a node and its log | a worker with an old copy of the log could join | refused while that is behind the mirror |
 | a coordinator's log and store | the latest entry must be in the store | sound; now also before each entry |
 | `rebuild-log` and the log | compared numbers | the same cluster, an ancestor of the store's last commit, and standing still |
-| `rebuild-log` and a live leader | watched for commits | also for a pulse; and one that was paused is fenced |
+| `rebuild-log` and a live leader | watched for commits | also for a pulse; and one that was paused is [fenced](bugs/two-logs-after-a-rebuild.md) |
 | `backup` and the store | any commit with that number | also with that time |
 | `backup`, `restore` and their destinations | took an object's name for its contents; any URL for a folder | go by checksums; refuse other URLs |
 | `--dir` of `backup` and `status` | a copied `cluster.json` led to the original | refused |
@@ -79,6 +80,5 @@ created apart both count from 1, so a bare epoch can't tell them apart.
 | the caches | by object name | sound: every hit is by checksum too |
 | a request to cancel | has a random key | sound |
 
-A leader that sleeps between its look at the store and the copy of its entry is not fenced by a rebuild of its log elsewhere. That would
-take a second look in each commit. Clients' connections and uploads to a bucket are left to TLS, and to S3's signature of the body. A clone of a running machine, memory
+Clients' connections and uploads to a bucket are left to TLS, and to S3's signature of the body. A clone of a running machine, memory
 and all, has its original's incarnation, and can't be told from it.

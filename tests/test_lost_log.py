@@ -6,15 +6,18 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
+import time
 import urllib.request
 
 import psycopg
 import pytest
 
-from harness import Cluster, patiently, refused, until
+from harness import Cluster, in_background, patiently, refused, seamline, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.processes import is_running
+from harness.relay import Relay
 
 
 def rebuild_log(cluster, **flags):
@@ -125,6 +128,63 @@ def test_a_leader_that_slept_while_its_log_was_rebuilt_elsewhere_commits_nothing
     cluster.flags["meta"] = tmp_path / "second"
     cluster.start()
     assert cluster.value("SELECT sum(n) FROM t") == 1
+
+
+@pytest.mark.parametrize("entry", ["commit", "claim"])
+def test_a_coordinator_that_slept_over_the_copy_of_an_entry_is_fenced_by_a_rebuild_elsewhere(entry):
+    """It has already looked at the store, and found all in order."""
+    with Bucket() as bucket, Cluster(workers=1, **bucket.flags()) as cluster:
+        cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+        second, leader = cluster.flags["meta"] + "-2", cluster.leader()
+        held, is_held, is_rebuilt = {}, threading.Event(), threading.Event()
+
+        def hold_one_copy(method, path):
+            if method == "PUT" and "/commits/" in path and held.setdefault("path", path) == path:
+                is_held.set()
+                is_rebuilt.wait()
+
+        if entry == "claim":
+            cluster.stop(leader, signal.SIGKILL)
+            bucket.delay = hold_one_copy
+            leader.pid = cluster.spawn_node(leader.argv, leader.name).pid
+        else:
+            cluster.nodes.remove(leader)
+            bucket.delay = hold_one_copy
+        until(is_held.is_set, "the coordinator copies an entry")
+        with cluster.paused(leader):
+            rebuild = rebuild_log(cluster, meta=second)
+            last = etcd(bucket, "range")["kvs"]
+            is_rebuilt.set()
+        assert rebuild.returncode == 0, rebuild.stderr
+        until(
+            lambda: not is_running(leader.pid, cluster.folder) or etcd(bucket, "range")["kvs"] != last,
+            "the coordinator has given up, or gone on",
+        )
+        assert etcd(bucket, "range")["kvs"] == last, "both logs go on from one store"
+
+        cluster.kill()
+        cluster.flags["meta"] = second
+        cluster.start()
+        assert cluster.value("SELECT sum(n) FROM t") == 1
+
+
+def test_a_rebuild_elsewhere_gives_up_if_the_old_leader_wakes_meanwhile():
+    with Bucket() as bucket, Cluster(workers=1, **bucket.flags()) as cluster, Relay(bucket.port) as relay:
+        cluster.sql("CREATE TABLE t (n int)")
+        second, leader = cluster.flags["meta"] + "-2", cluster.leader()
+        is_held, has_committed = threading.Event(), threading.Event()
+        relay.delay = lambda method, _: method == "PUT" and (is_held.set() or has_committed.wait())
+        flags = ["--store", cluster.flags["store"], "--meta", second]
+        environment = cluster.environment | {"AWS_ENDPOINT": relay.endpoint}
+        with cluster.paused(leader):
+            time.sleep(1)  # What it had sent arrives, and so isn't taken for a sign of life.
+            rebuild = in_background(lambda: seamline("rebuild-log", *flags, env=environment))
+            until(is_held.is_set, "the rebuild has chosen its commit")
+        patiently(cluster.sql, "FLUSH")
+        cluster.sql("INSERT INTO t VALUES (1)")
+        has_committed.set()
+        assert "has written to this store meanwhile" in rebuild.result().stderr
+        cluster.sql("INSERT INTO t VALUES (2)")
 
 
 @pytest.mark.parametrize("other_is", ["running", "down", "a copy"])

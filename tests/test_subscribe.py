@@ -178,6 +178,20 @@ def test_a_subscriber_cannot_resume_in_a_restored_cluster_from_an_epoch_after_th
     assert early.catch_up(restored) == {(1, 30): 1, (2, 5): 1, (5, 5): 1}
 
 
+def test_a_subscriber_cannot_resume_in_another_cluster(launch):
+    """As when a cluster is thrown away and made again. Other subscribers have the new one retain its changes."""
+    subscribers = [Subscriber("t"), Subscriber("t")]
+    old, new = clusters = [launch(workers=1) for _ in subscribers]
+    for n, (cluster, subscriber) in enumerate(zip(clusters, subscribers)):
+        cluster.sql(TABLE, f"INSERT INTO t VALUES (1, 1, {n})")
+        subscriber.catch_up(cluster)
+    old.pass_commits(100)
+    subscribers[0].catch_up(old)
+    new.pass_commits(300)
+    with pytest.raises((psycopg.errors.InvalidParameterValue, psycopg.errors.SnapshotTooOld)):
+        subscribers[0].catch_up(new)
+
+
 def test_a_long_history_is_kept_whole_and_costs_later_commits_little(cluster):
     count, early, late = 1100, Subscriber("t"), Subscriber("t")
     early.catch_up(cluster)

@@ -11,4 +11,5 @@
 - **Cost.** A backup reads the latest one's manifests, and what an interrupted one has left. A store that was put back may need a new
   destination.
 - **Tests.** `test_a_backup_that_succeeds_after_the_machine_went_back_to_a_snapshot_can_be_restored`,
-  `test_a_backup_to_an_unknown_kind_of_url_is_refused`, `test_a_backup_is_of_the_cluster_that_was_named`.
+  `test_a_backup_to_an_unknown_kind_of_url_is_refused`, `test_a_backup_is_of_the_cluster_that_was_named`,
+  `no_commit_is_backed_up_for_another_of_the_same_number`.

@@ -146,7 +146,7 @@ pub struct Start {
     pub ownership: Ownership,
     /// What it starts from, unless the cluster is new.
     pub commit: Option<Commit>,
-    /// How many epochs are left unused after that commit's. See [`seamline_core::epochs_to_skip`].
+    /// How many epochs are left unused after that commit's, or before the first. See [`seamline_core::epochs_to_skip`].
     pub skipped_epochs: u64,
     /// Whether an epoch has lately met damaged rows. Writes are then checked before they are admitted.
     pub suspects_damage: bool,

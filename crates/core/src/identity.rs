@@ -6,7 +6,7 @@
 //! > A [`Position`] counts only at the commits whose [`Lineage`] contains it.
 //!
 //! Clients know a commit by its epoch alone. For their sake a timeline also [skips epochs](epochs_to_skip), so that two
-//! histories don't give the same number to different commits.
+//! histories don't give the same number to different commits; and a new cluster [starts at random](ClusterId::epochs_to_skip).
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -22,6 +22,9 @@ const MAX_TIMELINES: usize = 256;
 
 /// Skips are counted modulo this many microseconds, about nine years, so that no wrong clock can use up the epochs.
 const SKIP_MODULUS: u128 = 1 << 48;
+
+/// A new cluster's first epoch is below this, and so has nine digits at most.
+const FIRST_EPOCHS: u64 = 1 << 29;
 
 /// Drawn at random when a cluster is created or restored. A copy of its files has the same, and is told by its timelines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,13 @@ pub struct Position {
 pub struct Lineage {
     /// Oldest first, each with the epochs from its first commit to its last in this history.
     timelines: Vec<(Timeline, RangeInclusive<Epoch>)>,
+}
+
+impl ClusterId {
+    /// How many epochs a new cluster leaves unused, so that its own are unlikely to be any other's.
+    pub fn epochs_to_skip(self) -> u64 {
+        self.0 % FIRST_EPOCHS
+    }
 }
 
 impl Lineage {

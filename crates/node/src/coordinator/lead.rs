@@ -41,7 +41,8 @@ impl Coordinator {
         let settings = Settings { partitions: entry.partition_count, ..self.settings.clone() };
         let leader = Leader::new(self.introduction(), settings, entry.generation, entry.commit.clone(), catalog);
         let (timeline, now) = (entry.timeline, (self.environment.clock)());
-        let leader = leader.skipping(entry.commit.as_ref().map_or(0, |last| epochs_to_skip(last.barrier_at, now)));
+        let skipped = entry.commit.as_ref().map(|last| epochs_to_skip(last.barrier_at, now));
+        let leader = leader.skipping(skipped.unwrap_or(entry.cluster.epochs_to_skip()));
         let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
@@ -118,6 +119,7 @@ impl Coordinator {
             if !self.is_in_store(&entry, &stored).await {
                 return;
             }
+            let last = entry.clone();
             entry.number += 1;
             let mut commit = None;
             match record {
@@ -132,6 +134,10 @@ impl Coordinator {
             while let Err(error) = self.mirror.copy(&entry).await {
                 tracing::warn!("entry {} can't commit yet: {error}", entry.number);
                 sleep(RETRY_AFTER).await;
+            }
+            // The log may have been rebuilt elsewhere since the first look.
+            if !self.is_in_store(&last, &[]).await {
+                return;
             }
             if !self.environment.log.append(&entry).await {
                 return;

@@ -114,18 +114,17 @@ impl Coordinator {
         if !is_vacant {
             return Ok(None);
         }
-        let is_mirrored = async |entry: Option<Entry>| match entry {
-            Some(entry) if !self.mirror.has_copy(&entry).await? => {
+        let is_mirrored = async || match &latest {
+            Some(entry) if !self.mirror.has_copy(entry).await? => {
                 let reason = "the store doesn't have the commit log's latest entry: check --store and --meta";
                 Err(SqlState::INVALID_ARGUMENT.error(reason))
             }
             _ => Ok(()),
         };
-        let is_mirrored = is_mirrored(latest.clone());
         // An incarnation is random, so these are too.
         let timeline =
             Timeline(leader.address.incarnation.0.wrapping_add(self.claim_count.fetch_add(1, Ordering::Relaxed)));
-        let entry = match latest {
+        let entry = match latest.clone() {
             Some(last) => Entry {
                 number: last.number + 1,
                 generation: Generation(last.generation.0 + 1),
@@ -145,13 +144,14 @@ impl Coordinator {
         };
         let mut catalogs = Catalogs::default();
         let layers = entry.commit.as_ref().map_or(&[][..], |commit| &commit.catalog);
-        if let Err(error) = futures::try_join!(is_mirrored, catalogs.read(&self.bucket, layers)) {
+        if let Err(error) = futures::try_join!(is_mirrored(), catalogs.read(&self.bucket, layers)) {
             // The leader may be alive after all, and have collected them.
             let has_moved_on = log.latest().await?.is_some_and(|latest| latest.number >= entry.number);
             return if has_moved_on { Ok(None) } else { Err(error) };
         }
         futures::try_join!(self.mirror.copy(&entry), self.bucket.label(entry.cluster))?;
-        if !log.append(&entry).await {
+        // The log may have been rebuilt elsewhere since the first look. The next attempt says so.
+        if is_mirrored().await.is_err() || !log.append(&entry).await {
             return Ok(None);
         }
         self.bucket.bind(entry.cluster)?;

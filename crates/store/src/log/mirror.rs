@@ -12,6 +12,10 @@
 //! Appending somebody else's commit is safe: its objects were stored before it was copied, and no client is told that a
 //! commit has failed until the log has taken another entry in its place. The bucket still decides nothing.
 //!
+//! A rebuild may be into another log, while a coordinator of the old one only sleeps. So a coordinator copies its entry, *then*
+//! looks for the copy of the one before, and only then appends; and a rebuild deletes the earlier copies, *then* looks for
+//! new ones, and only then appends. Whatever their timing, at least one sees what the other has done, and gives up.
+//!
 //! The bucket also shows who shares it. Its contents can't, as a copy of it has the same. So a node writes a *proof* that
 //! no copy can have yet, for the leader to find; and a leader that commits nothing writes a *pulse*, for a rebuild to see.
 
@@ -215,13 +219,22 @@ impl Mirror {
         let used = objects.iter().map(|object| object.generation).fold(newest.generation, Generation::max);
         let entry = Entry { number: highest + 1, generation: Generation(used.0 + 1), ..newest };
         self.copy(&entry).await?;
+        self.fence(&entry).await?;
         if !self.log.append_after(last, &entry).await {
             return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
         }
-        // A leader of the lost log may only have been paused or cut off. It commits nothing without its last entry's copy.
-        let older = self.files().await?.into_iter().filter(|(number, _)| *number < entry.number);
-        self.delete_all(FOLDER, older.map(|(_, name)| name).collect()).await?;
         Ok(Rebuilt { before, after: Some(entry) })
+    }
+
+    /// Makes sure that nothing but the `rebuilt` entry can follow the earlier ones, in any log.
+    async fn fence(&self, rebuilt: &Entry) -> Result<()> {
+        let older = self.files().await?.into_iter().filter(|(number, _)| *number < rebuilt.number);
+        self.delete_all(FOLDER, older.map(|(_, name)| name).collect()).await?;
+        if self.newest_files().await?.1 != [file_name(rebuilt.number, &encode(rebuilt))] {
+            let reason = "a coordinator has written to this store meanwhile: stop it, and run this again";
+            return Err(SqlState::UNAVAILABLE.error(reason));
+        }
+        Ok(())
     }
 
     async fn delete_all(&self, folder: &str, names: Vec<String>) -> Result<()> {

@@ -173,6 +173,16 @@ async fn a_log_that_lacks_only_its_last_commit_gets_it_from_the_mirror() {
 }
 
 #[tokio::test]
+async fn no_commit_is_backed_up_for_another_of_the_same_number() {
+    let bucket = crate::Bucket::new(Arc::new(object_store::memory::InMemory::new()));
+    Mirror::new(CommitLog::in_memory(), bucket.clone()).copy(&committing(5, 5)).await.unwrap();
+    let later = SystemTime::UNIX_EPOCH + std::time::Duration::from_micros(1);
+    let refusal = crate::backup::back_up(&bucket, Epoch(5), later, &bucket).await.unwrap_err();
+    assert!(refusal.message.contains("is it this cluster's?"), "{refusal}");
+    assert_eq!(Mirror::copy_of(&bucket, Epoch(5), SystemTime::UNIX_EPOCH).await, Ok(committing(5, 5)));
+}
+
+#[tokio::test]
 async fn no_log_of_another_cluster_or_history_is_rebuilt() {
     let mut forked = committing(3, 3);
     let commit = forked.commit.as_mut().unwrap();
