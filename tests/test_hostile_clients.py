@@ -165,15 +165,17 @@ def test_parsing_stops_at_a_timeout(cluster):
     await_idle(cluster)
 
 
-@known_issue("idle blocks can hold all of a worker's memory for statements", strict=False)
-def test_idle_blocks_dont_keep_other_statements_out(cluster):
+WITHOUT_TIMEOUT = known_issue("idle blocks without a timeout can hold all of a worker's memory for statements")
+
+
+@pytest.mark.parametrize("idle_timeout", ["1s", pytest.param("0", marks=WITHOUT_TIMEOUT)])
+def test_idle_blocks_dont_keep_other_statements_out(cluster, idle_timeout):
     """Two blocks have inserted 70 MB, which is all that a worker lets statements claim."""
     cluster.sql("CREATE TABLE t (note text)")
     for rows in (40000, 30000):
         idle = cluster.clients.enter_context(contextlib.closing(cluster.connect()))
-        outcome(idle, "SET idle_in_transaction_session_timeout = '1s'")
-        idle.execute("BEGIN")
-        outcome(idle, f"INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, {rows})")
+        idle.execute(f"SET idle_in_transaction_session_timeout = '{idle_timeout}'")
+        outcome(idle, f"BEGIN; INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, {rows})")
     time.sleep(2)
     reading = in_background(cluster.value, f"SELECT 1 IN ({listed('{}', 30000)})")
     with contextlib.suppress(TimeoutError):

@@ -1,12 +1,15 @@
 """A write does what it says: any error but 40003 means that nothing happened, and all that is accepted is honoured."""
 
+import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from harness import in_background, outcome, until
+from harness import in_background, known_issue, outcome, until
+from test_hostile_clients import bare_socket, message
 
 
 @pytest.fixture
@@ -51,13 +54,46 @@ def test_serial_numbers_give_way_to_keys_that_have_yet_to_commit(cluster, hand_w
     by_serial = "INSERT INTO t (kind, what) SELECT 'a', 'serial' FROM generate_series(1, 20) RETURNING id"
     with cluster.commits_held():
         by_hand = in_background(lambda: cluster.sql("INSERT INTO t SELECT 'a', generate_series(2, 50), 'hand'", worker=hand_worker))
-        time.sleep(1)
+        until(lambda: cluster.sql("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'INSERT%hand%'"), "the insert has begun")
+        time.sleep(2)
         numbered = [in_background(cluster.sql, by_serial) for _ in range(4)]
         time.sleep(1)
     by_hand.result()
     returned = sorted(row.id for rows in numbered for row in rows.result())
     assert cluster.sql("SELECT * FROM counts ORDER BY 1") == [("hand", 49), ("serial", 81)]
     assert [row.id for row in cluster.sql("SELECT id FROM t WHERE what = 'serial' ORDER BY 1")] == [1, *returned]
+
+
+def test_numbered_rows_that_are_spilled_give_way_too(launch):
+    """Both writes are too large for an epoch to hold, and only their last keys collide."""
+    cluster = launch(workers=2, memory="256MiB")
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, what text, pad text)", "INSERT INTO t (what) VALUES ('first')")
+    cluster.sql("CREATE MATERIALIZED VIEW counts AS SELECT what, count(*) FROM t GROUP BY what")
+    by_hand = "INSERT INTO t SELECT generate_series(20001, 40000), 'hand', repeat('x', 1000)"
+    by_serial = "INSERT INTO t (what, pad) SELECT 'serial', repeat('x', 1000) FROM generate_series(1, 20000)"
+    with cluster.connect() as connection:
+        assert not commits(connection, by_serial, lambda: cluster.sql(by_hand, worker=1))
+    assert cluster.sql("SELECT * FROM counts ORDER BY 1") == [("first", 1), ("hand", 20000)]
+
+
+def test_inserters_on_all_workers_are_never_refused_and_share_no_number(cluster):
+    """Not even while the numbers are restarted, though a restart may come between any two of a statement's steps."""
+    cluster.sql("CREATE TABLE keyed (id serial PRIMARY KEY)", "CREATE TABLE restarted (id serial, v int)")
+
+    def insert(client):
+        with cluster.connect(client % 2) as connection:
+            for size in [1, 700, 1, 1500] * 2:
+                connection.execute(f"INSERT INTO restarted (v) SELECT generate_series(1, {size})")
+                yield from connection.execute(f"INSERT INTO keyed VALUES {', '.join(['(DEFAULT)'] * size)} RETURNING id")
+
+    inserters = [in_background(list, insert(client)) for client in range(6)]
+    for _ in range(5):
+        cluster.sql("TRUNCATE restarted RESTART IDENTITY")
+        cluster.pass_commits(5)
+        assert cluster.value("SELECT count(*) - count(DISTINCT id) FROM restarted") == 0
+    returned = sorted(row for inserter in inserters for row in inserter.result())
+    assert cluster.sql("SELECT id FROM keyed ORDER BY 1") == returned
+    assert cluster.value("SELECT count(*) - count(DISTINCT id) FROM restarted") == 0
 
 
 def test_a_block_of_numbered_rows_outlasts_changes_of_its_columns(cluster):
@@ -160,6 +196,12 @@ def test_no_clause_is_dropped(oracle):
         "CREATE TABLE bad (id int AUTO_INCREMENT)",
         "COPY t TO STDOUT (NULL)",
         "ALTER TABLE IF EXISTS missing RESET (retention)",
+        "DELETE FROM t AND",
+        "DELETE FROM t AS WHERE",
+        "DELETE FROM t 'id = 1'",
+        "INSERT INTO t VALUES (5) WHERE id > 0",
+        "CREATE TABLE local (id int)",
+        "INSERT INTO local VALUES (5)",
         "UPDATE ONLY t SET v = 3 WHERE id = 1",
         "DELETE FROM ONLY t WHERE id = 2",
         "SELECT * FROM t",
@@ -188,6 +230,11 @@ MERGE INTO t USING date ON true WHEN MATCHED THEN DELETE; WITH w AS (DELETE FROM
 WITH w AS (SELECT 5) INSERT INTO t SELECT * FROM w; INSERT INTO t VALUES (5) ON CONFLICT DO NOTHING RETURNING id
 UPDATE t SET id = DEFAULT; UPDATE t AS x (v, id) SET v = 5; DELETE FROM t WHERE CURRENT OF c; DELETE FROM t WITH ORDINALITY
 INSERT INTO t OVERRIDING USER VALUE VALUES (5); SELECT 1 INTO twin
+INSERT INTO t TABLE t; INSERT INTO public.t TABLE public.t LIMIT 0; INSERT INTO t (id) TABLE t; SELECT * FROM (TABLE t) x
+INSERT INTO t (VALUES (5), (6)) ORDER BY 1; INSERT INTO t (WITH w AS (SELECT 5) SELECT * FROM w)
+INSERT INTO t VALUES (5) ON CONFLICT (id) WHERE id > 0 DO NOTHING; INSERT INTO t VALUES (5) ON CONFLICT ((id)) DO NOTHING
+UPDATE t SET a[1] = 5; UPDATE t SET v = 5, a[1:2] = '{}'; INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET a[1] = 5
+CREATE TABLE twin (s text COMPRESSION pglz); CREATE TABLE twin (id int PRIMARY KEY USING INDEX TABLESPACE pg_default)
 CREATE TABLE twin (id int UNIQUE); CREATE TABLE twin (id int, UNIQUE (id)); CREATE TABLE twin (id int CHECK (id > 0))
 CREATE TABLE twin (id int REFERENCES t); CREATE TABLE twin (id int, FOREIGN KEY (id) REFERENCES t); ALTER TABLE t ADD UNIQUE (v)
 CREATE TABLE twin (id int, n int GENERATED ALWAYS AS (id) STORED); CREATE TABLE twin (id int GENERATED ALWAYS AS IDENTITY)
@@ -249,10 +296,12 @@ def test_a_serializable_statement_is_isolated_or_refused(cluster):
 
 def test_the_mode_of_a_transaction_is_honoured_or_refused(oracle):
     oracle.run("CREATE TABLE t (id int)")
+    mode = "SELECT current_setting('transaction_isolation'), current_setting('Transaction_Read_Only')"
     script = [
         *["BEGIN", "INSERT INTO t VALUES (1)", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "COMMIT"],
         *["BEGIN", "BEGIN READ ONLY", "INSERT INTO t VALUES (2)", "COMMIT"],
         *["BEGIN", "SAVEPOINT s", "SET TRANSACTION READ ONLY", "SELECT 1", "ROLLBACK TO s", "INSERT INTO t VALUES (3)", "COMMIT"],
+        *[mode, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", mode, "COMMIT"],
         *["BEGIN ISOLATION LEVEL SERIALIZABLE", "SHOW transaction_isolation", "DISCARD ALL", "COMMIT", "SELECT * FROM t"],
     ]
 
@@ -261,6 +310,71 @@ def test_the_mode_of_a_transaction_is_honoured_or_refused(oracle):
 
     with oracle.cluster.connect() as ours:
         assert seen(ours) == seen(oracle.postgres)
+
+
+def test_rolling_back_to_a_savepoint_closes_the_cursors_declared_since(oracle):
+    script = [
+        *["DECLARE held CURSOR WITH HOLD FOR SELECT 1", "BEGIN", "SAVEPOINT gone", "DECLARE earlier CURSOR FOR SELECT 2"],
+        *["RELEASE gone", "SAVEPOINT s", "SAVEPOINT inside", "DECLARE later CURSOR WITH HOLD FOR SELECT 3", "RELEASE inside"],
+        *["ROLLBACK TO s", "FETCH held", "FETCH earlier", "FETCH later", "ROLLBACK TO s", "DECLARE later CURSOR FOR SELECT 4"],
+        *["FETCH later", "COMMIT"],
+    ]
+    with oracle.cluster.connect() as ours:
+        for statement in script:
+            assert outcome(ours, statement) == outcome(oracle.postgres, statement), statement
+
+
+def answers(bare):
+    """The kind and the body of each message, up to the end of a request or of the connection."""
+    with bare.makefile("rb") as stream:
+        while (kind := stream.read(1)) not in (b"", b"Z"):
+            yield kind, stream.read(struct.unpack("!I", stream.read(4))[0] - 4)
+        stream.read(5)
+
+
+def test_a_portal_returns_no_rows_of_a_write_that_has_been_rolled_back(cluster):
+    cluster.sql("CREATE TABLE t (id int)")
+    one_row = message(b"E", b"p\0" + struct.pack("!i", 1)) + message(b"S")
+    with cluster.connect() as connection, bare_socket(connection) as bare:
+        connection.execute("BEGIN; SAVEPOINT s")
+        bare.sendall(message(b"P", b"\0INSERT INTO t VALUES (1), (2) RETURNING id\0\0\0") + message(b"B", b"p" + bytes(8)) + one_row)
+        assert [kind for kind, _ in answers(bare)] == [b"1", b"2", b"D", b"s"]
+        connection.execute("ROLLBACK TO s")
+        bare.sendall(one_row)
+        [(kind, body)] = answers(bare)
+        assert kind == b"E" and b"C34000" in body
+
+
+def started_with(cluster, query="SELECT 1", **parameters):
+    """The body of the last message of each kind, for a connection with just these parameters and then a query."""
+    address = psycopg.conninfo.conninfo_to_dict(cluster.workers[0].sql)
+    startup = b"".join(f"{name}\0{value}\0".encode() for name, value in {"user": "seamline", **parameters}.items()) + b"\0"
+    with socket.create_connection((address["host"], address["port"]), timeout=60) as bare:
+        bare.sendall(message(b"", struct.pack("!I", 3 << 16) + startup))
+        greeting = dict(answers(bare))
+        if b"E" in greeting:
+            return greeting
+        bare.sendall(message(b"Q", query.encode() + b"\0"))
+        return greeting | dict(answers(bare))
+
+
+AS_JDBC_SENDS = {"client_encoding": "UTF8", "DateStyle": "ISO", "TimeZone": "America/New_York"}
+
+
+def test_a_zone_or_an_encoding_that_a_client_starts_with_is_honoured_or_refused(cluster):
+    """But JDBC sends its machine's zone unasked, so that is let in with a warning."""
+    for asked in [{"TimeZone": "Asia/Tokyo"}, {"timezone": "Asia/Tokyo"}, {"client_encoding": "LATIN1"}]:
+        assert b"C0A000" in started_with(cluster, **asked).get(b"E", b""), asked
+    for asked in [{"TimeZone": "Etc/UTC"}, {"client_encoding": "'utf-8'"}, {"client_encoding": "SQL_ASCII"}, AS_JDBC_SENDS | {"TimeZone": "GMT"}]:
+        assert started_with(cluster, **asked).keys() & {b"D", b"E", b"N"} == {b"D"}, asked
+    jdbc = started_with(cluster, "SHOW TimeZone", **AS_JDBC_SENDS)
+    assert jdbc[b"D"].endswith(b"UTC") and b"America/New_York" in jdbc[b"N"]
+
+
+@known_issue("a JDBC client's times without an offset are taken as UTC, where PostgreSQL takes them in the zone of its machine")
+def test_the_zone_that_jdbc_sends_is_honoured(cluster):
+    query = "SELECT timestamptz '2024-01-01 12:00' = timestamptz '2024-01-01 17:00+00'"
+    assert started_with(cluster, query, **AS_JDBC_SENDS)[b"D"].endswith(b"t")
 
 
 def test_a_time_zone_that_is_asked_for_in_the_options_is_honoured_or_refused(cluster):

@@ -2,8 +2,8 @@
 
 - **Showed as.** A time zone in a connection's `options` was dropped, and times were stored as other ones than were meant.
 - **Cause.** Refusals were swallowed at the start of a connection, and several settings took any value.
-- **Fix.** Each is honoured or refused, wherever it is given. Only the `TimeZone` and `client_encoding` that drivers send unasked are passed over,
-  and the values in force are reported back.
+- **Fix.** Each is honoured or refused, wherever it is given. Only the `TimeZone` that JDBC sends unasked is passed over, with a warning,
+  and UTC is reported back. That driver is known by the `DateStyle` that it always sends too.
 - **Also checked.** Every setting:
 
   | setting | found | now |
@@ -15,9 +15,12 @@
   | `client_min_messages = error` | warnings were sent | honoured |
   | `transaction_timeout` over 10 minutes | ignored | `0A000` |
   | `work_mem`, `transaction_read_only` and others of PostgreSQL's | `42704` | `0A000` |
+  | `transaction_isolation`, `transaction_read_only` | `42704` in `current_setting` | as `SHOW` gives them |
   | `synchronous_commit` | took any text | checked; every level holds |
   | `lock_timeout`, `jit`, `row_security`, `check_function_bodies` | there is nothing for them to concern | the same |
   | Seamline's own, `search_path`, `statement_timeout`, `application_name`, `default_transaction_read_only` | honoured | the same |
 
-- **Cost.** Those refusals. A connection with another zone in `PGTZ`, or another order in `PGDATESTYLE`, is refused.
-- **Tests.** `test_writes.py`: `a_time_zone_that_is_asked_for_...`, `a_block_that_is_left_idle_...`, `what_is_not_built_is_refused_as_such`.
+- **Cost.** Those refusals. A connection that starts with another zone, order of dates or encoding is refused: psql in a terminal that isn't
+  UTF-8 needs `PGCLIENTENCODING=UTF8`.
+- **Tests.** `test_writes.py`: `a_time_zone_that_is_asked_for_...`, `a_zone_or_an_encoding_that_a_client_starts_with_...`,
+  `a_block_that_is_left_idle_...`, `what_is_not_built_is_refused_as_such`.

@@ -14,7 +14,7 @@ use pgwire::messages::response::{GssEncResponse, SslResponse};
 use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
 use seamline_core::login::Login;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Error, Result, SqlState};
 use tokio::time::timeout;
 
 use self::connection::Connection;
@@ -45,7 +45,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool
             let startup = greet(&mut wire, &tls, &gateway.sessions).await?;
             Ok::<_, Failure>((log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?))
         });
-        let (login, settings) = greeted.await.map_err(|_| Failure::Disconnected)??;
+        let (login, (settings, warning)) = greeted.await.map_err(|_| Failure::Disconnected)??;
         let (gate, login) = (login.is_none().then_some(&gateway.gate), login.unwrap_or(Login::Anonymous));
         let registration = gateway.sessions.register(login.name())?;
         visit.end();
@@ -53,6 +53,9 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool
         wire.send(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret())));
         if is_exposed && matches!(login, Login::Anonymous) {
             wire.send_notice(Notice { severity: "WARNING", content: WARNING.error(OPEN) });
+        }
+        if let Some(content) = warning {
+            wire.send_notice(Notice { severity: "WARNING", content });
         }
         let terminated = registration.terminated();
         // Boxed, so that its state takes no memory before a login.
@@ -120,20 +123,29 @@ async fn log_in(wire: &mut Wire, gateway: &Gateway, startup: &Startup) -> Result
     }
 }
 
-fn settings_of(startup: &Startup) -> Result<Settings> {
-    let mut asked = Vec::new();
+/// The settings that a client asks for, and a warning if its driver has asked for one that it doesn't get.
+fn settings_of(startup: &Startup) -> Result<(Settings, Option<Error>)> {
+    let (mut asked, mut warning) = (Vec::new(), None);
+    // JDBC always sends this, and with it its machine's zone, which no option turns off. It then goes by the reported one.
+    let is_jdbc = startup.parameters.get("DateStyle").is_some_and(|style| style == "ISO");
     for (name, value) in &startup.parameters {
         match name.as_str() {
             "options" => asked.extend(options(value)?),
             "user" | "database" => {}
-            // Drivers send their machine's unasked, in this spelling, and then go by what is reported.
-            "TimeZone" | "client_encoding" => {}
+            "TimeZone" if is_jdbc => {
+                let is_honoured = Settings::default().set(name, Some(value), false).is_ok();
+                warning = (!is_honoured).then(|| WARNING.error(format!("the session's time zone is UTC, not {value}")));
+            }
+            // This asks for no conversion, and psql sends it in the C locale.
+            "client_encoding" if value.eq_ignore_ascii_case("sql_ascii") => {}
+            // Drivers spell it with quotes, dashes or underscores, which PostgreSQL skips.
+            "client_encoding" => asked.push((name.clone(), value.replace(|c: char| !c.is_alphanumeric(), ""))),
             _ if name.starts_with("_pq_.") => {}
             _ => asked.push((name.clone(), value.clone())),
         }
     }
     let user = startup.parameters.get("user").map_or("seamline", String::as_str);
-    Settings::initial(user, asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))
+    Ok((Settings::initial(user, asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))?, warning))
 }
 
 /// Reads `-c name=value --name=value ...`, in which a backslash makes a space part of a word.

@@ -8,6 +8,7 @@ use seamline_core::user::Role;
 use seamline_core::{Result, SqlState, ipc};
 use seamline_sql::{Control, Field, Type};
 
+use super::settings::on_or_off;
 use super::{Block, Interrupt, Response, Rows, Session};
 
 impl Session {
@@ -41,7 +42,10 @@ impl Session {
                 self.transaction().save(name, settings);
             }
             Control::Release(ref name) => self.transaction().release(name)?,
-            Control::RollbackTo(ref name) => self.settings = self.transaction().roll_back_to(name)?,
+            Control::RollbackTo(ref name) => {
+                self.settings = self.transaction().roll_back_to(name)?;
+                self.cursors.roll_back_to(self.last_savepoint());
+            }
             Control::Begin(mode) => {
                 if self.block() == Block::Open {
                     self.warn(SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
@@ -89,8 +93,7 @@ impl Session {
         let column = |values: Vec<&str>| Arc::new(StringArray::from(values)) as ArrayRef;
         let columns = match name {
             "all" => <[_; 2]>::from(self.settings.all().unzip()).map(column).into(),
-            "transaction_isolation" => vec![column(vec![self.transaction().isolation_shown()])],
-            "transaction_read_only" => vec![column(vec![on_or_off(self.transaction().read_only)])],
+            _ if let Some(value) = self.transaction().settings().get(name) => vec![column(vec![value])],
             _ => vec![column(vec![self.settings.get(name)?])],
         };
         let rows = columns[0].len();
@@ -102,8 +105,4 @@ impl Session {
 pub fn fields_of_show(name: &str) -> Vec<Field> {
     let names = if name == "all" { &["name", "setting"][..] } else { &[name] };
     names.iter().map(|&name| Field { name: name.into(), ty: Type::Text }).collect()
-}
-
-fn on_or_off(on: bool) -> &'static str {
-    if on { "on" } else { "off" }
 }

@@ -28,6 +28,8 @@ struct Cursor {
     is_live: bool,
     rows: Arc<Mutex<Rows>>,
     hold: bool,
+    /// How many savepoints its transaction had made when it was declared.
+    savepoints_made: usize,
     /// Whether its transaction has committed.
     is_held: bool,
     /// Whether this request has fetched from it.
@@ -53,9 +55,9 @@ impl Cursors {
         }
     }
 
-    pub(super) fn declare(&mut self, name: String, hold: bool, rows: Rows) {
+    pub(super) fn declare(&mut self, name: String, hold: bool, savepoints_made: usize, rows: Rows) {
         let (fields, is_live, rows) = (rows.fields.clone(), rows.is_live, Arc::new(Mutex::new(rows)));
-        self.0.insert(name, Cursor { fields, is_live, rows, hold, is_held: false, is_fetched: false });
+        self.0.insert(name, Cursor { fields, is_live, rows, hold, savepoints_made, is_held: false, is_fetched: false });
     }
 
     pub fn fields(&self, name: &str) -> Result<&[Field]> {
@@ -114,6 +116,11 @@ impl Cursors {
     }
 
     pub(super) fn roll_back(&mut self) {
-        self.0.retain(|_, cursor| cursor.is_held);
+        self.roll_back_to(0);
+    }
+
+    /// Closes those that were declared after the `savepoint` of this number.
+    pub(super) fn roll_back_to(&mut self, savepoint: usize) {
+        self.0.retain(|_, cursor| cursor.is_held || cursor.savepoints_made < savepoint);
     }
 }

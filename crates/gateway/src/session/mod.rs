@@ -139,6 +139,16 @@ impl Session {
         self.transaction.as_ref().map_or(Block::Outside, |transaction| transaction.block)
     }
 
+    /// The date of a cursor or a portal that is opened now: how many savepoints the transaction has made.
+    pub fn savepoints_made(&self) -> usize {
+        self.transaction.as_ref().map_or(0, |transaction| transaction.savepoints_made)
+    }
+
+    /// The number of the innermost savepoint, or 0. Rolling back to it closes what is of that date or a later one.
+    pub fn last_savepoint(&self) -> usize {
+        self.transaction.as_ref().and_then(|it| it.savepoints.last()).map_or(0, |savepoint| savepoint.number)
+    }
+
     /// The token that cancels a request that starts now.
     pub fn start_request(&self) -> CancellationToken {
         self.registration.start_request()
@@ -241,7 +251,7 @@ impl Session {
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;
                 let rows = self.read(*rows, snapshot, interrupt).await?;
-                self.cursors.declare(name, hold, rows.with_plan(plan_bytes)?.open_ended()?);
+                self.cursors.declare(name, hold, self.savepoints_made(), rows.with_plan(plan_bytes)?.open_ended()?);
             }
             Statement::Mutation(mutation) => {
                 let (write, claim) = interrupt
@@ -341,8 +351,18 @@ impl Session {
         Ok(Rows::new(fields, batches, expires))
     }
 
-    /// The rows of an `INSERT` that reads nothing, for [`Self::write`].
+    /// The rows of an `INSERT` that reads nothing, for [`Self::write`]. It is planned again if DDL overtakes it.
     pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
+        for _ in 0..MAX_REPLANS {
+            match self.rows_of_insert_once(parsed, parameters.clone()).await {
+                Err(error) if error.state == SqlState::CONFLICT => self.recent = None,
+                outcome => return outcome,
+            }
+        }
+        self.rows_of_insert_once(parsed, parameters).await
+    }
+
+    async fn rows_of_insert_once(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
         self.admit(parsed)?;
         if let (Planned { statement: Statement::Mutation(insert), .. }, snapshot) =
             self.plan(parsed, parameters).await?
@@ -471,7 +491,9 @@ impl Session {
         self.login.require(&catalog, Role::Reader)?;
         let (epoch, epoch_time) = (snapshot.epoch(), snapshot.time());
         let (settings, now) = (self.settings.clone(), self.transaction().now(snapshot));
-        let setting = move |name: &str| settings.get(name).ok().map(String::from);
+        let mode = self.transaction().settings();
+        let setting =
+            move |name: &str| mode.get(&*name.to_lowercase()).copied().or(settings.get(name).ok()).map(String::from);
         let (user, pid) = (self.login.name().to_owned(), self.registration.pid);
         compute(move || {
             work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting, user: &user, pid })

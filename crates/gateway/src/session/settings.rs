@@ -38,6 +38,7 @@ const MESSAGE_LEVELS: &[&str] =
     &["debug", "debug1", "debug2", "debug3", "debug4", "debug5", "log", "info", "notice", "warning", "error"];
 /// Every commit is as durable as the strongest of these asks.
 const COMMIT_LEVELS: &[&str] = &["on", "true", "1", "off", "false", "0", "local", "remote_write", "remote_apply"];
+const UTC_NAMES: &[&str] = &["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"];
 
 /// Settings of PostgreSQL's that are lacking here, by how their names begin. They are not misspelt.
 const LACKING: &str = "array_nulls backslash_quote constraint_exclusion cpu_ cursor_tuple_fraction deadlock_timeout default_table \
@@ -88,7 +89,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("session_authorization", "seamline", Domain::Only(&[])),
     ("standard_conforming_strings", "on", Domain::Only(&["on", "true"])),
     ("synchronous_commit", "on", Domain::OneOf(COMMIT_LEVELS)),
-    ("TimeZone", "UTC", Domain::Only(&["utc", "etc/utc", "gmt", "z", "0", "+00", "+00:00"])),
+    ("TimeZone", "UTC", Domain::Only(UTC_NAMES)),
 ];
 
 /// The settings whose values a client is told, at the start and whenever they change.
@@ -238,6 +239,10 @@ impl Settings {
 
 fn known(name: &str) -> Option<(&'static str, Domain)> {
     KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name)).map(|&(_, default, domain)| (default, domain))
+}
+
+pub fn on_or_off(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
 }
 
 fn unrecognized(name: &str) -> seamline_core::Error {

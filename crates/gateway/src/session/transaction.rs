@@ -7,6 +7,7 @@
 //! As in PostgreSQL, every statement is in a transaction. Outside a block, that is an implicit one, which lasts for one
 //! request: a string of statements, or a pipeline up to its `Sync`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::held::Held;
-use super::settings::{MAX_PIN, Settings};
+use super::settings::{MAX_PIN, Settings, on_or_off};
 
 const INVALID_SAVEPOINT: SqlState = SqlState::new("3B001");
 const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
@@ -47,11 +48,15 @@ pub struct Transaction {
     pub pin: Option<Pin>,
     pub held: Held,
     pub savepoints: Vec<Savepoint>,
+    /// How many savepoints it has made, with those that are gone. This dates its cursors and portals.
+    pub savepoints_made: usize,
 }
 
 /// How a block stood.
 pub struct Savepoint {
     name: String,
+    /// [`Transaction::savepoints_made`], just after it was made.
+    pub number: usize,
     held: usize,
     applied: usize,
     read_only: bool,
@@ -72,6 +77,7 @@ impl Transaction {
             pin: None,
             held: Held::default(),
             savepoints: Vec::new(),
+            savepoints_made: 0,
         }
     }
 
@@ -86,9 +92,10 @@ impl Transaction {
         self.block == Block::Open && (self.read_only || self.is_isolated())
     }
 
-    /// The level that it gets. A block that only reads gets more than it may have asked for.
-    pub fn isolation_shown(&self) -> &'static str {
-        if self.reads_one_epoch() && !self.is_isolated() { "repeatable read" } else { self.isolation }
+    /// The settings that show its mode, by name. A block that only reads gets a higher level than it may have asked for.
+    pub fn settings(&self) -> BTreeMap<&'static str, &'static str> {
+        let isolation = if self.reads_one_epoch() && !self.is_isolated() { "repeatable read" } else { self.isolation };
+        BTreeMap::from([("transaction_isolation", isolation), ("transaction_read_only", on_or_off(self.read_only))])
     }
 
     fn is_isolated(&self) -> bool {
@@ -106,8 +113,10 @@ impl Transaction {
     }
 
     pub fn save(&mut self, name: &str, settings: Arc<Settings>) {
+        self.savepoints_made += 1;
         self.savepoints.push(Savepoint {
             name: name.into(),
+            number: self.savepoints_made,
             held: self.held.changes.len(),
             applied: self.applied,
             read_only: self.read_only,

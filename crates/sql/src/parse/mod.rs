@@ -11,6 +11,7 @@ mod quote;
 mod schema;
 mod spelling;
 mod tokens;
+mod unread;
 mod user;
 
 use std::ops::Range;
@@ -443,7 +444,9 @@ impl<'a> Reader<'a> {
     }
 
     fn syntax_error(&self, found: &str, at: Location) -> Error {
-        if at.line > 0 {
+        if let Some(clause) = unread::clause_at(&self.parser, at) {
+            return unsupported(clause);
+        } else if at.line > 0 {
             return locate(SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{found}\"")), self.text, at);
         }
         Error {

@@ -17,7 +17,6 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     })?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_nesting(&tokens)?;
-    refuse_unread_clauses(&tokens)?;
     let mut tokens = grammar::adapt(tokens);
     for index in 0..tokens.len() {
         let (own, after) = tokens[index..].split_first_mut().expect("an index in range");
@@ -44,21 +43,6 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
     mark_as_of_joins(&mut tokens);
     Ok(tokens)
-}
-
-/// Refuses the clauses of PostgreSQL's that the parser would call a syntax error.
-fn refuse_unread_clauses(tokens: &[TokenWithSpan]) -> Result<()> {
-    const CLAUSES: &[(&[&str], &str)] = &[
-        (&["preceding", "exclude"], "EXCLUDE in a frame"),
-        (&["following", "exclude"], "EXCLUDE in a frame"),
-        (&["current", "row", "exclude"], "EXCLUDE in a frame"),
-        (&["overriding", "system", "value"], "OVERRIDING SYSTEM VALUE"),
-        (&["overriding", "user", "value"], "OVERRIDING USER VALUE"),
-        (&["where", "current", "of"], "WHERE CURRENT OF"),
-    ];
-    let is = |(token, name): (&TokenWithSpan, &&str)| matches!(&token.token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(name));
-    let has = |words: &[&str]| tokens.windows(words.len()).any(|tokens| tokens.iter().zip(words).all(is));
-    CLAUSES.iter().find(|(words, _)| has(words)).map_or(Ok(()), |(_, name)| Err(unsupported(name)))
 }
 
 /// Has the parser read the `ASOF` of `ASOF [INNER | LEFT] JOIN` as `GLOBAL`, the one flag that it allows before any join.
@@ -91,7 +75,7 @@ fn is_name(keyword: Keyword, next: &Token) -> bool {
             OPEN | OUTPUT | PIVOT | PREWHERE | QUALIFY | REGEXP | RLIKE | SEMI | SETTINGS | SORT | TOP | UNPIVOT | XOR,
             _,
         ) => true,
-        (CUBE | ROLLUP, _) => true,
+        (CUBE | DIRECTORY | LOCAL | ROLLUP, _) => true,
         (TRIM | UNNEST, _) => *next != Token::LParen,
         (INTERVAL, Token::Word(next)) => !matches!(next.keyword, YEAR | MONTH | DAY | HOUR | MINUTE | SECOND),
         (INTERVAL, _) => !matches!(

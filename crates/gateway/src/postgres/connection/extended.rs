@@ -20,7 +20,7 @@ use seamline_sql::{Control, Description, Field, Parsed, Type};
 use super::{Connection, parse};
 use crate::postgres::results;
 use crate::postgres::wire::{Failure, violation};
-use crate::session::{Parameter, Rows, counted};
+use crate::session::{Parameter, Rows, Session, counted};
 use crate::value::{self, Format};
 
 const UNDEFINED_STATEMENT: SqlState = SqlState::new("26000");
@@ -59,6 +59,8 @@ struct Portal {
     memory: Reservation,
     statement: Arc<Statement>,
     formats: Vec<Format>,
+    /// How many savepoints the transaction had made when it was bound.
+    savepoints_made: usize,
     progress: Progress,
 }
 
@@ -78,12 +80,13 @@ impl Prepared {
         self.portals.clear();
     }
 
-    /// Does the protocol's part of a statement about the session.
-    pub fn follow(&mut self, control: &Control) -> Result<()> {
+    /// Does the protocol's part of a statement that the `session` has carried out.
+    pub fn follow(&mut self, control: &Control, session: &Session) -> Result<()> {
         match control {
             Control::Deallocate(Some(name)) => drop(self.statements.remove(name).ok_or_else(|| no_statement(name))?),
             Control::Deallocate(None) | Control::DiscardAll => self.statements.retain(|name, _| name.is_empty()),
             Control::Commit | Control::Rollback => self.close_portals(),
+            Control::RollbackTo(_) => self.portals.retain(|_, it| it.savepoints_made < session.last_savepoint()),
             _ => {}
         }
         Ok(())
@@ -158,9 +161,8 @@ impl Connection<'_> {
             None => Vec::new(),
         };
         let memory = reserve(&name, parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum())?;
-        self.prepared
-            .portals
-            .insert(name, Portal { memory, statement, formats, progress: Progress::Bound(parameters) });
+        let (savepoints_made, progress) = (self.session.savepoints_made(), Progress::Bound(parameters));
+        self.prepared.portals.insert(name, Portal { memory, statement, formats, savepoints_made, progress });
         self.wire.send(BindComplete::new());
         Ok(())
     }
@@ -194,7 +196,7 @@ impl Connection<'_> {
 
     pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Failure> {
         let name = message.name.unwrap_or_default();
-        let Portal { memory, statement, formats, progress } =
+        let Portal { memory, statement, formats, savepoints_made, progress } =
             self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         let interrupt = self.interrupt();
         let parsed = match &statement.text {
@@ -235,7 +237,7 @@ impl Connection<'_> {
                 rows
             });
         }
-        self.prepared.portals.insert(name, Portal { memory, statement, formats, progress });
+        self.prepared.portals.insert(name, Portal { memory, statement, formats, savepoints_made, progress });
         Ok(())
     }
 

@@ -255,7 +255,7 @@ impl<'a> Connection<'a> {
             }
         };
         if let Some(control) = statement.control() {
-            self.prepared.follow(control)?;
+            self.prepared.follow(control, &self.session)?;
         }
         match response {
             Response::Done(tag) => self.complete(tag),

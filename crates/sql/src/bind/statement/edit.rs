@@ -17,7 +17,7 @@ use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, shown_columns};
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
-use crate::parse::{fold, reparse};
+use crate::parse::{fold, is_reserved, reparse};
 use crate::rel::Rel;
 use crate::scalar::{Function, Scalar, Var};
 use crate::statement::Statement;
@@ -291,6 +291,11 @@ impl Binder<'_> {
             (!with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(), "a hint or a partition"),
             (alias.as_ref().is_some_and(|it| !it.columns.is_empty()), "renaming the columns of a table to change"),
         ])?;
+        // The parser takes these for aliases, so that `DELETE FROM t AND` would delete all rows.
+        if let Some(word) = alias.iter().map(|it| &it.name).find(|it| is_reserved(it) || it.quote_style == Some('\'')) {
+            let error = SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{word}\""));
+            return Err(self.at(word.span.start, error));
+        }
         let target = self.target(name, [])?;
         let row = self.row(&target, alias.as_ref().map(|alias| fold(&alias.name)));
         Ok((target, row))

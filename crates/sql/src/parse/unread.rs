@@ -1,0 +1,53 @@
+//! The clauses of PostgreSQL's that `sqlparser` can't read. A syntax error within one means that it is unsupported.
+
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+
+/// The tokens of each, and its name. `_` stands for a word, and `...` for any words, commas and periods.
+const CLAUSES: &[(&str, &str)] = &[
+    ("preceding exclude", "EXCLUDE in a frame"),
+    ("following exclude", "EXCLUDE in a frame"),
+    ("current row exclude", "EXCLUDE in a frame"),
+    ("overriding system value", "OVERRIDING SYSTEM VALUE"),
+    ("overriding user value", "OVERRIDING USER VALUE"),
+    ("where current of", "WHERE CURRENT OF"),
+    ("( table _ ... )", "TABLE as a query"),
+    ("insert into _ ... table _", "TABLE as a query"),
+    ("insert into _ ... ( values (", "INSERT of VALUES in parentheses"),
+    ("insert into _ ... ( with _", "INSERT of WITH in parentheses"),
+    ("on conflict ( ... ) where", "ON CONFLICT with an index's predicate"),
+    ("on conflict ( ... (", "ON CONFLICT with an expression"),
+    ("set _ [", "setting an element of an array"),
+    (", _ [", "setting an element of an array"),
+    ("compression _", "COMPRESSION"),
+    ("using index tablespace", "USING INDEX TABLESPACE"),
+];
+
+/// How many tokens before an error its clause may begin.
+const MAX_CLAUSE_TOKENS: usize = 64;
+
+/// The name of the clause that the token `at` this place is part of, if it is one of those.
+pub fn clause_at(parser: &Parser, at: Location) -> Option<&'static str> {
+    let mut indices = (0..).take_while(|&index| parser.token_at(index).token != Token::EOF);
+    let blamed = indices.find(|&index| parser.token_at(index).span.start == at)?;
+    let covers = |pattern: &str| {
+        let pattern = Vec::from_iter(pattern.split(' '));
+        (blamed.saturating_sub(MAX_CLAUSE_TOKENS)..=blamed).any(|start| end_of(&pattern, parser, start) > Some(blamed))
+    };
+    CLAUSES.iter().find(|(pattern, _)| covers(pattern)).map(|(_, name)| *name)
+}
+
+/// The index after the tokens from `start` on that match a `pattern`, if they do.
+fn end_of(pattern: &[&str], parser: &Parser, start: usize) -> Option<usize> {
+    let token = |index| &parser.token_at(index).token;
+    let is_listed = |index| matches!(token(index), Token::Word(_) | Token::Comma | Token::Period);
+    match pattern {
+        [] => Some(start),
+        ["...", rest @ ..] => (start..start + MAX_CLAUSE_TOKENS)
+            .take_while(|&next| next == start || is_listed(next - 1))
+            .find_map(|next| end_of(rest, parser, next)),
+        ["_", rest @ ..] if matches!(token(start), Token::Word(_)) => end_of(rest, parser, start + 1),
+        [first, rest @ ..] if token(start).to_string().eq_ignore_ascii_case(first) => end_of(rest, parser, start + 1),
+        _ => None,
+    }
+}
