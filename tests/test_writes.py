@@ -105,6 +105,11 @@ def test_a_block_of_numbered_rows_outlasts_changes_of_its_columns(cluster):
     assert cluster.sql("SELECT * FROM t ORDER BY 1") == [(1, 2, 7), (2, 3, 7)]
 
 
+def test_default_values_numbers_a_first_column(oracle):
+    oracle.run("CREATE TABLE t (id serial PRIMARY KEY, v int DEFAULT 7)", "INSERT INTO t DEFAULT VALUES")
+    oracle.run("INSERT INTO t DEFAULT VALUES RETURNING *", "SELECT * FROM t")
+
+
 def test_one_high_key_doesnt_use_up_a_serial_column(cluster):
     """Only the numbers that rows have are skipped, however those lie."""
     cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, v text)", "INSERT INTO t VALUES (1, 'first'), (2147483647, 'unknown')")

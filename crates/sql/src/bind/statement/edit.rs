@@ -200,7 +200,10 @@ impl Binder<'_> {
             column.ok_or_else(|| SqlState::SYNTAX_ERROR.error("INSERT has more expressions than target columns"))
         };
         let (rel, values): (_, Vec<Value>) = match source {
-            None => (Rel::unit(), vec![self.default(column(0)?)?.into()]),
+            None => {
+                let first = self.default(column(0)?)?;
+                return self.table(Rel::unit(), vec![(String::new(), first.into())]);
+            }
             Some(ast::Query {
                 body,
                 with: None,
