@@ -387,6 +387,21 @@ def test_strangers_on_all_of_a_ports_connections_fill_no_memory_and_keep_nobody_
         assert until(gets_in, "a user gets in") == [(1,)]
 
 
+def test_strangers_that_are_connected_while_the_log_is_down_fill_no_memory(stack, launch):
+    """The second worker has had no client, so for all that it knows, the cluster is open."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    log = stack.enter_context(etcd())
+    cluster = launch(workers=2, memory="256MiB", meta=f"etcd://127.0.0.1:{log.port}/cluster")
+    cluster.sql("CREATE USER seamline PASSWORD 'secret' ROLE admin")
+    startup = struct.pack("!I", 3 << 16) + b"".join(b"a.b%x\0v\0" % number for number in range(1000)) + b"user\0x\0\0"
+    with within_memory(cluster.workers[1], 256), cluster.paused(log):
+        for _ in range(4000):
+            stranger = stack.enter_context(socket.create_connection(address(cluster.workers[1].sql)))
+            stranger.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            stranger.sendall(struct.pack("!I", len(startup) + 4) + startup)
+        time.sleep(8)
+
+
 def test_the_first_user_closes_an_open_cluster_for_good(launch, monkeypatch):
     cluster = launch(workers=2)
     with cluster.connect(worker=1) as early:

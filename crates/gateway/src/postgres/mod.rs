@@ -48,7 +48,6 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool
         let (login, (settings, warning)) = greeted.await.map_err(|_| Failure::Disconnected)??;
         let (gate, login) = (login.is_none().then_some(&gateway.gate), login.unwrap_or(Login::Anonymous));
         let registration = gateway.sessions.register(login.name())?;
-        visit.end();
         wire.welcome();
         wire.send(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret())));
         if is_exposed && matches!(login, Login::Anonymous) {
@@ -59,7 +58,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool
         }
         let terminated = registration.terminated();
         // Boxed, so that its state takes no memory before a login.
-        let serving = Box::pin(Connection::new(&mut wire, &gateway, login, settings, registration).serve(gate));
+        let serving = Box::pin(Connection::new(&mut wire, &gateway, login, settings, registration).serve(gate, visit));
         tokio::select! {
             biased;
             error = terminated => Err(Failure::Fatal(error)),

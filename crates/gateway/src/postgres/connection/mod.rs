@@ -30,6 +30,7 @@ use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
 use crate::guard::{compute, panicked};
+use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
 use crate::session::{Block, Interrupt, MAX_REPLANS, Notice, Parameter, Response, Rows, Session, Settings, counted};
@@ -99,11 +100,12 @@ impl<'a> Connection<'a> {
     }
 
     /// Serves the client. If the `gate` has yet to let it in, no request is read until it has.
-    pub async fn serve(mut self, gate: Option<&Gate>) -> Result<(), Failure> {
+    pub async fn serve(mut self, gate: Option<&Gate>, visit: Visit) -> Result<(), Failure> {
         self.end_request().await?;
         if let Some(gate) = gate {
             self.await_admission(gate).await?;
         }
+        visit.end();
         loop {
             let message = match self.wire.buffered()? {
                 Some(message) => message,
