@@ -530,7 +530,9 @@ def test_text_that_is_made_of_other_types_sorts_as_upstream_does_or_not_at_all(c
     agree(cluster, upstream, "SELECT m::text, count(DISTINCT doc ->> 'n') FROM t WHERE doc ->> 'n' LIKE '_' GROUP BY 1")
     unsortable = [("t", "(doc ->> 'n')"), ("t", "m::text"), ("t", '(c COLLATE "default")'), ("v", "made"), ("plain", "made")]
     unsortable += [("t", "m::text::name::text")]
-    for query in ["SELECT id FROM t ORDER BY doc", *(use.format(t=t, x=x) for use in uses for t, x in unsortable)]:
+    before_the_table = "WITH early AS (SELECT min(x{}) FROM (VALUES ('a'), ('B')) v (x)) SELECT min, id FROM early, t".format
+    agree(cluster, upstream, before_the_table(' COLLATE "C"'))
+    for query in ["SELECT id FROM t ORDER BY doc", before_the_table(""), *(use.format(t=t, x=x) for use in uses for t, x in unsortable)]:
         with refused("0A000", "default collation"):
             cluster.sql(query)
     cluster.sql(f"CREATE TABLE in_c {upstream.source('t', collation='C')}")

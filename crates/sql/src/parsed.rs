@@ -139,9 +139,17 @@ impl Parsed {
         parameters: &[(Type, ArrayRef)],
         statistics: Option<&Statistics>,
     ) -> Result<(Statement, Binding)> {
-        let parameters = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
-        let mut binder = Binder::new(context, &self.text, parameters.collect(), false);
-        binder.statistics = statistics;
-        Ok((binder.statement(&self.syntax)?, binder.binding.take()))
+        let fresh = || {
+            let given = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
+            let mut binder = Binder::new(context, &self.text, given.collect(), false);
+            binder.statistics = statistics;
+            binder
+        };
+        let mut binder = fresh();
+        let statement = binder.statement(&self.syntax)?;
+        match binder.with_hindsight(fresh) {
+            Some(mut binder) => Ok((binder.statement(&self.syntax)?, binder.binding.take())),
+            None => Ok((statement, binder.binding.take())),
+        }
     }
 }

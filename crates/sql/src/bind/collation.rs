@@ -16,14 +16,18 @@ use crate::value::Type;
 
 /// The columns that are known to be in `C`.
 #[derive(Clone, Default)]
-pub(super) struct InC(BTreeSet<Id>);
+pub(super) struct InC {
+    columns: BTreeSet<Id>,
+    /// Whether text was put in order before any table with a linguistic default had been met.
+    has_unchecked_order: bool,
+}
 
 impl InC {
     #[recursive]
     fn has(&self, value: &Scalar) -> bool {
         match &value.node {
             _ if !value.ty.is_collatable() => false,
-            Node::Column(id) => self.0.contains(id),
+            Node::Column(id) => self.columns.contains(id),
             // A `name` is in `C`, unless it was made of other text.
             Node::Literal(_) => value.ty == Type::Name,
             Node::Call(_, of) if value.ty == Type::Name && !of.iter().any(|it| it.ty.is_collatable()) => true,
@@ -35,7 +39,7 @@ impl InC {
 
     fn derive<'s>(&mut self, var: Var, operands: impl IntoIterator<Item = &'s Scalar>) {
         if operands.into_iter().any(|operand| self.has(operand)) {
-            self.0.insert(var.id);
+            self.columns.insert(var.id);
         }
     }
 
@@ -65,6 +69,12 @@ impl InC {
 }
 
 impl Binder<'_> {
+    /// Has the `fresh` binder know from the start of the followed tables that this one has met too late, if it has.
+    pub(crate) fn with_hindsight(&self, fresh: impl FnOnce() -> Self) -> Option<Self> {
+        let is_late = self.in_c.has_unchecked_order && self.has_linguistic_default();
+        is_late.then(|| Self { followed: self.followed.clone(), ..fresh() })
+    }
+
     fn has_linguistic_default(&self) -> bool {
         self.followed.iter().any(|types| types.has_linguistic_default)
     }
@@ -72,7 +82,9 @@ impl Binder<'_> {
     /// Notes the stored columns of a scan, but for those with these indices. Text in another collation has a type of its own.
     pub(super) fn note_stored_collations(&mut self, scan: &Table, in_default: &BTreeSet<usize>) {
         let stored = scan.columns.iter().enumerate().filter(|(index, _)| !in_default.contains(index));
-        self.in_c.0.extend(stored.map(|(_, column)| column.var).filter(|var| var.ty.is_collatable()).map(|var| var.id));
+        self.in_c
+            .columns
+            .extend(stored.map(|(_, column)| column.var).filter(|var| var.ty.is_collatable()).map(|var| var.id));
     }
 
     /// Must be called before expressions name the columns that `rel` computes.
@@ -107,7 +119,9 @@ impl Binder<'_> {
 
     /// Fails if PostgreSQL would put these values in order by the default collation of a followed table's database.
     pub(super) fn check_sortable<'s>(&mut self, values: impl IntoIterator<Item = &'s Scalar>) -> Result<()> {
+        let is_jsonb = |value: &Scalar| value.ty.element().unwrap_or(value.ty) == Type::Jsonb;
         if !self.has_linguistic_default() {
+            self.in_c.has_unchecked_order |= values.into_iter().any(|it| it.ty.is_collatable() || is_jsonb(it));
             return Ok(());
         }
         for scope in &self.scopes {
@@ -118,7 +132,7 @@ impl Binder<'_> {
             scope.sets.iter().for_each(|(var, array)| self.in_c.derive(*var, [array]));
         }
         let values = Vec::from_iter(values);
-        if values.iter().any(|value| value.ty.element().unwrap_or(value.ty) == Type::Jsonb) {
+        if values.iter().any(|value| is_jsonb(value)) {
             // Its strings are always in the default collation.
             return Err(refusal("the order of jsonb"));
         }
