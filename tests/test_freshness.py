@@ -189,7 +189,6 @@ def test_costly_updates_at_once_share_one_limit(launch):
     pulse.assert_fresh(60, [in_background(run_or_be_refused, cluster, update) for _ in range(20)])
 
 
-@known_issue("the search of a DELETE that has ended runs its condition on later rows, inside the epoch and with no time limit")
 def test_the_condition_of_a_delete_that_has_ended_holds_up_no_later_epoch(launch):
     """The DELETE searches its table in the background. For the row that is inserted next, its condition takes a quarter of an hour."""
     cluster = launch(**USUAL | {"workers": 2, "threads": 1})

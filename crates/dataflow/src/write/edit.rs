@@ -24,7 +24,7 @@ use crate::{Host, Tuning};
 
 /// The most work, in the units of a cancellation's checkpoints, that an edit's expressions do on one worker: about two
 /// seconds. An edit runs within an epoch, where no client can cancel it and every commit waits for it.
-const MAX_EDIT_WORK: usize = 1 << 29;
+pub(super) const MAX_EDIT_WORK: usize = 1 << 29;
 const NEW_ROWS_AT_ONCE: usize = 4096;
 
 pub(super) struct Editor<'a> {

@@ -5,6 +5,9 @@
 //! It scans a sealed trace in the background, and each epoch adds the keys of the new rows that pass. Until it has
 //! finished everywhere, the statement does nothing and is sent again. It then runs as any other does, in one epoch and
 //! against the latest rows, but looks at those keys alone. So a search is only a cache, and losing one costs only time.
+//!
+//! Within an epoch the filter runs under a budget. Rows that it has no time for are kept untested, as the invariant
+//! allows, and are left to the statement, which has a budget of its own and on whose outcome the workers vote.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -13,10 +16,12 @@ use arrow::array::BooleanArray;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use seamline_core::cancel::Cancel;
 use seamline_core::expr::Expr;
 use seamline_core::{Barrier, Changes, RelationId, Result, SqlState};
 use seamline_store::{Cut, Key, Layout, Sorted, Trace, persevere};
 
+use super::edit::MAX_EDIT_WORK;
 use super::spill::ByTable;
 use super::too_many_rows;
 use crate::Host;
@@ -27,6 +32,8 @@ const PAGE_BYTES: usize = 4 << 20;
 /// A search is kept for this long, and for this many commits, after a statement last waited for it.
 const KEPT_FOR: Duration = Duration::from_secs(3);
 const KEPT_COMMITS: u32 = 4;
+/// The most work that all searches together do to follow one epoch, and that one does for its statement: about half a second.
+const MAX_EPOCH_WORK: usize = MAX_EDIT_WORK / 4;
 
 /// One worker's searches.
 #[derive(Default)]
@@ -86,7 +93,7 @@ impl Searches {
     pub fn keys(&self, host: &Host, table: RelationId, filter: &Option<Expr>, changes: &[Sorted]) -> Option<Changes> {
         let sieve = &self.0.iter().find(|search| search.is_for(table, filter))?.sieve;
         let mut keys = vec![sieve.layout.of_key().nothing()];
-        keys.extend(changes.iter().map(|changes| sieve.keys_of(host, changes.changes())));
+        keys.extend(sieve.keys_within(host, changes, MAX_EPOCH_WORK));
         Some(Changes::concat(keys.iter().chain(sieve.keys.lock().iter())))
     }
 
@@ -98,8 +105,8 @@ impl Searches {
             is_recent || search.commits_since <= KEPT_COMMITS
         });
         for Search { table, sieve, .. } in &self.0 {
-            let held = changes.get(table).into_iter().flat_map(|changed| &changed.held);
-            held.for_each(|changes| _ = sieve.add(host, changes.changes()));
+            let held = changes.get(table).map_or(&[][..], |changed| &changed.held);
+            sieve.keys_within(host, held, MAX_EPOCH_WORK / self.0.len()).into_iter().for_each(|keys| sieve.add(keys));
         }
         if self.0.iter().map(|search| search.sieve.bytes()).sum::<usize>() > host.tuning.edit_bytes {
             let largest = self.0.iter_mut().max_by_key(|search| search.sieve.bytes()).expect("one that has keys");
@@ -122,7 +129,9 @@ impl Sieve {
         let (mut range, mut found) = (Key::everything(), 0);
         while !range.is_empty() {
             let page = persevere(|| table.page(&host.store, &range, table.rows_in(PAGE_BYTES), Cut::Anywhere)).await?;
-            found += self.add(&host, &page.present(Some(&wanted)));
+            let keys = self.keys_of(&host, &page.present(Some(&wanted)));
+            found += keys.len();
+            self.add(keys);
             if found > table.rows_in(host.tuning.edit_bytes) {
                 return Err(too_many_rows(&host));
             }
@@ -132,17 +141,23 @@ impl Sieve {
         Ok(())
     }
 
-    /// Returns how many keys it added.
-    fn add(&self, host: &Host, rows: &Changes) -> usize {
-        let keys = self.keys_of(host, rows);
-        let count = keys.len();
-        self.keys.lock().extend((count > 0).then_some(keys));
-        count
+    fn add(&self, keys: Changes) {
+        self.keys.lock().extend((!keys.is_empty()).then_some(keys));
+    }
+
+    /// The keys of the new rows that may pass. Once the filter has done this much `work`, that is all the rest.
+    fn keys_within(&self, host: &Host, changes: &[Sorted], work: usize) -> Vec<Changes> {
+        let (budget, mut keys) =
+            (Cancel::after(work, || SqlState::POSTPONED.error("the filter is costly")), Vec::new());
+        let _ = budget.call(|| changes.iter().for_each(|part| keys.push(self.keys_of(host, part.changes()))));
+        let untested = &changes[keys.len()..];
+        keys.extend(untested.iter().map(|part| inserted(part.changes()).project(&self.layout.key_columns())));
+        keys
     }
 
     /// A row on which the filter fails is kept too: the statement must fail if that row is still there when it runs.
     fn keys_of(&self, host: &Host, rows: &Changes) -> Changes {
-        let rows = rows.filter(&rows.weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
+        let rows = inserted(rows);
         let keys = rows.project(&self.layout.key_columns());
         let Some(filter) = self.filter.as_ref().map(Scalar::from) else { return keys };
         let mut has_failed = false;
@@ -155,4 +170,8 @@ impl Sieve {
     fn bytes(&self) -> usize {
         self.keys.lock().iter().map(Changes::bytes).sum()
     }
+}
+
+fn inserted(rows: &Changes) -> Changes {
+    rows.filter(&rows.weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>())
 }
