@@ -12,7 +12,7 @@ import urllib.request
 import psycopg
 import pytest
 
-from harness import in_background, known_issue, outcome
+from harness import in_background, known_issue, outcome, until
 from harness.bucket import Bucket
 from harness.memory import within_memory
 from test_hostile_reads import QUADRATIC, await_idle
@@ -144,7 +144,6 @@ def test_statements_that_time_out_in_an_outage_of_the_bucket_stay_within_memory(
 
 
 @pytest.mark.timed
-@known_issue("a large table's DELETE tests each epoch's new rows under no budget", strict=False)
 def test_a_costly_test_in_a_delete_of_a_large_table_holds_up_no_commit(cluster):
     """A row for which the test is costly arrives while the table is being searched."""
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT g, 1 FROM generate_series(1, 200000) g")
@@ -157,11 +156,42 @@ def test_a_costly_test_in_a_delete_of_a_large_table_holds_up_no_commit(cluster):
     in_background(cluster.sql, "FLUSH").result(5)
 
 
-@known_issue("parsing can't be interrupted")
+def test_a_row_that_a_search_had_no_time_to_test_is_not_overlooked(launch):
+    """The second DELETE finds the search of the first. It must test the costly row itself, and so is refused."""
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT g, 1 FROM generate_series(1, 400000) g")
+    delete = f"DELETE FROM t WHERE {QUADRATIC('n')} = 0"
+    cluster.sql(delete, "INSERT INTO t VALUES (-1, 1000000), (-2, 0)")
+    # A new search, if the first has expired, ends only at the timeout.
+    with pytest.raises(psycopg.Error):
+        cluster.sql("SET statement_timeout = '20s'", delete)
+    cluster.sql("DELETE FROM t WHERE id = -1", delete)
+    assert cluster.value("SELECT count(*) FROM t") == 400000
+
+
 def test_parsing_stops_at_a_timeout(cluster):
     """The parser takes twice as long for each `position(` in another."""
     query = "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40
     in_background(cluster.sql, "SET statement_timeout = '1s'", query).exception(15)
+    await_idle(cluster)
+
+
+@pytest.mark.parametrize("way", ["cancel", "prepared", "hang up", "http"])
+def test_parsing_stops_when_its_client_gives_up(cluster, way):
+    query = "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40
+    session = cluster.clients.enter_context(contextlib.closing(cluster.connect()))
+    if way == "http":
+        body, headers = json.dumps({"sql": query}).encode(), {"content-type": "application/json"}
+        with pytest.raises(TimeoutError):
+            urllib.request.urlopen(urllib.request.Request(f"{cluster.workers[0].http}/api/sql", body, headers), timeout=2)
+    elif way == "hang up":
+        session.pgconn.send_query(query.encode())
+        time.sleep(2)
+        session.close()
+    else:
+        running = in_background(lambda: session.execute(query, prepare=way == "prepared"))
+        until(lambda: session.cancel() or running.done(), "the statement is cancelled")
+        assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
     await_idle(cluster)
 
 

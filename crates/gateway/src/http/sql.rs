@@ -83,8 +83,9 @@ pub(super) async fn run(
 
 impl Answer {
     async fn fill(&mut self, session: &mut Session, Question { sql, limit }: Question) -> Result<()> {
-        for statement in compute(move || seamline_sql::parse(&sql)).await? {
-            let interrupt = Interrupt::new(session.start_request(), session.settings().statement_timeout());
+        let start = |session: &Session| Interrupt::new(session.start_request(), session.settings().statement_timeout());
+        for statement in start(session).guard(compute(move || seamline_sql::parse(&sql))).await? {
+            let interrupt = start(session);
             let outcome = match session.execute(&statement, Vec::new(), None, &interrupt).await? {
                 Response::Done(tag) => Outcome { tag, ..Outcome::default() },
                 Response::Rows(rows) if rows.is_live => {

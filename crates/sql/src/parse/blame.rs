@@ -4,12 +4,11 @@
 //! values. It reports the failure of that last attempt, a word or two after the parenthesis. Parsing the subquery by itself
 //! finds the real one.
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
-use super::MAX_RECURSION;
+use super::dialect;
 use super::tokens::tokenize;
 
 /// The token that an error names, and its place. `sqlparser` gives both only within its message.
@@ -32,8 +31,7 @@ pub fn blamed_token(error: &ParserError, text: &str) -> Option<(String, Location
     while let Some(open) = tokens.windows(2).rposition(|pair| pair[0].span.start <= blamed.1 && opens_subquery(pair))
         && tried.replace(open) < Some(open)
     {
-        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_RECURSION);
-        let mut parser = parser.with_tokens_with_locations(tokens[open + 1..].to_vec());
+        let mut parser = dialect::parser(tokens[open + 1..].to_vec());
         let Err(error) = parser.parse_query().and_then(|_| parser.expect_token(&Token::RParen)) else { break };
         blamed = named_token(&error).filter(|later| later.1 > blamed.1).unwrap_or(blamed);
     }

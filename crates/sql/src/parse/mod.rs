@@ -5,6 +5,7 @@ mod blame;
 mod control;
 mod cursor;
 mod define;
+mod dialect;
 mod explain;
 mod grammar;
 mod quote;
@@ -32,8 +33,6 @@ pub use self::schema::is_system_schema;
 pub use self::spelling::Spelling;
 use crate::error::{locate, too_complex, unsupported};
 use crate::value::{MAX_NAME_BYTES, parse_boolean};
-
-const MAX_RECURSION: usize = 200;
 
 /// The first words of PostgreSQL's statements. One of these that we can't read is unsupported, not misspelt.
 const VERBS: &str = "alter analyze call checkpoint cluster comment create discard do drop execute explain \
@@ -220,8 +219,7 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn new(text: &'a str) -> Result<Self> {
-        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_RECURSION);
-        Ok(Self { parser: parser.with_tokens_with_locations(tokens::tokenize(text)?), text })
+        Ok(Self { parser: dialect::parser(tokens::tokenize(text)?), text })
     }
 
     fn statement(&mut self) -> Result<(&'static str, Syntax)> {

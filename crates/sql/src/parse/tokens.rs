@@ -5,7 +5,8 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 use seamline_core::{Result, SqlState};
 
-use super::{MAX_RECURSION, grammar};
+use super::dialect::MAX_RECURSION;
+use super::grammar;
 use crate::error::{locate, too_complex, unsupported};
 
 /// The most tokens on any path into a statement. The parser builds `1 + 1 + ...` in a loop, but dropping it recurses.

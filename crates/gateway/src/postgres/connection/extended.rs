@@ -17,7 +17,7 @@ use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Control, Description, Field, Parsed, Type};
 
-use super::{Connection, parse};
+use super::Connection;
 use crate::postgres::results;
 use crate::postgres::wire::{Failure, violation};
 use crate::session::{Parameter, Rows, Session, counted};
@@ -110,7 +110,7 @@ impl Connection<'_> {
         }
         self.wire.check_sql_encoding()?;
         let sql = Arc::<str>::from(message.query);
-        let (mut statements, syntax_bytes) = parse(sql.clone()).await?;
+        let (mut statements, syntax_bytes) = self.parse(sql.clone()).await?;
         if statements.len() > 1 {
             return Err(SqlState::SYNTAX_ERROR
                 .error("cannot insert multiple commands into a prepared statement")
@@ -202,7 +202,7 @@ impl Connection<'_> {
         let parsed = match &statement.text {
             Text::Empty => None,
             Text::Parsed(parsed) => Some(parsed.clone()),
-            Text::Large(sql) => parse(sql.clone()).await?.0.pop(),
+            Text::Large(sql) => self.parse(sql.clone()).await?.0.pop(),
         };
         let is_new = matches!(progress, Progress::Bound(_));
         let rows = match (&parsed, progress) {

@@ -10,6 +10,7 @@ mod extended;
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
@@ -42,6 +43,8 @@ const IDLE_IN_TRANSACTION: SqlState = SqlState::new("25P03");
 const ROW_BYTES_LIKE_A_BYTE_OF_SQL: usize = 24;
 const SYNTAX_BYTES_PER_BYTE_OF_SQL: usize = 160;
 const MAX_GATHERED_BYTES: usize = 16 << 20;
+/// How long parsing runs before it can be stopped. So even the shortest `statement_timeout` lets the `SET` that lifts it through.
+const PARSE_GRACE: Duration = Duration::from_millis(250);
 
 pub struct Connection<'a> {
     wire: &'a mut Wire,
@@ -205,7 +208,7 @@ impl<'a> Connection<'a> {
     /// The simple protocol: any number of statements, with results in text.
     async fn query(&mut self, sql: String) -> Result<(), Failure> {
         self.wire.check_sql_encoding()?;
-        let (statements, _) = parse(sql.into()).await?;
+        let (statements, _) = self.parse(sql.into()).await?;
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
         }
@@ -218,6 +221,21 @@ impl<'a> Connection<'a> {
             self.complete(counted(statement.tag(), sent as u64));
         }
         Ok(())
+    }
+
+    /// The statements in a text, and the bytes that their syntax takes. Whatever stops a statement stops this too.
+    async fn parse(&mut self, sql: Arc<str>) -> Result<(Vec<Parsed>, usize), Failure> {
+        let parsing = async {
+            let mut claim = Claim::default();
+            claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
+            compute(move || Ok(measured(|| seamline_sql::parse(&sql)))).await
+        };
+        let (interrupt, mut parsing) = (self.interrupt(), std::pin::pin!(parsing));
+        let (statements, bytes) = match tokio::time::timeout(PARSE_GRACE, &mut parsing).await {
+            Ok(parsed) => parsed?,
+            Err(_) => self.wire.unless_closed(interrupt.guard(parsing)).await??,
+        };
+        Ok((statements?, bytes))
     }
 
     /// For a statement that starts now.
@@ -379,12 +397,4 @@ impl<'a> Connection<'a> {
         self.complete(counted("COPY", rows));
         Ok(())
     }
-}
-
-/// The statements in a text, and the bytes that their syntax takes.
-async fn parse(sql: Arc<str>) -> Result<(Vec<Parsed>, usize)> {
-    let mut claim = Claim::default();
-    claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
-    let (statements, bytes) = compute(move || Ok(measured(|| seamline_sql::parse(&sql)))).await?;
-    Ok((statements?, bytes))
 }

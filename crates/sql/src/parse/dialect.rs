@@ -1,0 +1,86 @@
+//! PostgreSQL's dialect, with checkpoints.
+//!
+//! `sqlparser` backtracks, so some short texts take it exponential time. It consults its dialect at every expression, query
+//! and table, and each answer here is a [`checkpoint`]. So parsing can be cancelled as any other work can.
+
+use std::any::TypeId;
+
+use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use seamline_core::cancel::checkpoint;
+
+pub const MAX_RECURSION: usize = 200;
+/// The units of work that the parser is taken to do between two questions to its dialect.
+const WORK_PER_QUESTION: usize = 16;
+
+/// A parser of these tokens.
+pub fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    Parser::new(&Cancellable).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens)
+}
+
+#[derive(Debug)]
+struct Cancellable;
+
+macro_rules! as_in_postgres {
+    ($($method:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {$(
+        fn $method(&self, $($argument: $type),*) -> $result {
+            checkpoint(WORK_PER_QUESTION);
+            PostgreSqlDialect {}.$method($($argument),*)
+        }
+    )*};
+}
+
+impl Dialect for Cancellable {
+    as_in_postgres! {
+        dialect() -> TypeId;
+        parse_prefix(parser: &mut Parser) -> Option<Result<Expr, ParserError>>;
+        // All that `PostgreSqlDialect` overrides. Compare the two when `sqlparser` is upgraded.
+        identifier_quote_style(identifier: &str) -> Option<char>;
+        is_delimited_identifier_start(ch: char) -> bool;
+        is_identifier_start(ch: char) -> bool;
+        is_identifier_part(ch: char) -> bool;
+        supports_unicode_string_literal() -> bool;
+        is_reserved_for_identifier(kw: Keyword) -> bool;
+        is_table_alias(kw: &Keyword, parser: &mut Parser) -> bool;
+        is_custom_operator_part(ch: char) -> bool;
+        get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
+        supports_filter_during_aggregation() -> bool;
+        supports_group_by_expr() -> bool;
+        supports_alter_user_as_alter_role() -> bool;
+        prec_value(prec: Precedence) -> u8;
+        allow_extract_custom() -> bool;
+        allow_extract_single_quotes() -> bool;
+        supports_create_index_with_clause() -> bool;
+        supports_explain_with_utility_options() -> bool;
+        supports_listen_notify() -> bool;
+        supports_exclude_constraint() -> bool;
+        supports_factorial_operator() -> bool;
+        supports_bitwise_shift_operators() -> bool;
+        supports_comment_on() -> bool;
+        supports_load_extension() -> bool;
+        supports_named_fn_args_with_colon_operator() -> bool;
+        supports_named_fn_args_with_expr_name() -> bool;
+        supports_empty_projections() -> bool;
+        supports_nested_comments() -> bool;
+        supports_string_escape_constant() -> bool;
+        supports_numeric_literal_underscores() -> bool;
+        supports_array_typedef_with_brackets() -> bool;
+        supports_geometric_types() -> bool;
+        supports_order_by_using_operator() -> bool;
+        supports_set_names() -> bool;
+        supports_alter_column_type_using() -> bool;
+        supports_left_associative_joins_without_parens() -> bool;
+        supports_notnull_operator() -> bool;
+        supports_interval_options() -> bool;
+        supports_insert_table_alias() -> bool;
+        supports_create_table_like_parenthesized() -> bool;
+        supports_select_wildcard_with_alias() -> bool;
+        supports_comma_separated_trim() -> bool;
+        supports_xml_expressions() -> bool;
+        supports_aliased_function_args() -> bool;
+        supports_comment_optimizer_hint() -> bool;
+    }
+}
