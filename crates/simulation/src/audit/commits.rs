@@ -109,11 +109,13 @@ impl Audit {
             let trailing_upstream = relation.upstream().into_iter().find(|&it| commit.trailing.cause(it).is_some());
             assert!(trails || trailing_upstream.is_none(), "{} doesn't trail with its upstream", relation.name);
             if trails {
+                // A spill excuses the table's readers and theirs, and no other cause.
                 let is_bulk = |view| commit.trailing.cause(view) == Some(Overrun::BulkChange);
-                let has_spilled = Mark::PutsMaySpill.count() > 0 && commit.trailing.views().any(is_bulk);
-                Mark::TrailedForSpill.hit_if(has_spilled);
+                Mark::TrailedForSpill.hit_if(Mark::PutsMaySpill.count() > 0 && commit.trailing.views().any(is_bulk));
+                let is_for_spill = Mark::TrailedForSpill.count() > 0
+                    && matches!(commit.trailing.cause(id), Some(Overrun::BulkChange | Overrun::Upstream));
                 assert!(
-                    Mark::WorkWasCostly.count() + Mark::WorkStalled.count() + Mark::TrailedForSpill.count() > 0,
+                    is_for_spill || Mark::WorkWasCostly.count() + Mark::WorkStalled.count() > 0,
                     "{} trails, though work is free",
                     relation.name
                 );
