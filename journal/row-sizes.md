@@ -45,13 +45,12 @@ workers or too large for small ones. So it is the *view* that fails, by what its
 ## What remains, for one ledger
 
 Each bound above is a share of `--memory` with a counter of its own, and nothing adds them up. A ledger for the node should take over `Spill::held_bytes`,
-the `max_bytes` of `locate_within` and of `memory::limited`, and the two semaphores of `flight/messages.rs`. These are not yet counted at all:
+the `max_bytes` of `locate_within` and of `memory::limited`, and the three semaphores of `flight/messages.rs`. These are not yet counted at all:
 
 - The lookups of range joins and of broadcast joins, which locate all of a batch's keys at once, and hold a block for each wide row.
 - Blocks that a lookup found in the cache, and holds after the cache has let them go.
 - Window functions. Only filters, projections and the conditions of joins are measured.
 - The copies of one very large row. A merge holds a block of each run, and about six copies of the row in hand.
 - A sweep's second input, all of whose waiting changes in one partition are unpacked at once.
-- What dictionaries and string views in a Flight batch unpack to: 64 MiB at most, but for each stream.
 - Passes from many workers to one owner, where all keys are in one partition.
 - Kafka's buffers. A fetch is small enough for messages that compress a thousandfold, but one producer's batch is unpacked whole.

@@ -1,10 +1,12 @@
 """Many things that are each within their own limit stay within `--memory` together."""
 
+import pyarrow as pa
 import pytest
+from confluent_kafka import Producer
 
-from harness import in_background, known_issue, until
+from harness import Stream, in_background, known_issue, until
 from harness.kafka import Mock
-from harness.loads import run_or_be_refused
+from harness.loads import fill, run_or_be_refused
 from harness.memory import within_memory
 from test_memory import MEMORY_MIB, load
 
@@ -22,6 +24,68 @@ def test_many_views_share_one_bound_on_an_epoch_s_output(launch):
     with within_memory(cluster.workers[0], MEMORY_MIB):
         run_or_be_refused(cluster, "INSERT INTO t SELECT id, 7, md5(id::text) || md5((-id)::text) FROM generate_series(1, 200000) ids (id)")
         cluster.sql("SELECT count(*) FROM v0, (SELECT max(n) FROM v99) last")  # Views that trail catch up.
+
+
+@known_issue("each flow that a change reaches takes about 170 KB, and all of an epoch's flows run at once")
+def test_one_row_that_reaches_thousands_of_flows_stays_within_memory(launch):
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+    for view in range(80):
+        parts = (f"SELECT text, count(*), max(id) FROM t WHERE id > {view + part} GROUP BY text" for part in range(40))
+        cluster.sql(f"CREATE MATERIALIZED VIEW v{view} AS {' UNION ALL '.join(parts)}")
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        cluster.sql("INSERT INTO t VALUES (200, 'a')", "INSERT INTO t VALUES (201, 'b')")
+
+
+@known_issue("a broadcast join holds all the rows that a batch of keys matches")
+def test_a_few_keys_may_match_more_wide_rows_of_a_broadcast_table_than_memory_holds(launch):
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, document text)", "CREATE TABLE wanted (id int PRIMARY KEY)")
+    fill(cluster, "t", "id, repeat(md5(id::text), 4000)", range(4000), step=100)
+    query = "SELECT count(*) FROM wanted JOIN t ON t.id = wanted.id AND left(document, wanted.id % 2) <> 'y'"
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        cluster.create_view("v", query, broadcast_joins="always")
+        cluster.await_ready("v")
+        fill(cluster, "wanted", "id", range(4000))
+        assert cluster.value("SELECT * FROM v") == 4000
+
+
+@known_issue("the values of a view's window functions aren't counted")
+def test_a_window_function_that_copies_a_wide_value_to_every_row_stays_within_memory(launch):
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+    fill(cluster, "t", "id, ''", range(1, 5000))
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, md5((array_agg(text) OVER (ORDER BY id))::text) FROM t")
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        cluster.sql("INSERT INTO t VALUES (0, repeat('x', 150000))")
+        until(lambda: (view := cluster.view("v")).state == "failed" or not view.trailing, "the view has caught up or failed")
+
+
+def test_dictionaries_on_many_streams_stay_within_memory(launch):
+    """Each batch is 30 kB, and expands to 25 MB."""
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster.sql("CREATE TABLE t (text text)")
+    batch = pa.record_batch({"text": pa.DictionaryArray.from_arrays(pa.repeat(pa.scalar(0, pa.int8()), 5000), ["x" * 5000])})
+    streams = [Stream(cluster, "t", batch.schema, f"p{number}") for number in range(40)]
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        for stream in streams:
+            stream.send_raw(batch, '{"offset": 1}')
+        for stream in streams:
+            stream.await_offset(1)
+
+
+@known_issue("one batch of a Kafka producer is decompressed whole, whatever its size, and again after each restart")
+def test_one_kafka_batch_that_unpacks_to_more_than_memory_stays_within_memory(launch):
+    """It takes 400 kB on the broker, and 400 MB once it is unpacked."""
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    with Mock() as broker:
+        broker.create("t", 4)
+        one_batch = {"batch.size": 10**9, "message.max.bytes": 10**9, "batch.num.messages": 4000, "linger.ms": 60_000}
+        broker.producer = Producer(broker.settings | one_batch | {"compression.type": "gzip"})
+        broker.send("t", [b'{"n": 1, "ignored": "%s"}' % (b"x" * 100_000)] * 4000)
+        with within_memory(cluster.workers[0], MEMORY_MIB):
+            cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
+            until(lambda: cluster.value("SELECT count(*) FROM t") == 4000, "all have arrived")
 
 
 @known_issue("a read holds a whole partition of a window outside its share of memory")

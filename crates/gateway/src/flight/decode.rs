@@ -22,7 +22,7 @@ use seamline_sql::Target;
 use serde::Deserialize;
 
 use super::mapping::Mapping;
-use super::messages::buffer_bytes;
+use super::messages::{Messages, buffer_bytes};
 use super::{MAX_BATCH_BYTES, invalid, too_large};
 
 /// Reads one stream's messages, in order.
@@ -51,12 +51,19 @@ impl Decoder {
         Ok(Self { target, schema: None, mapping: None, dictionaries: HashMap::new() })
     }
 
-    /// The message's batch, if it has one.
-    pub async fn decode(&mut self, cluster: &dyn Cluster, message: FlightData) -> Result<Option<Batch>> {
-        match self.decode_for_target(&message) {
-            Err(_) if self.rebind(cluster.snapshot().await?.catalog())? => self.decode_for_target(&message),
-            decoded => decoded,
-        }
+    /// The batch in the last of some `messages`, if it has one.
+    pub async fn decode(
+        &mut self,
+        cluster: &dyn Cluster,
+        message: FlightData,
+        messages: &mut Messages,
+    ) -> Result<Option<Batch>> {
+        let Some((offset, sent)) = self.attempt(cluster, |this| this.read(&message)).await? else { return Ok(None) };
+        let size = |this: &mut Self| this.mapping(sent.schema()).map(|mapping| mapping.expanded_bytes(&sent));
+        let bytes = self.attempt(cluster, |this| size(this).map_err(|error| at_offset(offset, error))).await?;
+        messages.reserve_expansion(bytes).await;
+        let put = self.attempt(cluster, |this| this.put(&sent).map_err(|error| at_offset(offset, error))).await?;
+        Ok(Some(Batch { offset, sent, put }))
     }
 
     /// Takes up the columns that its table has in `catalog`, and says whether those are other ones.
@@ -90,13 +97,21 @@ impl Decoder {
         Ok(self.mapping.insert(mapping))
     }
 
-    fn decode_for_target(&mut self, message: &FlightData) -> Result<Option<Batch>> {
+    /// Takes a step of decoding. If that fails and the table's columns have changed, it tries again with the new ones.
+    async fn attempt<T>(&mut self, cluster: &dyn Cluster, step: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         // Arrow's reader trusts parts of a header, and panics where they lie.
-        catch_unwind(AssertUnwindSafe(|| self.decode_or_panic(message)))
-            .unwrap_or_else(|_| Err(invalid("invalid Arrow data: the header does not describe the body")))
+        let guarded = |this: &mut Self| {
+            catch_unwind(AssertUnwindSafe(|| step(this)))
+                .unwrap_or_else(|_| Err(invalid("invalid Arrow data: the header does not describe the body")))
+        };
+        match guarded(self) {
+            Err(_) if self.rebind(cluster.snapshot().await?.catalog())? => guarded(self),
+            outcome => outcome,
+        }
     }
 
-    fn decode_or_panic(&mut self, message: &FlightData) -> Result<Option<Batch>> {
+    /// The message's offset and rows, if it has any.
+    fn read(&mut self, message: &FlightData) -> Result<Option<(u64, RecordBatch)>> {
         if message.data_header.is_empty() {
             if message.app_metadata.is_empty() {
                 return Ok(None);
@@ -124,7 +139,7 @@ impl Decoder {
             .and_then(|()| {
                 read_record_batch(&body, batch, schema, &self.dictionaries, None, &version).map_err(malformed)
             })
-            .and_then(|sent| Ok(Some(Batch { offset, put: self.put(&sent)?, sent })))
+            .map(|sent| Some((offset, sent)))
             .map_err(|error| at_offset(offset, error))
     }
 }

@@ -57,6 +57,12 @@ impl Mapping {
         Ok(mapping)
     }
 
+    /// About how many bytes a batch of this schema grows to in [`Self::put`], however few it was sent in.
+    pub fn expanded_bytes(&self, batch: &RecordBatch) -> usize {
+        let left_out = batch.num_rows().saturating_mul(self.left_out_bytes.max(size_of::<i32>()));
+        batch.columns().iter().map(unpacked_bytes).fold(0, usize::saturating_add).max(left_out)
+    }
+
     /// The write that a batch of this schema asks for.
     pub fn put(&self, batch: &RecordBatch) -> Result<Put> {
         let table = &self.target.relation;
@@ -66,9 +72,7 @@ impl Mapping {
         if deletes.is_some() && key.is_empty() {
             return Err(invalid(format!("table \"{}\" has no primary key to delete by", table.name)));
         }
-        let left_out = batch.num_rows().saturating_mul(self.left_out_bytes.max(size_of::<i32>()));
-        let unpacked = batch.columns().iter().map(unpacked_bytes).fold(0, usize::saturating_add);
-        if unpacked.max(left_out) > MAX_BATCH_BYTES {
+        if self.expanded_bytes(batch) > MAX_BATCH_BYTES {
             return Err(too_large());
         }
         let columns = self.sources.iter().enumerate().map(|(column, &(source, _))| {

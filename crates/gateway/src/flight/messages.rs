@@ -30,8 +30,10 @@ const HEADER_BYTES: usize = 5;
 #[derive(Clone)]
 pub struct Budget {
     room: Arc<Semaphore>,
-    /// As much again, for what compressed batches unpack to. Those who hold any of this wait for nothing more.
+    /// As much again for what compressed batches unpack to, and for what dictionaries and views then expand to. A stream
+    /// takes the three in this order, each once, so no two streams wait for each other.
     unpacking: Arc<Semaphore>,
+    expanding: Arc<Semaphore>,
     capacity: usize,
     /// What a producer may send beyond what was read. The most allows 4 GB/s at a round trip of a millisecond.
     pub window_bytes: u32,
@@ -41,8 +43,8 @@ impl Budget {
     pub fn within(memory_bytes: u64) -> Self {
         let capacity = (memory_bytes / 16).min(1 << 30) as usize;
         let window_bytes = (memory_bytes / 1024).clamp(256 << 10, 4 << 20) as u32;
-        let [room, unpacking] = [(); 2].map(|()| Arc::new(Semaphore::new(capacity)));
-        Self { room, unpacking, capacity, window_bytes }
+        let [room, unpacking, expanding] = [(); 3].map(|()| Arc::new(Semaphore::new(capacity)));
+        Self { room, unpacking, expanding, capacity, window_bytes }
     }
 }
 
@@ -89,6 +91,13 @@ impl Messages {
             self.take(self.budget.unpacking.clone(), more).await;
         }
         Ok(Some(message))
+    }
+
+    /// Waits until there is memory for the last message's batch to expand to this many bytes.
+    pub async fn reserve_expansion(&mut self, bytes: usize) {
+        if bytes > FREE_BYTES {
+            self.take(self.budget.expanding.clone(), bytes).await;
+        }
     }
 
     async fn take(&mut self, room: Arc<Semaphore>, bytes: usize) {

@@ -125,7 +125,7 @@ async fn receive(
     let mut decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
     drop(catalog);
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
-    let mut batches = VecDeque::from_iter(decoder.decode(cluster, first).await?);
+    let mut batches = VecDeque::from_iter(decoder.decode(cluster, first, &mut messages).await?);
     let mut producer = cluster.produce(decoder.target.table, &name).await?;
     loop {
         let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
@@ -148,7 +148,7 @@ async fn receive(
         }
         gathered?;
         let Some(message) = messages.next().await? else { break };
-        batches.extend(decoder.decode(cluster, message).await?);
+        batches.extend(decoder.decode(cluster, message, &mut messages).await?);
     }
     Ok(())
 }
@@ -180,7 +180,7 @@ async fn gather(
     let mut bytes: usize = batches.iter().map(size).sum();
     while bytes < MAX_GROUP.1 && batches.len() < MAX_GROUP.0 {
         let Some(message) = messages.next_if_ready().await? else { break };
-        batches.extend(decoder.decode(cluster, message).await?.inspect(|batch| bytes += size(batch)));
+        batches.extend(decoder.decode(cluster, message, messages).await?.inspect(|batch| bytes += size(batch)));
     }
     Ok(())
 }
