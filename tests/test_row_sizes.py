@@ -3,6 +3,8 @@
 A few bytes must never take a worker past its memory, since a stream, a source or a merge would bring them again at each start.
 """
 
+import time
+
 import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
@@ -11,16 +13,18 @@ from pyarrow import flight
 from harness import Stream, Upstream, patiently, refused, until
 from harness.following import agree
 from harness.kafka import Tansu
-from harness.loads import fill
+from harness.loads import USUAL, fill, stream_steadily
 from harness.memory import within_memory
 
 MEMORY_MIB = 256
+#: Gives a test's `cluster` the partitions and the barriers that users have.
+with_usual_flags = pytest.mark.parametrize("cluster", [USUAL], ids=["usual"], indirect=True)
 
 
 @pytest.fixture
-def cluster(launch):
+def cluster(launch, request):
     """One worker, which must stay within a quarter more than its memory."""
-    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster = launch(**getattr(request, "param", {}) | {"workers": 1, "memory": f"{MEMORY_MIB}MiB"})
     with within_memory(cluster.workers[0], MEMORY_MIB):
         yield cluster
 
@@ -57,14 +61,15 @@ def merge_all(cluster, table, columns, rows):
 # The default of an added column
 
 
+@with_usual_flags
 def test_an_added_column_s_default_counts_toward_the_size_of_a_page(cluster):
-    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
-    fill(cluster, "t", "id, md5(id::text)", range(40_000))
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, key int, text text)")
+    fill(cluster, "t", "id, 7, md5(id::text) || md5((-id)::text)", range(100_000))
     cluster.sql(f"ALTER TABLE t ADD COLUMN terms text DEFAULT '{'x' * 20_000}'")
     for statement in ["DELETE FROM t", "UPDATE t SET text = ''", f"DELETE FROM t WHERE id IN ({listed('{}', 20_000)})"]:
         with refused("54000", "split it"):
             cluster.sql(statement)
-    assert cluster.value("SELECT sum(octet_length(terms || id % 2)) FROM t") == 40_000 * 20_001
+    assert cluster.value("SELECT sum(octet_length(terms || id % 2)) FROM t") == 100_000 * 20_001
 
 
 def test_views_take_the_default_of_an_added_column_in_pieces(cluster):
@@ -84,25 +89,28 @@ def test_views_take_the_default_of_an_added_column_in_pieces(cluster):
 
 def test_a_large_default_of_an_added_column_doesnt_crash_every_start(launch):
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
-    cluster.sql("CREATE TABLE t (id int)", "INSERT INTO t SELECT generate_series(1, 30000)")
+    cluster.sql("CREATE TABLE t (id int)", "INSERT INTO t SELECT generate_series(1, 100000)")
+    with refused("54000", "64 KiB"):
+        cluster.sql("ALTER TABLE t ADD COLUMN picture text DEFAULT repeat('x', 300000)")
     cluster.sql("ALTER TABLE t ADD COLUMN picture text DEFAULT repeat('x', 30000)")
     for start in range(1, 3):
         with within_memory(cluster.workers[0], MEMORY_MIB):
             patiently(cluster.sql, "FLUSH")
-            merge_all(cluster, "t", "id, ''", 30_000)
-            assert cluster.sql("SELECT count(*), sum(octet_length(picture)) FROM t") == [(30_000 + 90_000 * start, 30_000**2)]
+            merge_all(cluster, "t", "id, ''", 100_000)
+            assert cluster.sql("SELECT count(*), sum(octet_length(picture)) FROM t") == [(100_000 + 300_000 * start, 100_000 * 30_000)]
         cluster.kill()
         cluster.start()
 
 
-def test_a_merge_of_rows_from_before_a_column_with_a_long_default_keeps_within_memory(cluster):
+@pytest.mark.parametrize(("rows", "length"), [(390_000, 8000), (20_000, 40_000)])
+def test_a_merge_of_rows_from_before_a_column_with_a_long_default_keeps_within_memory(cluster, rows, length):
     """The merge writes the default out, but not once for each row."""
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
-    fill(cluster, "t", "id", range(20_000))
-    cluster.sql("ALTER TABLE t ADD COLUMN note text DEFAULT repeat('x', 40000)")
-    merge_all(cluster, "t", "id, ''", 20_000)
+    fill(cluster, "t", "id", range(rows), step=130_000)
+    cluster.sql(f"ALTER TABLE t ADD COLUMN note text DEFAULT repeat('x', {length})")
+    merge_all(cluster, "t", "id, ''", rows)
     stored = "SELECT rows_bytes FROM seamline.storage WHERE name = 't'"
-    assert until(lambda: (size := cluster.value(stored)) > 10 << 20 and size, "the old rows have been merged") < 100 << 20
+    assert until(lambda: (size := cluster.value(stored)) > 10 << 20 and size, "the old rows have been merged") < rows * length // 8
 
 
 def test_a_row_can_be_written_after_a_column_with_a_very_long_default_was_added(cluster):
@@ -123,19 +131,20 @@ def test_replacing_rows_that_have_the_default_of_an_added_column_stays_within_me
         assert cluster.sql("SELECT count(*), sum(n), max(terms) FROM t") == [(200_000, 200_000, "")]
 
 
-@pytest.mark.parametrize("key", ["", "PRIMARY KEY"], ids=["keyless", "keyed"])
-def test_an_open_stream_survives_an_added_column_with_a_default(cluster, key):
+@pytest.mark.parametrize(("key", "rows", "length"), [("", 500_000, 5000), ("PRIMARY KEY", 1_000_000, 2200)], ids=["keyless", "keyed"])
+def test_an_open_stream_survives_an_added_column_with_a_default(cluster, key, rows, length):
     """So does one that is opened later, and lacks the column too."""
     cluster.sql(f"CREATE TABLE t (id int {key})", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
     stream = Stream(cluster, "t", ids([]).schema, "early")
     stream.send(1, [(-1,)])
     stream.await_offset(1)
-    cluster.sql("ALTER TABLE t ADD COLUMN terms text DEFAULT repeat('x', 5000)")
-    stream.send_raw(ids(range(100_000)), '{"offset": 2}')
+    cluster.sql(f"ALTER TABLE t ADD COLUMN terms text DEFAULT repeat('x', {length})")
+    stream.send_raw(ids(range(rows)), '{"offset": 2}')
     stream.await_offset(2)
-    send(cluster, ids(range(100_000, 200_000)))
-    assert cluster.value("SELECT * FROM v") == 200_001
-    assert cluster.sql("SELECT count(DISTINCT id), sum(octet_length(terms)) FROM t") == [(200_001, 200_001 * 5000)]
+    send(cluster, ids(range(rows, rows + 100_000)))
+    count = rows + 100_001
+    assert cluster.value("SELECT * FROM v") == count
+    assert cluster.sql("SELECT count(DISTINCT id), sum(octet_length(terms)) FROM t") == [(count, count * length)]
 
 
 def test_a_stream_may_lack_an_added_column_and_have_a_later_one(cluster):
@@ -150,30 +159,32 @@ def test_a_stream_may_lack_an_added_column_and_have_a_later_one(cluster):
 DOCUMENTS = 20_000
 
 
-def load_documents(cluster):
+def load_documents(cluster, count=DOCUMENTS):
     """Rows of 19 kB, which come to more than a worker's memory."""
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, document text)")
-    fill(cluster, "t", "id, 1, repeat(md5(id::text), 600)", range(DOCUMENTS), step=500)
+    fill(cluster, "t", "id, 1, repeat(md5(id::text), 600)", range(count), step=500)
 
 
 @pytest.mark.parametrize("apart", [1, 250], ids=["together", "scattered"])
+@with_usual_flags
 def test_a_write_that_replaces_the_few_wide_rows_of_a_table_stays_within_memory(cluster, apart):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
-    fill(cluster, "t", "id, ''", range(1_000_000))
-    fill(cluster, "t", f"id * {apart}, id || repeat('x', 100000)", range(4000), step=100)
-    fill(cluster, "t", f"id * {apart}, ''", range(4000))
-    assert cluster.sql("SELECT count(*), max(text) FROM t") == [(1_000_000, "")]
+    fill(cluster, "t", "id, ''", range(3_000_000))
+    fill(cluster, "t", f"id * {apart}, id || repeat('x', 100000)", range(8000), step=100)
+    fill(cluster, "t", f"id * {apart}, ''", range(8000))
+    assert cluster.sql("SELECT count(*), max(text) FROM t") == [(3_000_000, "")]
 
 
 def test_a_small_insert_over_wide_rows_stays_within_memory(cluster):
-    load_documents(cluster)
-    insert = f"INSERT INTO t (id, n) SELECT id, 2 FROM generate_series(0, {DOCUMENTS}) id"
+    count = 40_000
+    load_documents(cluster, count)
+    insert = f"INSERT INTO t (id, n) SELECT id, 2 FROM generate_series(0, {count}) id"
     with refused("54000", "split it"):
         cluster.sql(f"{insert} ON CONFLICT (id) DO UPDATE SET n = 2")
     cluster.sql(f"{insert} ON CONFLICT DO NOTHING")
-    assert cluster.value("SELECT sum(n) FROM t") == DOCUMENTS + 2
+    assert cluster.value("SELECT sum(n) FROM t") == count + 2
     cluster.sql(insert)
-    assert cluster.sql("SELECT sum(n), count(document) FROM t") == [(2 * DOCUMENTS + 2, 0)]
+    assert cluster.sql("SELECT sum(n), count(document) FROM t") == [(2 * count + 2, 0)]
 
 
 def test_a_batch_that_deletes_more_than_memory_holds_appears_whole_in_the_table_and_its_views(cluster):
@@ -222,19 +233,20 @@ def test_a_few_rows_may_fall_into_groups_of_more_wide_rows_than_memory_holds(clu
 
 
 @pytest.mark.parametrize("change", ["UPDATE t SET n = 1", "UPDATE t SET id = -id", "DELETE FROM t"], ids=["update", "move", "delete"])
-def test_a_change_to_the_few_wide_rows_of_a_followed_table_stays_within_memory(launch, change):
+@pytest.mark.parametrize(("workers", "memory_mib", "rows", "wide"), [(1, 512, 1_000_000, 3000), (2, 256, 500_000, 2000)], ids=["one", "two"])
+def test_a_change_to_the_few_wide_rows_of_a_followed_table_stays_within_memory(launch, change, workers, memory_mib, rows, wide):
     """The log leaves out the documents that an update doesn't touch, even if their rows move to another worker."""
-    cluster = launch(workers=2, memory=f"{MEMORY_MIB}MiB")
-    document = "CASE WHEN id <= 2000 THEN repeat(md5(id::text), 8000) END"
+    cluster = launch(workers=workers, memory=f"{memory_mib}MiB")
+    document = f"CASE WHEN id <= {wide} THEN repeat(md5(id::text), 8000) END"
     query = "SELECT count(*), sum(n) AS n, sum(id) AS id, count(*) FILTER (WHERE left(document, 32) = md5(abs(id)::text)) AS whole FROM t"
     with Upstream() as upstream:
         upstream.sql(
             "CREATE TABLE t (id int PRIMARY KEY, n int, document text)",
-            f"INSERT INTO t SELECT id, 0, {document} FROM generate_series(1, 500000) id",
+            f"INSERT INTO t SELECT id, 0, {document} FROM generate_series(1, {rows}) id",
         )
         cluster.sql(f"CREATE TABLE t {upstream.source('t')}", f"CREATE MATERIALIZED VIEW v AS {query}")
-        with within_memory(cluster.workers[0], MEMORY_MIB), within_memory(cluster.workers[1], MEMORY_MIB):
-            upstream.sql(f"{change} WHERE id <= 2000")
+        with within_memory(cluster.workers[0], memory_mib), within_memory(cluster.workers[-1], memory_mib):
+            upstream.sql(f"{change} WHERE id <= {wide}")
             agree(cluster, upstream, query)
             assert cluster.sql("SELECT * FROM v") == upstream.sql(query)
 
@@ -242,6 +254,7 @@ def test_a_change_to_the_few_wide_rows_of_a_followed_table_stays_within_memory(l
 # What a write unpacks to
 
 
+@with_usual_flags
 def test_narrow_rows_count_for_what_they_take_in_an_epoch(cluster):
     cluster.sql("CREATE TABLE t (flag boolean)")
     with refused("54000", "split it"):
@@ -251,6 +264,18 @@ def test_narrow_rows_count_for_what_they_take_in_an_epoch(cluster):
     cluster.sql("INSERT INTO t SELECT n > 0 FROM generate_series(1, 6000000) AS numbers (n)")
     send(cluster, pa.record_batch({"flag": pa.repeat(True, 6_000_000)}))
     assert cluster.value("SELECT count(*) FROM t") == 12_000_000
+
+
+def test_a_flood_of_narrow_rows_is_pushed_back_and_makes_no_view_trail(launch):
+    """Their changes are seven times as large as they are. An epoch must take no more of them than it can hold."""
+    cluster = launch(workers=1, memory="128MiB", barrier_interval="250ms")
+    cluster.sql("CREATE TABLE t (id int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    batch, end = ids(range(20_000)), time.monotonic() + 15
+    stream_steadily(cluster, "t", lambda _: batch, per_second=10_000)
+    while time.monotonic() < end:
+        assert cluster.view("v").throttled_by != "a bulk change upstream"
+        time.sleep(0.05)
+    assert cluster.value("SELECT * FROM v") > 0
 
 
 def test_the_columns_that_a_write_leaves_out_count_towards_its_size(cluster):
@@ -263,15 +288,15 @@ def test_the_columns_that_a_write_leaves_out_count_towards_its_size(cluster):
         with refused("54000", "split it"), cluster.connect() as connection:
             with connection.cursor().copy(f"COPY {table} (id) FROM STDIN") as data:
                 data.write("1\n" * rows)
-    send(cluster, ids(range(1_000_000)))
-    assert cluster.sql("SELECT count(*), count(c59) AS last FROM t") == [(1_000_000, 0)]
+    send(cluster, ids(range(3_000_000)))
+    assert cluster.sql("SELECT count(*), count(c59) AS last FROM t") == [(3_000_000, 0)]
 
 
 @pytest.mark.parametrize("compression", ["zstd", "lz4"])
 def test_a_compressed_batch_is_limited_by_its_unpacked_size(cluster, compression):
     cluster.sql("CREATE TABLE t (id bigint)")
     with too_large():
-        send(cluster, pa.record_batch({"id": pa.repeat(0, 60_000_000)}), compression)
+        send(cluster, pa.record_batch({"id": pa.repeat(0, 150_000_000)}), compression)
     send(cluster, pa.record_batch({"id": pa.repeat(0, 1_000_000)}), compression)
     assert cluster.value("SELECT count(*) FROM t") == 1_000_000
 
@@ -286,7 +311,7 @@ def shared_strings():
 @pytest.mark.parametrize(
     ("type", "column", "compression"),
     [
-        ("text", lambda: pa.repeat("x" * 1000, 400_000), "zstd"),
+        ("text", lambda: pa.repeat("x" * 1000, 800_000), "zstd"),
         ("text[]", shared_strings, None),
         ("boolean[]", lambda: pa.ListArray.from_arrays([0, 200_000_000], pa.repeat(True, 200_000_000)), None),
     ],
@@ -317,7 +342,7 @@ def test_a_backlog_that_compresses_well_stays_within_memory(launch, tmp_path):
 def test_updating_a_small_column_behind_a_large_one_keeps_within_memory(cluster):
     """An old row and its new version differ only at their ends, and no manifest may need all of both to tell them apart."""
     cluster.sql("CREATE TABLE docs (id int PRIMARY KEY, body text, state int)")
-    fill(cluster, "docs", "id, repeat(md5(id::text), 65000), 0", range(120), step=4)
+    fill(cluster, "docs", "id, repeat(md5(id::text), 65000), 0", range(240), step=4)
     for first in range(0, 76, 2):
         cluster.sql(f"UPDATE docs SET state = 1 WHERE id IN ({first}, {first + 1})")
         assert cluster.value("SELECT max(manifest_bytes) FROM seamline.commits") < 1 << 20
@@ -349,6 +374,7 @@ def test_a_table_of_1600_narrow_columns_keeps_within_memory(cluster):
     ],
     ids=["row", "filter", "join"],
 )
+@with_usual_flags
 def test_many_large_values_in_one_row_of_a_view_stay_within_memory(cluster, query):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", f"CREATE MATERIALIZED VIEW v AS {query}")
     cluster.sql("INSERT INTO t VALUES (1, 60000000)")
@@ -358,9 +384,11 @@ def test_many_large_values_in_one_row_of_a_view_stay_within_memory(cluster, quer
 
 
 def test_a_view_whose_one_row_is_larger_than_memory_fails_alone(cluster):
-    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 5000000)")
-    with refused("53000", "a single row"):
-        cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id, {listed('repeat(chr(33 + {0}), n) AS c{0}', 100)} FROM t")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)")
+    for length in [30_000_000, 5_000_000]:
+        cluster.sql(f"INSERT INTO t VALUES (1, {length})")
+        with refused("53000", "a single row"):
+            cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id, {listed('repeat(chr(33 + {0}), n) AS c{0}', 100)} FROM t")
     cluster.sql("CREATE MATERIALIZED VIEW w AS SELECT id, repeat('x', n) FROM t")
     assert cluster.value("SELECT length(repeat) FROM w") == 5_000_000
 
@@ -376,7 +404,7 @@ def test_a_few_rows_with_many_large_values_are_computed_in_parts(cluster):
 def test_an_offset_over_many_copies_of_a_row_stays_within_memory(launch):
     cluster = launch(workers=1, memory="128MiB")
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, kind int)")
-    fill(cluster, "t", "id, 1", range(4000))
+    fill(cluster, "t", "id, 1", range(7000))
     with within_memory(cluster.workers[0], 128):
         cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT a.kind FROM t a JOIN t b USING (kind) ORDER BY 1 OFFSET 5")
-        assert cluster.value("SELECT count(*) FROM v") == 4000**2 - 5
+        assert cluster.value("SELECT count(*) FROM v") == 7000**2 - 5

@@ -153,6 +153,13 @@ pub struct ConflictUpdate {
     pub row: Vec<Expr>,
 }
 
+/// The least that a row counts for when writes are cut into epochs, in bytes.
+///
+/// A change also has a weight and a partition, 10 bytes, and either a hidden key of 16 or the old row beside it. With this floor,
+/// that is under four times what the row counts for. An epoch takes a 32nd of the memory at most, so its changes stay below the
+/// eighth at which they are spilled: a flood of narrow rows is pushed back, and its views don't trail.
+const MIN_ROW_BYTES: usize = 16;
+
 /// The average bytes of the values in a stored row of each table that has a key, on one worker; and those of the missing
 /// values of each other table. Clones share them.
 ///
@@ -170,6 +177,6 @@ impl RowSizes {
 
     /// About how many bytes it displaces to write this many rows of a table.
     pub fn displaced_by(&self, table: RelationId, rows: usize) -> usize {
-        self.0.read().expect("no holder panics").get(&table).map_or(0, |size| size * rows)
+        self.0.read().expect("no holder panics").get(&table).map_or(0, |&size| size.max(MIN_ROW_BYTES) * rows)
     }
 }
