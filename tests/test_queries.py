@@ -104,6 +104,53 @@ def test_a_key_that_the_list_repeats_is_found(items, shown, key):
     items.same_as_read_and_view(f"SELECT {shown}, count(*) FROM items GROUP BY {key}")
 
 
+@pytest.mark.parametrize(
+    "shown, key",
+    [
+        ("CASE WHEN quantity = 2 THEN NULL ELSE quantity END", "nullif(quantity, 2)"),
+        ("CASE WHEN quantity = 2 THEN 'pair' END", "CASE quantity WHEN 2 THEN 'pair' END"),
+        ("substring(quantity::text, 1, 1)", "substr(quantity::text, 1, 1)"),
+        ("(SELECT quantity) + 1", "quantity + 1"),
+    ],
+)
+def test_a_keys_value_in_other_words_is_not_blanked_out_with_it(items, shown, key):
+    items.same_as_read_and_view(f"SELECT {shown}, count(*) FROM items GROUP BY ROLLUP (quantity, {key})", may_refuse=True)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT 2 = ANY (ARRAY[id, quantity]) FROM items GROUP BY ROLLUP (id, quantity, ARRAY[id, quantity])",
+        "SELECT a.id IN (SELECT 2), b.id IN (SELECT 2) FROM items a JOIN items b ON a.quantity = b.id GROUP BY 1, b.id",
+    ],
+    ids=["an array after ANY", "another table's column"],
+)
+def test_a_key_is_told_from_what_looks_like_it(items, query):
+    items.same_as_read_and_view(query)
+
+
+@known_issue("A subtotal can be NULL where PostgreSQL's is not, or the reverse, if one key is a NOT, a + or a SELECT away from another.")
+@pytest.mark.parametrize("shown, key", [("NOT id = 1", "id <> 1"), ("+id", "+id"), ("(SELECT id)", "(SELECT id)")])
+def test_keys_that_are_nearly_one_are_blanked_out_as_in_postgres(items, shown, key):
+    items.same_as_read_and_view(f"SELECT {shown}, count(*) FROM items GROUP BY ROLLUP (id, {key})", may_refuse=True)
+
+
+@pytest.mark.parametrize(
+    "first, second",
+    [
+        ("- -id", "- -quantity"),
+        ("(SELECT 9 - - -id)", "(SELECT 9 - - -quantity)"),
+        ("'a''b' || id", "'a''''b' || id"),
+        ('"a""b" + 1', '"a""""b" + 1'),
+        ("id * 2 + 1", "id OPERATOR(pg_catalog.*) 2 + 1"),
+    ],
+)
+def test_expressions_that_print_alike_are_not_taken_for_one(items, first, second):
+    source = 'items AS items (id, name, "a""b", quantity, code, "a""""b")'
+    items.same_as_read_and_view(f"SELECT {first}, {second} FROM {source} GROUP BY id, ROLLUP ({second})")
+    items.same_as_read_and_view(f"SELECT {first}, {second} FROM {source} ORDER BY {second} DESC, id LIMIT 1")
+
+
 def test_a_key_in_parentheses_is_still_the_input_column(items):
     items.same_as_read_and_view("SELECT lower(name) AS name, count(*) FROM items GROUP BY (name)")
 
@@ -156,12 +203,45 @@ def test_a_filter_crosses_an_equality_only_between_values_of_its_type(items):
         "SELECT interval '-9223372036854775807 us' - interval '1 us'",
         "SELECT trim(LEADING code, '0'), trim(TRAILING code, '13') FROM items",
         "SELECT id FROM ONLY items",
+        "SELECT 1*-+2, 1-+-2, 1<>-+2, 1<<-1",
+        "SELECT substring(name FOR (id IS DISTINCT FROM 0)::int FROM id), trim(FROM code) FROM items",
+        "SELECT by ~ 'o' || '!', s.end ~ 'o' || '!' FROM (SELECT name AS by, name AS end FROM items) s",
         'SELECT extract("year" FROM day) FROM items',
         "SELECT has_table_privilege(424242, 'SELECT') IS NULL",
     ],
 )
 def test_small_differences(items, query):
     items.same_as_read_and_view(query, may_refuse=any(part in query for part in ["s::text", "now()", "has_table"]))
+
+
+@pytest.mark.parametrize("query", ["SELECT 1 ORDER BY true", "SELECT 1 GROUP BY false", "SELECT DISTINCT ON (true) 1"])
+def test_a_truth_value_is_no_place_in_the_list(oracle, query):
+    assert oracle.same(query).sqlstate == "42601"
+
+
+def test_the_constants_after_in_must_fit_their_common_type(oracle):
+    assert oracle.same("SELECT 2::int8 IN (9223372036854775806, 0::oid)").sqlstate == "22003"
+
+
+UNREAD = known_issue("A few rare forms of PostgreSQL's syntax are called syntax errors, and not unsupported.")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT both_sides.id FROM items a JOIN items b USING (id, name) AS both_sides",
+        "SELECT id FROM (TABLE items) s",
+        "SELECT id FROM items GROUP BY DISTINCT id",
+        "SELECT id FROM items GROUP BY ALL id",
+        "SELECT DISTINCT ~id FROM items",
+        pytest.param("SELECT a.id FROM items a LEFT JOIN items b CROSS JOIN items c ON a.id = b.id", marks=UNREAD),
+        pytest.param("(TABLE items)", marks=UNREAD),
+        pytest.param("SELECT id OPERATOR(pg_catalog.=) ANY (sizes) FROM items", marks=UNREAD),
+        pytest.param('SELECT name::varchar(3) COLLATE "C" FROM items', marks=UNREAD),
+    ],
+)
+def test_valid_syntax_is_never_called_a_mistake(items, query):
+    items.same_as_read_and_view(query, may_refuse=True)
 
 
 @pytest.mark.parametrize(
@@ -190,16 +270,39 @@ FAILING = "(SELECT max(code::int) FROM items)"
 NO_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = -o.id)"
 
 
-@known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, in four unusual places.")
+UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, in three unusual places.")
+
+
 @pytest.mark.parametrize(
     "query",
     [
-        f"SELECT CASE WHEN random() > 2 THEN {FAILING} END FROM items",
+        pytest.param(f"SELECT CASE WHEN random() > 2 THEN {FAILING} END FROM items", marks=UNGUARDED),
         f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > 9 THEN b.id > {FAILING} END",
-        f"SELECT coalesce({', '.join([NO_ROW] * 4)}, (SELECT 12 / i.id FROM items i WHERE i.id = o.id), {FAILING}) FROM items o",
+        pytest.param(
+            f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > b.id + 9 THEN b.id > {FAILING} END",
+            marks=UNGUARDED,
+        ),
+        pytest.param(
+            f"SELECT coalesce({', '.join([NO_ROW] * 4)}, (SELECT 12 / i.id FROM items i WHERE i.id = o.id), {FAILING}) FROM items o",
+            marks=UNGUARDED,
+        ),
         "SELECT CASE WHEN id > 9 THEN day > now() - interval '9999999 days' END FROM items",
     ],
-    ids=["beside random()", "across an outer join", "after five that guard each other", "the time in a view"],
+    ids=["beside random()", "across an outer join", "on both sides of one", "after five that guard each other", "the time in a view"],
 )
 def test_a_guard_holds_wherever_it_stands(items, query):
     items.same_as_read_and_view(query, may_refuse=True)
+
+
+@pytest.mark.parametrize("join", ["LEFT", "RIGHT", "FULL"])
+@pytest.mark.parametrize(
+    "least, test",
+    [
+        (9, "b.id IN (SELECT code::int FROM items)"),
+        (9, "EXISTS (SELECT 1 FROM items i WHERE i.id = b.id AND code::int > 0)"),
+        (2, "b.id > (SELECT min(id + 2) FROM items)"),
+    ],
+)
+def test_one_side_of_an_outer_join_guards_a_subquery_of_the_other(items, join, least, test):
+    on = f"a.id = b.id AND CASE WHEN a.id > {least} THEN {test} ELSE b.id > 1 END"
+    items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")

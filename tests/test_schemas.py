@@ -120,6 +120,26 @@ def test_views_tell_namesakes_apart_after_renames(two_schemas, query):
         two_schemas.run(two_schemas.cluster.value("SELECT pg_get_viewdef('plain')"))
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT live.orders.total FROM live.orders ORDER BY live.orders.total",
+        "SELECT DISTINCT ON (live.orders.id + 1) live.orders.id + 1 AS next FROM live.orders",
+        "SELECT id, (SELECT max(id) FROM live.orders) AS last FROM archive.orders ORDER BY (SELECT max(id) FROM live.orders)",
+        "SELECT (SELECT max(id) FROM live.orders) AS last FROM archive.orders GROUP BY (SELECT max(id) FROM live.orders)",
+        "SELECT (SELECT max(id) FROM live.orders) AS last FROM archive.orders GROUP BY 1 HAVING (SELECT max(id) FROM live.orders) > 0",
+    ],
+    ids=["ORDER BY", "DISTINCT ON", "a subquery in ORDER BY", "GROUP BY", "HAVING"],
+)
+def test_an_expression_that_a_view_repeats_follows_a_rename_each_time(two_schemas, query):
+    two_schemas.run(f"CREATE VIEW plain AS {query}")
+    two_schemas.create_views({"kept": query})
+    two_schemas.cluster.await_ready("kept")
+    two_schemas.run("ALTER TABLE live.orders RENAME TO sales", "SELECT * FROM plain")
+    two_schemas.run("CREATE TABLE live.orders (id int)", "SELECT * FROM plain")
+    assert two_schemas.cluster.sql("VERIFY MATERIALIZED VIEW kept") == []
+
+
 def test_a_regclass_in_a_view_follows_the_rename_of_its_table(oracle):
     oracle.run("CREATE TABLE items (id int)", "CREATE VIEW shown AS SELECT 'items'::regclass::text AS name, 'it''s' AS other")
     oracle.run("ALTER TABLE items RENAME TO \"it's\"", "CREATE TABLE items (id int)", "SELECT * FROM shown")

@@ -8,6 +8,7 @@
 - **Fix.** Each follows PostgreSQL. The least interval can be read back from its text, as all values must. A comparison of `now() - at` with
   over a million days is `0A000` in a view.
 - **Also checked.** The seeds 1890026503, 3774841475 and 3297690957 of `test_functions.py`, at 250,000 calls each, which had found some of
-  them.
+  them. Seed 3205215671 found that a `bigint` beside an `oid` after `IN` was not cast, and so never out of range.
 - **Cost.** `interval '-2562047788:00:54.775808'` is taken, though PostgreSQL can't read that text of its own.
-- **Tests.** `test_small_differences`; `cases/syntax.txt`, `cases/groups.txt`.
+- **Tests.** `test_small_differences`, `test_the_constants_after_in_must_fit_their_common_type`;
+  `cases/syntax.txt`, `cases/groups.txt`.

@@ -166,7 +166,7 @@ struct Cte {
     is_read: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Scope {
     names: Vec<Name>,
     /// How many references to those there have been.

@@ -1,7 +1,8 @@
 //! Where `sqlparser` would read PostgreSQL's SQL as something else, its tokens are changed into some that it reads rightly.
 
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
 /// The tokens so far, and one of their open parentheses for each level.
 #[derive(Default)]
@@ -11,8 +12,10 @@ struct Adapter {
 }
 
 enum Parenthesis {
-    /// One that another has been added around.
-    Doubled,
+    /// One that is to have these tokens before its end.
+    Ending(Vec<TokenWithSpan>),
+    /// That of `substring`, with the index of the word `FOR` once there is one.
+    Substring(Option<usize>),
     /// That of `trim(LEADING` or its kin, with the index of the word `trim`.
     Trim(usize),
     /// That of `GROUPING SETS`, within which `()` becomes `rollup()`.
@@ -21,11 +24,28 @@ enum Parenthesis {
 }
 
 pub fn adapt(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let (mut adapter, mut tokens) = (Adapter::default(), tokens.into_iter().peekable());
+    let (mut adapter, mut tokens) = (Adapter::default(), tokens.into_iter().flat_map(split_signs).peekable());
     while let Some(token) = tokens.next() {
         adapter.add(token, tokens.peek().map_or(&Token::EOF, |next| &next.token));
     }
     adapter.tokens
+}
+
+/// Only an operator with an unusual character may end in a sign, so `*-+` is three.
+fn split_signs(TokenWithSpan { token, span }: TokenWithSpan) -> impl Iterator<Item = TokenWithSpan> {
+    let parts = match &token {
+        Token::CustomBinaryOperator(text)
+            if text.ends_with(['+', '-']) && text.chars().all(|c| "+-*/<>=".contains(c)) && !text.contains("--") =>
+        {
+            let (operator, signs) = text.split_at(text.trim_end_matches(['+', '-']).len());
+            let signs = signs.chars().map(|sign| if sign == '+' { Token::Plus } else { Token::Minus });
+            let operator = Tokenizer::new(&PostgreSqlDialect {}, operator).tokenize().ok();
+            operator.map(|operator| Vec::from_iter(operator.into_iter().chain(signs)))
+        }
+        _ => None,
+    };
+    let whole = parts.is_none().then_some(token);
+    whole.into_iter().chain(parts.into_iter().flatten()).map(move |token| TokenWithSpan::new(token, span))
 }
 
 fn keyword(token: &Token) -> Keyword {
@@ -36,10 +56,15 @@ fn is_string(token: &Token) -> bool {
     matches!(token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_))
 }
 
-/// Whether an operator after this token has a left operand.
-fn ends_operand(token: &Token) -> bool {
+/// Whether an operator after these tokens has a left operand.
+fn ends_operand([before, token]: [&Token; 2]) -> bool {
     match token {
-        Token::Word(word) => !matches!(word.keyword, SELECT | WHERE | AND | OR | NOT | WHEN | THEN | ELSE | BY | ON),
+        Token::Word(_) if *before == Token::Period => true,
+        Token::Word(word) if word.keyword == BY => !matches!(keyword(before), ORDER | GROUP | PARTITION),
+        Token::Word(word) => !matches!(
+            word.keyword,
+            SELECT | DISTINCT | FROM | WHERE | HAVING | ON | AND | OR | NOT | CASE | WHEN | THEN | ELSE
+        ),
         Token::Number(..)
         | Token::Placeholder(_)
         | Token::UnicodeStringLiteral(_)
@@ -89,7 +114,7 @@ impl Adapter {
                 | ExclamationMarkDoubleTilde
                 | ExclamationMarkDoubleTildeAsterisk,
                 _,
-            ) if ends_operand(self.last::<1>()[0]) && !matches!(keyword(next), ANY | ALL | SOME) => {
+            ) if ends_operand(self.last()) && !matches!(keyword(next), ANY | ALL | SOME) => {
                 token = CustomBinaryOperator(token.to_string());
             }
             // No table inherits from another.
@@ -103,7 +128,7 @@ impl Adapter {
             // It would bind this `NOT` more tightly than anything.
             (LParen, [before, NOT, EXISTS]) if before != IF => {
                 self.tokens.insert(count - 1, here(LParen));
-                self.open.push(Parenthesis::Doubled);
+                self.open.push(Parenthesis::Ending(vec![here(RParen)]));
             }
             // It would take an operator that follows `= ANY (SELECT ...)` for one on the subquery.
             (LParen, [.., ANY | ALL | SOME])
@@ -111,7 +136,7 @@ impl Adapter {
                     && matches!(self.last(), [Eq | Neq | Lt | LtEq | Gt | GtEq, _]) =>
             {
                 self.tokens.push(here(LParen));
-                self.open.push(Parenthesis::Doubled);
+                self.open.push(Parenthesis::Ending(vec![here(RParen)]));
             }
             // It takes no `COLLATE` after `::`. That of all text here changes nothing.
             (Word(word), [_, TEXT | VARCHAR, COLLATE])
@@ -123,6 +148,22 @@ impl Adapter {
             (Word(word), _) if word.keyword == ON && keyword(next) == CONFLICT && self.is_in_select_list() => {
                 self.tokens.extend(["WHERE", "TRUE"].map(|word| here(Token::make_keyword(word))));
             }
+            // It takes the `FOR` of `substring` only after the `FROM`.
+            (LParen, [.., SUBSTRING]) => self.open.push(Parenthesis::Substring(None)),
+            (Word(word), _)
+                if word.keyword == FOR
+                    && let Some(Parenthesis::Substring(at)) = self.open.last_mut() =>
+            {
+                *at = Some(count)
+            }
+            (Word(word), [.., before])
+                if word.keyword == FROM
+                    && before != DISTINCT
+                    && let Some(innermost @ &mut Parenthesis::Substring(Some(at))) = self.open.last_mut() =>
+            {
+                *innermost = Parenthesis::Ending(self.tokens.split_off(at));
+            }
+            (Word(word), [_, TRIM, _]) if word.keyword == FROM && self.last() == [&LParen] => return,
             (LParen, [.., TRIM]) if matches!(keyword(next), LEADING | TRAILING | BOTH) => {
                 self.open.push(Parenthesis::Trim(count - 1))
             }
@@ -145,7 +186,7 @@ impl Adapter {
             (Comma, _) => self.trim_as_function(),
             (Word(word), [.., LEADING | TRAILING | BOTH]) if word.keyword == FROM => return self.trim_as_function(),
             (RParen | RBracket, _) => match self.open.pop() {
-                Some(Parenthesis::Doubled) => self.tokens.push(here(RParen)),
+                Some(Parenthesis::Ending(tokens)) => self.tokens.extend(tokens),
                 // It would bind `OPERATOR(pg_catalog.~)` as `LIKE` does.
                 _ if let Some((length, symbol)) = self.operator_so_far() => {
                     self.tokens.truncate(count - length);
@@ -181,7 +222,7 @@ impl Adapter {
             [.., word, Token::LParen, symbol] if keyword(word) == OPERATOR => (3, symbol),
             _ => return None,
         };
-        (!ends_operand(symbol)).then(|| (length, symbol.to_string()))
+        (!ends_operand([&Token::EOF, symbol])).then(|| (length, symbol.to_string()))
     }
 
     /// Turns the `trim(LEADING` that is open, if one is, into `ltrim(`.

@@ -81,13 +81,14 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: &Expr) -> Result<Value> {
         match unnest(expr) {
             Expr::Value(literal) => self.literal(&literal.value, literal.span.start),
-            expr if let Some(key) = self.scope().key_spelt_as(expr)? => Ok(key.into()),
+            expr if let Some(key) = self.scope().key_spelt_as(expr)? => self.refer_by_repeat(expr).map(|()| key.into()),
             // It may come to a plain expression, but it isn't written as that.
             expr @ Expr::Subquery(_) => {
                 self.deeper(|binder| binder.compound(expr)).and_then(|it| bounded_value(it.into()))
             }
             expr => {
                 let value = self.deeper(|binder| binder.compound(expr))?;
+                self.scope().check_spelling(expr, &value)?;
                 bounded_value(self.scope().as_key(value).into())
             }
         }
@@ -384,7 +385,7 @@ impl Binder<'_> {
                 let choices = rows.elem.iter().map(|row| self.compare_exprs(comparison, left, row));
                 Scalar::test(Function::Or, choices.collect::<Result<_>>()?)
             }
-            Expr::Array(array) if !array.elem.is_empty() => {
+            Expr::Array(array) if !array.elem.is_empty() && !self.scope().has_array_key() => {
                 let (value, elements) = (self.expr(left)?, self.exprs(&array.elem)?);
                 let elements = self.unify(elements, "ARRAY")?;
                 self.compare_with_any(value, comparison, elements.into_iter().map(Value::from).collect())?

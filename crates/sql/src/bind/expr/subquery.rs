@@ -459,6 +459,21 @@ impl Binder<'_> {
         rel
     }
 
+    /// Has the `subqueries` of one side of an outer join computed only while a row of the `other` side may reach them.
+    fn guard_across(&mut self, subqueries: &mut [Subquery], other: &Rel, uses: Uses) -> Result<()> {
+        for index in 0..subqueries.len() {
+            let Some(guard) = uses.guard(subqueries, index, &BTreeSet::new()) else { continue };
+            let (Subquery { rel, kind, .. }, reached) = (&mut subqueries[index], other.clone().filter(vec![guard]));
+            if rel.can_fail() && reached.free().is_empty() {
+                *rel = match kind {
+                    JoinKind::Compare(_) | JoinKind::Inner => rel.clone().row_only_while(&reached, &mut self.ids)?,
+                    _ => rel.clone().only_while(&reached, &mut self.ids)?,
+                };
+            }
+        }
+        Ok(())
+    }
+
     /// A join whose tests may have subqueries. An outer join's are computed beforehand, each beside the side that it reads.
     pub(in crate::bind) fn join_on(&mut self, mut sides: [Rel; 2], kind: JoinKind, tests: Vec<Scalar>) -> Result<Rel> {
         let (tests, own) = (Vec::from_iter(tests.into_iter().map(whether_true)), sides.each_ref().map(Rel::ids));
@@ -476,8 +491,12 @@ impl Binder<'_> {
             present[side].extend(subquery.ids());
             of_side[side].push(subquery);
         }
-        for (side, subqueries) in of_side.into_iter().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
-            let uses = Uses { scalars: &Vec::from_iter(&tests), conjunction: None, unknown: present[1 - side].clone() };
+        let scalars = &Vec::from_iter(&tests);
+        for (side, mut subqueries) in of_side.into_iter().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
+            let other = &sides[1 - side];
+            let unknown = &(&present[0] | &present[1]) - &other.ids();
+            self.guard_across(&mut subqueries, other, Uses { scalars, conjunction: None, unknown })?;
+            let uses = Uses { scalars, conjunction: None, unknown: present[1 - side].clone() };
             sides[side] = self.join_subqueries(std::mem::replace(&mut sides[side], Rel::unit()), subqueries, uses)?;
         }
         let [left, right] = sides;

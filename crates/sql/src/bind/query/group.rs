@@ -38,6 +38,7 @@ type Set = BTreeSet<usize>;
 pub struct Grouping(Vec<Set>);
 
 /// A key of `GROUP BY`.
+#[derive(Clone)]
 pub struct Key {
     /// Its column above the groups. A plain column keeps its id, so whatever reads it, subqueries included, needs no change.
     pub var: Var,
@@ -46,6 +47,8 @@ pub struct Key {
     repeated: Scalar,
     /// Whether it is the same in any statement. `current_date` is not, though a read binds it as a literal.
     is_constant: bool,
+    /// Whether some set lacks it, though other keys would do to compute it.
+    is_derived: bool,
     /// None for a column of a `*`.
     spelling: Option<Spelling>,
     /// The index of the item of the select list that it is. Two items are two keys, though their values be the same.
@@ -85,9 +88,26 @@ impl Scope {
 
     /// The value of an expression that was written, or the key that has the same.
     pub(in crate::bind) fn as_key(&self, value: Scalar) -> Scalar {
+        self.key_like(&value).map_or(value, |key| key.var.into())
+    }
+
+    fn key_like(&self, value: &Scalar) -> Option<&Key> {
         let is_key = value.as_var().is_some_and(|var| self.is_key(var));
-        let key = self.computed_keys().find(|key| !is_key && key.repeated.is_written_like(&value));
-        key.map_or(value, |key| key.var.into())
+        self.computed_keys().find(|key| !is_key && key.repeated.is_written_like(value))
+    }
+
+    /// Refuses an `expr` that has the `value` of a derived key in other words, such as the `CASE` that a `nullif` is short for.
+    /// Whether it is NULL with the key would depend on which words PostgreSQL takes for the same. All ways to cast are.
+    pub(in crate::bind) fn check_spelling(&self, expr: &Expr, value: &Scalar) -> Result<()> {
+        let key =
+            self.key_like(value).filter(|key| key.is_derived && !matches!(value.node, Node::Call(Function::Cast, _)));
+        let spelling = key.and_then(|key| key.spelling.as_ref());
+        let differs = spelling.is_some_and(|own| own.essentials().ne(Spelling::of(expr).essentials()));
+        refuse([(differs, "repeating in other words a key of grouping sets that is computed from their other keys")])
+    }
+
+    pub(in crate::bind) fn has_array_key(&self) -> bool {
+        self.computed_keys().any(|key| key.var.ty.element().is_some())
     }
 
     /// The key that is the item at this index of the select list.
@@ -120,6 +140,12 @@ impl Binder<'_> {
                 let mut sources = Sources { input: input.columns(), list, spellings, written: Vec::new() };
                 let sets = self.within(Clause::Row("GROUP BY"), |binder| binder.sets_of_all(items, &mut sources))?;
                 self.find_keys_in_keys(sources.written)?;
+                let keys = &mut self.scope().group_keys;
+                let ids = BTreeSet::from_iter(keys.iter().map(|key| key.var.id));
+                for (index, key) in keys.iter_mut().enumerate() {
+                    key.is_derived =
+                        key.repeated.columns().is_subset(&ids) && sets.iter().any(|set| !set.contains(&index));
+                }
                 Ok(Some(Grouping(sets)))
             }
             _ => Err(unsupported("this form of GROUP BY")),
@@ -189,6 +215,7 @@ impl Binder<'_> {
                 let is_idle_cast =
                     matches!(expr, Expr::Cast { .. }) && value.as_var().is_some_and(|var| input.contains(&var));
                 let place = spellings.iter().position(|other| *other == spelling && !is_idle_cast);
+                place.and_then(|place| list[place].1.expr()).map(|item| self.refer_by_repeat(item)).transpose()?;
                 (value, spelling, place)
             }
         };
@@ -207,7 +234,8 @@ impl Binder<'_> {
         let is_constant =
             value.as_literal().is_some() && !spelling.iter().flat_map(Spelling::essentials).any(is_changing);
         let index = self.scope().group_keys.len();
-        self.scope().group_keys.push(Key { var, repeated: value.clone(), value, is_constant, spelling, place });
+        let key = Key { var, repeated: value.clone(), value, is_constant, is_derived: false, spelling, place };
+        self.scope().group_keys.push(key);
         written.extend(places.first().map_or(Some(expr), |&place| list[place].1.expr()).map(|expr| (index, expr)));
         Ok(index)
     }

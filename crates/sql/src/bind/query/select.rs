@@ -262,7 +262,7 @@ impl Binder<'_> {
             Expr::Identifier(name) => {
                 return Ok((0..list.len()).filter(|&place| list[place].0 == fold(name)).collect());
             }
-            Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_) | ast::Value::Boolean(_)) => {
+            Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)) => {
                 (literal.span.start, literal.value.to_string())
             }
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } if let Some(number) = negated_literal(expr) => {
@@ -305,7 +305,7 @@ impl Binder<'_> {
         }
         let spelling = Spelling::of(unnest(expr));
         if let Some(place) = list.iter().position(|(_, item)| item.expr().is_some_and(|item| spelling.is(item))) {
-            return Ok(value(place));
+            return self.refer_by_repeat(unnest(expr)).map(|()| value(place));
         }
         let own = self.scalar(expr)?;
         Ok((0..outputs.len()).map(value).find(|output| output.is_written_like(&own)).unwrap_or(own))

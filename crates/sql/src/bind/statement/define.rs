@@ -19,7 +19,7 @@ use seamline_core::{RelationId, Result, SqlState};
 use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::sql_type;
-use crate::bind::{Binder, MAX_COLUMNS, Output, shown_columns};
+use crate::bind::{Binder, MAX_COLUMNS, Output, Scope, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
 use crate::parse::{NewColumn, NewIndex, NewView, fold, offset, quote, quote_string, reparse};
@@ -313,6 +313,16 @@ impl<'a> Binder<'a> {
         if let Some(first) = references.find(|it| Some(it.relation) == id && it.alias_at.is_some()) {
             first.qualifiers.push(at);
         }
+    }
+
+    /// Notes what the view being defined, if any, names in an expression that needs no binding, as it repeats another.
+    pub(in crate::bind) fn refer_by_repeat(&mut self, expr: &Expr) -> Result<()> {
+        if self.references.is_some() && !matches!(expr, Expr::Value(_)) {
+            let before = self.scope().clone();
+            self.deeper(|binder| binder.compound(expr))?;
+            *self.scope() = Scope { reads: self.scope().reads, ..before };
+        }
+        Ok(())
     }
 
     /// Notes that the view being defined, if any, has a string here that is the name of a relation, as a `regclass`.
