@@ -9,7 +9,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, RESUME_S, Cluster, Stream, churn, in_background, known_issue, outcome
+from harness import LAGGING_COMMITS, PATIENCE_S, RESUME_S, Cluster, Stream, churn, in_background, outcome
 from harness import patiently, seconds_until, until
 from harness.bucket import Bucket
 from shop import CUSTOMERS, ORDERS, PLANS, WITNESSES
@@ -130,7 +130,6 @@ def distant():
 
 
 @pytest.mark.timed
-@known_issue("a fetch that others wait for advances only while its first reader is polled", strict=False)
 def test_a_client_that_pauses_in_a_cursor_does_not_hold_up_a_recovery(distant):
     """Its read has begun to fetch the manifest of a worker that has died, which the next generation needs too."""
     # The pause must begin while that fetch is under way, so several amounts are tried.
@@ -148,7 +147,6 @@ def test_a_client_that_pauses_in_a_cursor_does_not_hold_up_a_recovery(distant):
 
 
 @pytest.mark.timed
-@known_issue("a fetch that others wait for advances only while its first reader is polled", strict=False)
 def test_an_open_cursor_does_not_block_the_next_statement_of_its_transaction(distant):
     for key in range(1, 11):
         with distant.connect() as reader:

@@ -166,7 +166,15 @@ impl Store {
             fetched.push_front(known.unwrap_or((extent, Arc::default())));
             fetched[0].1.clone()
         };
-        cell.get_or_try_init(|| async { Manifest::read(&self.bucket, extent).await.map(Arc::new) }).await.cloned()
+        if let Some(manifest) = cell.get() {
+            return Ok(manifest.clone());
+        }
+        // Others wait for this fetch, so it must go on while its caller is a cursor that has paused.
+        let bucket = self.bucket.clone();
+        detached(async move {
+            cell.get_or_try_init(|| async { Manifest::read(&bucket, extent).await.map(Arc::new) }).await.cloned()
+        })
+        .await
     }
 
     /// An arrangement's history in a manifest, with all its commits that are later than `since`, and no chapters.
