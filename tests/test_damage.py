@@ -422,7 +422,6 @@ def test_a_drop_gets_through_on_a_full_store_after_a_node_has_restarted(small_di
     assert_goes_through(30, cluster, "DROP TABLE IF EXISTS bulk")
 
 
-@known_issue("a backup retries a full disk for ever, and says nothing")
 def test_a_backup_to_a_full_disk_ends_with_an_error(small_disk, launch):
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE bulk (word text)")

@@ -13,13 +13,14 @@
 //! either the latest backup names the same, or it is read back.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{ClusterId, Commit, Epoch, Error, Extent, Generation, ObjectName, Result, SqlState};
 
 use crate::log::{CommitLog, Entry, Mirror, decode, encode};
-use crate::{Bucket, Catalogs, Manifest, persevere};
+use crate::task::persevere_for;
+use crate::{Bucket, Catalogs, Manifest};
 
 const ENTRIES: &str = "backups";
 const ORIGIN: (&str, &str) = ("origin", "store");
@@ -27,6 +28,8 @@ const ORIGIN: (&str, &str) = ("origin", "store");
 const RESTORING: &str = "restoring";
 /// How many objects, of up to 16 MiB each, are in memory at once.
 const COPIES_AT_ONCE: usize = 16;
+/// How long one object may fail to be read or written. Somebody waits for the answer, and can repeat the command.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Some parts of objects, by object.
 type Extents = BTreeMap<ObjectName, BTreeSet<Extent>>;
@@ -143,17 +146,17 @@ async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> R
             })
         };
         if present.contains(&object) {
-            return if is_sound(&persevere(|| to.get_whole(object)).await?) {
+            return if is_sound(&persevere_for(PATIENCE, || to.get_whole(object)).await?) {
                 Ok(None)
             } else {
                 Err(of_another_history())
             };
         }
-        let bytes = persevere(|| from.get_whole(object)).await?;
+        let bytes = persevere_for(PATIENCE, || from.get_whole(object)).await?;
         if !is_sound(&bytes) {
             return Err(SqlState::CORRUPT.error(format!("object {object} is damaged")));
         }
-        persevere(|| to.put(object, bytes.clone())).await.map(|()| Some(bytes.len() as u64))
+        persevere_for(PATIENCE, || to.put(object, bytes.clone())).await.map(|()| Some(bytes.len() as u64))
     };
     let copies = stream::iter(needed).map(copy_one).buffer_unordered(COPIES_AT_ONCE);
     copies

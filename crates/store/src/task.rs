@@ -4,13 +4,25 @@ use std::time::Duration;
 
 use seamline_core::{Result, SqlState};
 use tokio::task::JoinError;
+use tokio::time::Instant;
 
 /// Tries until the store answers, as an outage is to cost only time. Other errors are for good.
-pub async fn persevere<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut() -> F) -> Result<T> {
-    let mut pause = Duration::from_millis(20);
+pub async fn persevere<T, F: Future<Output = Result<T>>>(attempt: impl FnMut() -> F) -> Result<T> {
+    persevere_for(Duration::MAX, attempt).await
+}
+
+/// The same, but it returns the last failure once `patience` has passed since the first.
+pub(crate) async fn persevere_for<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    let (mut pause, mut failing_since) = (Duration::from_millis(20), None);
+    let mut is_patient = || failing_since.get_or_insert_with(Instant::now).elapsed() < patience;
     loop {
         match attempt().await {
-            Err(error) if error.state == SqlState::UNAVAILABLE => tracing::warn!(%error, "trying again"),
+            Err(error) if error.state == SqlState::UNAVAILABLE && is_patient() => {
+                tracing::warn!(%error, "trying again")
+            }
             outcome => return outcome,
         }
         tokio::time::sleep(pause).await;
