@@ -435,7 +435,6 @@ def test_a_backup_to_a_full_disk_ends_with_an_error(small_disk, launch):
         assert done.returncode != 0 and "No space" in done.stderr
 
 
-@known_issue("a folder store keeps the files that a crash left half written", strict=False)
 def test_an_object_that_a_crash_left_half_written_is_collected(launch):
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE t (word text)")

@@ -10,6 +10,8 @@
 //! the first answer counts; objects being immutable, that is always safe. What is usual depends on all the bytes that are
 //! under way: requests that are slow because they share a full link would only get slower by being repeated.
 
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -259,6 +261,37 @@ impl Bucket {
     /// Removes an object, if it is there.
     pub async fn delete(&self, object: ObjectName) -> Result<()> {
         self.delete_file(FOLDER, &object.to_string()).await
+    }
+
+    /// The objects of which a folder has a half-written file: their writers are still at it, or have crashed.
+    pub async fn list_half_written(&self) -> Result<Vec<ObjectName>> {
+        Ok(self.half_written().await?.into_iter().map(|(object, _)| object).collect())
+    }
+
+    /// Removes such files of `objects`. Those must be garbage, as a writer that is still at it may leave anything in their place.
+    pub async fn delete_half_written(&self, objects: &[ObjectName]) -> Result<()> {
+        for (_, file) in self.half_written().await?.into_iter().filter(|(object, _)| objects.contains(object)) {
+            match tokio::fs::remove_file(file).await {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(unavailable(error)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// An object is written as `<name>#<number>`, which listings leave out, and then renamed.
+    async fn half_written(&self) -> Result<Vec<(ObjectName, PathBuf)>> {
+        let Some(folder) = self.folder.as_deref() else { return Ok(Vec::new()) };
+        let mut files = match tokio::fs::read_dir(PathBuf::from_iter([folder, FOLDER])).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            files => files.map_err(unavailable)?,
+        };
+        let mut found = Vec::new();
+        while let Some(file) = files.next_entry().await.map_err(unavailable)? {
+            let object = file.file_name().to_str().and_then(|name| name.split_once('#')?.0.parse().ok());
+            found.extend(object.map(|object| (object, file.path())));
+        }
+        self.check_label().await.map(|()| found)
     }
 
     /// Stores an object.

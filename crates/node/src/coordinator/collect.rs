@@ -77,7 +77,8 @@ impl Collector {
             }
         }
         let needed = BTreeSet::from_iter(known.values().flatten());
-        Ok(self.bucket.list().await?.into_iter().filter(|object| !needed.contains(object)).collect())
+        let objects = [self.bucket.list().await?, self.bucket.list_half_written().await?].concat();
+        Ok(objects.into_iter().filter(|object| !needed.contains(object)).collect())
     }
 
     /// Whatever this fails to delete is condemned again after the next listing.
@@ -89,7 +90,9 @@ impl Collector {
         if objects.is_empty() || !self.environment.log.latest().await?.is_some_and(leads) {
             return Ok(());
         }
-        stream::iter(objects).map(Ok).try_for_each_concurrent(DELETES_AT_ONCE, |name| self.bucket.delete(name)).await
+        let deletes = stream::iter(objects.clone()).map(Ok);
+        deletes.try_for_each_concurrent(DELETES_AT_ONCE, |name| self.bucket.delete(name)).await?;
+        self.bucket.delete_half_written(&objects).await
     }
 }
 
