@@ -279,13 +279,14 @@ def test_dropping_a_harmed_table_leaves_no_damage_behind(launch, tmp_path):
     assert backup.returncode == 0, backup.stderr
 
 
-@known_issue("a source's batches aren't tried for damage before they are admitted", strict=False)
 def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
     with Upstream() as upstream:
         cluster = launch(workers=1)
         upstream.sql("CREATE TABLE t (id int PRIMARY KEY, word text)")
         upstream.sql(f"INSERT INTO t SELECT n, '{MARKED}' FROM generate_series(1, 3000) n")
+        upstream.sql("CREATE TABLE sound (id int PRIMARY KEY)")
         cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE TABLE other (id int)")
+        cluster.sql(f"CREATE TABLE sound {upstream.source('sound')}")
         # The offsets move on, and are merged into other objects.
         for key in range(12):
             upstream.sql(f"INSERT INTO t VALUES ({-key}, '')")
@@ -300,6 +301,9 @@ def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
         for offset in range(1, 21):
             stream.send(offset, [(offset,)])
             stream.await_offset(offset)
+        upstream.sql("INSERT INTO sound VALUES (1)")
+        until(lambda: cluster.sql("SELECT id FROM sound") == [(1,)], "the other table of the slot has moved on")
+        assert any("is damaged" in (error or "") for (error,) in cluster.sql("SELECT error FROM seamline.sources"))
 
 
 @known_issue("a recovery can't go on without each manifest of the last commit", strict=False)

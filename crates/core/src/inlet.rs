@@ -56,8 +56,11 @@ pub trait Inlet: Send + Sync {
     /// What the rows of a batch are to count for, at least.
     fn row_sizes(&self) -> RowSizes;
 
+    /// Fails if the write would meet damaged rows, provided that an epoch has lately met any.
+    async fn try_write(&self, write: &Write) -> Result<()>;
+
     /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
-    /// If the call is dropped, the batch has none.
+    /// If the call is dropped, or [`Self::try_write`] fails for one of its writes, the batch has none.
     async fn admit(&self, batch: Batch) -> Result<Acknowledgement>;
 
     /// After one more commit, lets epochs pass but none commit, until the future that this returns is awaited. So a commit

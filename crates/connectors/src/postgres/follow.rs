@@ -124,8 +124,10 @@ impl Follow<'_, '_> {
                     if let misfits = log.take(event, &row_sizes)? && !misfits.is_empty() {
                         // The catalog knows better whether a new copy would help.
                         return Ok(Some(self.validate(&mut log).await?).filter(|it| !it.is_empty()).unwrap_or(misfits));
-                    } else if log.in_transaction() && log.bytes() >= spool.part_bytes() {
-                        spool.push(log.cut()?).await?;
+                    } else if log.in_transaction() && log.bytes() >= spool.part_bytes()
+                        && let Some(harmed) = spool.push(log.cut()?).await?
+                    {
+                        return Ok(vec![harmed]);
                     }
                     continue;
                 }
@@ -149,7 +151,9 @@ impl Follow<'_, '_> {
                 continue;
             }
             let last = log.cut()?;
-            spool.prepare(&last).await?;
+            if let Some(harmed) = spool.prepare(&last).await? {
+                return Ok(vec![harmed]);
+            }
             let _busy = self.busy.lock().await;
             // Until the tables are level, what has been read is still needed to check their witnesses.
             let _ = admitted.send((spool.apply(last).await?, log.is_level().then(|| log.position())));

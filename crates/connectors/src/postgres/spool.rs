@@ -11,10 +11,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::cluster::{Acknowledgement, Read};
 use seamline_core::expr::Selection;
 use seamline_core::inlet::Batch;
+use seamline_core::source::rejects_of;
 use seamline_core::write::Write;
-use seamline_core::{Changes, RelationId, Result};
+use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_sql::Target;
 
+use super::log::Misfit;
 use super::scratch::{Entry, Scratch};
 use crate::job::Job;
 
@@ -41,19 +43,36 @@ impl<'a> Spool<'a> {
         self.parts.is_empty()
     }
 
-    /// Takes a part that is not the last.
-    pub async fn push(&mut self, part: Batch) -> Result<()> {
-        self.prepare(&part).await?;
-        self.write(&part.writes).await
+    /// Takes a part that is not the last. Returns what [`Self::prepare`] does.
+    pub async fn push(&mut self, part: Batch) -> Result<Option<Misfit>> {
+        let harmed = self.prepare(&part).await?;
+        self.write(&part.writes).await.map(|()| harmed)
     }
 
-    /// Must be called for the last part, before it is applied.
-    pub async fn prepare(&mut self, part: &Batch) -> Result<()> {
-        for write in part.writes.iter().filter(|write| matches!(write, Write::Replay(replay) if replay.truncates)) {
-            self.overtaken.insert(write.table(), self.parts.len());
-            self.thin_out(write.table()).await?;
+    /// Must be called for the last part, before it is applied. If that would meet damaged rows, it returns their table,
+    /// which must stop so that the slot's others can go on.
+    pub async fn prepare(&mut self, part: &Batch) -> Result<Option<Misfit>> {
+        for write in &part.writes {
+            let tried = if matches!(write, Write::Replay(replay) if replay.truncates) {
+                self.overtaken.insert(write.table(), self.parts.len());
+                self.thin_out(write.table()).await
+            } else {
+                self.job.inlet.try_write(write).await
+            };
+            match tried {
+                Err(error) if error.is_damage() => return self.blame(write.table(), error).await.map(Some),
+                tried => tried?,
+            }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Stops the table that `harmed` is, or has the rejects of.
+    async fn blame(&self, harmed: RelationId, damage: Error) -> Result<Misfit> {
+        let snapshot = self.job.inlet.snapshot().await?;
+        let mut followers = snapshot.catalog().iter().filter(|(_, table)| table.follows_database()).map(|(id, _)| id);
+        let table = followers.find(|&table| rejects_of(table) == harmed).unwrap_or(harmed);
+        Ok(Misfit::stop(table, format!("its stored rows can't be read: {}", damage.message)))
     }
 
     /// Admits all parts and then the `last`, with no commit in between.

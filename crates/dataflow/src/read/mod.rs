@@ -102,7 +102,9 @@ pub async fn try_put(
 ) -> Result<()> {
     let Some(table) = catalog.get(put.table) else { return Ok(()) };
     let (graph, reader) = (Graphs::default().get(catalog, put.table), Reader::new(host, caller));
-    if graph.layout().types().len() > table.columns.len() {
+    // A bag's key is all its columns, of which a put may lack one that has just been added.
+    let lacks_key = graph.layout().key_columns().iter().any(|&column| column >= put.rows.num_columns());
+    if lacks_key || graph.layout().types().len() > table.columns.len() {
         return Ok(());
     }
     let of_key = |&column: &usize| cast(put.rows.column(column), &table.columns[column].data_type);

@@ -9,7 +9,7 @@ use futures::{FutureExt, Stream, stream};
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
-use seamline_core::write::RowSizes;
+use seamline_core::write::{Replay, RowSizes, Write};
 use seamline_core::{Epoch, ObjectName, RelationId, Result};
 
 use super::producers::confirm_home;
@@ -84,7 +84,21 @@ impl Inlet for Seated {
         self.seat.inbox.row_sizes.clone()
     }
 
+    async fn try_write(&self, write: &Write) -> Result<()> {
+        match write {
+            Write::Put(put) | Write::Replay(Replay { put, truncates: false, .. })
+                if self.seat.terms.suspects_damage =>
+            {
+                self.worker.snapshots.try_put(put).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn admit(&self, batch: Batch) -> Result<Acknowledgement> {
+        for write in &batch.writes {
+            self.try_write(write).await?;
+        }
         let seat = self.seat.clone();
         seat.inbox.uncongested().await;
         let room = seat.inbox.room_for(&batch.writes).await?;
