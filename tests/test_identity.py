@@ -11,7 +11,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import RESUME_S, Stream, in_background, patiently, seconds_until, until
+from harness import RESUME_S, Stream, in_background, known_issue, patiently, seconds_until, until
 from harness.cluster import with_flags
 
 TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, v text)"
@@ -82,8 +82,8 @@ def test_a_store_folder_that_is_away_for_a_moment_loses_nothing(launch, tmp_path
     assert rows_in_the_store(cluster) in counts
 
 
-def test_nothing_is_acknowledged_that_a_worker_has_written_to_a_copy_of_the_store(launch, tmp_path):
-    """One worker's mount comes to show a replica, which has all that the store had."""
+def launch_with_a_replica(launch, tmp_path, part):
+    """A `part` of one worker's mount comes to show a replica, which has all that the store had."""
     store, mount = tmp_path / "store", tmp_path / "mount"
     cluster = launch(store=store, meta=tmp_path / "log")
     cluster.sql(TABLE)
@@ -94,9 +94,20 @@ def test_nothing_is_acknowledged_that_a_worker_has_written_to_a_copy_of_the_stor
     cluster.pass_commits(2)
     with cluster.paused(*cluster.nodes):
         time.sleep(0.2)
-        shutil.rmtree(mount)
-        shutil.copytree(store, mount)
+        (mount / part).unlink() if part else shutil.rmtree(mount)
+        shutil.copytree(store / part, mount / part)
+    return cluster
 
+
+def test_nothing_is_acknowledged_that_a_worker_has_written_to_a_copy_of_the_store(launch, tmp_path):
+    cluster = launch_with_a_replica(launch, tmp_path, "")
+    assert_commits(cluster)
+    assert rows_in_the_store(cluster) == 100
+
+
+@known_issue("a worker whose proof reaches the store, but whose objects don't, is admitted again and again, and nothing commits")
+def test_a_worker_whose_objects_alone_go_to_a_copy_is_left_out(launch, tmp_path):
+    cluster = launch_with_a_replica(launch, tmp_path, "objects")
     assert_commits(cluster)
     assert rows_in_the_store(cluster) == 100
 
