@@ -7,7 +7,7 @@
   objects. A folder without the cluster's id is out of reach.
 - **Also checked.** A store that is swapped for a copy under a running worker lost rows in the same way. An unmounted folder also made
   objects seem missing, and got a new marker, which detached all sources.
-- **Cost.** A commit takes one more round trip to the store, with a `HEAD` for each new object and two more. A node takes two more to join a
+- **Cost.** A commit takes one more round trip to the store, with a `HEAD` for each new object and one more. A node takes two more to join a
   new leader. The store has the folders `cluster` and `proofs`. Entries of the log, and the protocol, have changed.
 - **Tests.** `test_a_store_folder_that_is_away_for_a_moment_loses_nothing`,
   `test_a_worker_that_still_names_the_old_copy_of_a_moved_store_gets_no_partitions`,

@@ -7,6 +7,6 @@
   earlier copies, and looks for new ones. At least one sees the other, and gives up.
 - **Also checked.** A claim of the log had the same gap as a commit. An entry that was copied before the pause is in the rebuilt log, so it may still be
   acknowledged. A rebuild that is interrupted, or gives up, can be run again.
-- **Cost.** One more round trip to the store for each entry, with two `HEAD`s.
+- **Cost.** One more round trip to the store for each entry, for one `HEAD`.
 - **Tests.** `test_a_coordinator_that_slept_over_the_copy_of_an_entry_is_fenced_by_a_rebuild_elsewhere`,
   `test_a_rebuild_elsewhere_gives_up_if_the_old_leader_wakes_meanwhile`.

@@ -157,13 +157,7 @@ impl Coordinator {
     ///
     /// If not, it must step down. In the next term all nodes prove their stores anew, and do that work again.
     async fn is_in_store(&self, last: &Entry, objects: &[ObjectName]) -> bool {
-        loop {
-            match self.mirror.lacks(last, objects).await {
-                Ok(lacking) => return lacking.inspect(|it| tracing::error!("the store lacks {it}")).is_none(),
-                Err(error) => tracing::warn!("entry {} can't commit yet: {error}", last.number + 1),
-            }
-            sleep(RETRY_AFTER).await;
-        }
+        self.mirror.lacks(last, objects).await.inspect(|it| tracing::error!("the store lacks {it}")).is_none()
     }
 
     async fn store_catalog(&self, catalogs: &mut Catalogs, proposal: &Proposal, last: &Entry) -> Vec<Extent> {

@@ -24,10 +24,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use seamline_core::{Commit, Epoch, Generation, Incarnation, ObjectName, Result, SqlState, Timeline};
 
-use super::{CommitLog, Entry, decode, encode};
+use super::{CommitLog, Entry, RETRY_AFTER, decode, encode};
 use crate::{Bucket, Catalogs, Manifest};
 
 /// The bucket's folder for the copies. Each is named by its number and checksum, as rivals may propose the same number.
@@ -80,16 +80,37 @@ impl Mirror {
 
     /// Why no commit may follow `last`, if the bucket lacks the copy of that or any of the commit's new `objects`.
     ///
-    /// Then somebody's store has changed under it, or the log has been rebuilt elsewhere.
-    pub async fn lacks(&self, last: &Entry, objects: &[ObjectName]) -> Result<Option<String>> {
-        let lookups = objects.iter().copied().map(|object| async move {
-            Ok(self.bucket.has(object).await?.then_some(()).ok_or(format!("object {object}")))
-        });
-        let lookups =
-            stream::iter(Vec::from_iter(lookups)).buffer_unordered(CONCURRENT_LOOKUPS).try_collect::<Vec<_>>();
-        let (found, has_last, ()) = futures::try_join!(lookups, self.has_copy(last), self.bucket.check_label())?;
-        let last = (!has_last).then(|| format!("entry {} of the commit log", last.number));
-        Ok(last.or(found.into_iter().find_map(Result::err)))
+    /// Then somebody's store has changed under it, or the log has been rebuilt elsewhere. It asks until the bucket answers, but
+    /// again only for what is unanswered: a flaky one might never answer for all at once.
+    pub async fn lacks(&self, last: &Entry, objects: &[ObjectName]) -> Option<String> {
+        // `None` stands for the copy.
+        let look_for = |file: Option<ObjectName>| async move {
+            let is_found = match file {
+                Some(object) => self.bucket.has(object).await?,
+                None => self.has_copy(last).await?,
+            };
+            if is_found { Ok(true) } else { self.bucket.check_label().await.map(|()| false) }
+        };
+        let mut unanswered = Vec::from_iter(objects.iter().copied().map(Some).chain([None]));
+        loop {
+            let lookups = std::mem::take(&mut unanswered).into_iter().map(|it| look_for(it).map(move |found| (it, found)));
+            let mut answers = stream::iter(Vec::from_iter(lookups)).buffer_unordered(CONCURRENT_LOOKUPS);
+            let mut failure = None;
+            while let Some(answer) = answers.next().await {
+                match answer {
+                    (_, Ok(true)) => {}
+                    (Some(object), Ok(false)) => return Some(format!("object {object}")),
+                    (None, Ok(false)) => return Some(format!("entry {} of the commit log", last.number)),
+                    (file, Err(error)) => {
+                        unanswered.push(file);
+                        failure = Some(error);
+                    }
+                }
+            }
+            let error = failure?;
+            tracing::warn!("entry {} can't commit yet: {error}", last.number + 1);
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
     }
 
     /// Stores the proof of a `node` for the leader of `timeline`.

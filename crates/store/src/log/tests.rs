@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
-use seamline_core::{Epoch, Lineage, Position};
+use seamline_core::{Epoch, Lineage, ObjectName, Position};
 use tempfile::TempDir;
 
 use super::folder::Folder;
@@ -170,6 +170,33 @@ async fn a_log_that_lacks_only_its_last_commit_gets_it_from_the_mirror() {
     mirror.copy(&Entry { number: 5, generation: Generation(2), ..committing(4, 4) }).await.unwrap();
     assert_eq!(mirror.latest().await, Ok(Some(committing(5, 5))));
     assert!(log.append(&committing(5, 5)).await, "its author has not lost");
+}
+
+#[tokio::test]
+async fn a_commits_objects_are_found_although_the_store_never_answers_for_all_at_once() {
+    let folder = TempDir::new().unwrap();
+    let bucket = crate::Bucket::open(folder.path().to_str().unwrap()).unwrap();
+    let (mirror, last) = (Mirror::new(CommitLog::in_memory(), bucket.clone()), committing(5, 5));
+    let objects = [0, 1].map(|sequence| ObjectName { generation: Generation(1), writer: 0, sequence });
+    // A link to itself is an error, and not a missing file.
+    let make_fail = |object: ObjectName| {
+        std::os::unix::fs::symlink(object.to_string(), folder.path().join("link")).unwrap();
+        std::fs::rename(folder.path().join("link"), folder.path().join(format!("objects/{object}"))).unwrap();
+    };
+    mirror.copy(&last).await.unwrap();
+    bucket.put(objects[0], "".into()).await.unwrap();
+    make_fail(objects[1]);
+    let take_turns = async {
+        for turn in 0..200 {
+            tokio::time::sleep(3 * RETRY_AFTER).await;
+            make_fail(objects[turn % 2]);
+            bucket.put(objects[1 - turn % 2], "".into()).await.unwrap();
+        }
+    };
+    tokio::select! {
+        lacking = mirror.lacks(&last, &objects) => assert_eq!(lacking, None),
+        () = take_turns => panic!("it is still looking"),
+    }
 }
 
 #[tokio::test]
