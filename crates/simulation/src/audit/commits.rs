@@ -116,8 +116,9 @@ impl Audit {
                     && matches!(commit.trailing.cause(id), Some(Overrun::BulkChange | Overrun::Upstream));
                 assert!(
                     is_for_spill || Mark::WorkWasCostly.count() + Mark::WorkStalled.count() > 0,
-                    "{} trails, though work is free",
-                    relation.name
+                    "{} trails for {:?}, though work is free",
+                    relation.name,
+                    commit.trailing.cause(id)
                 );
                 // A commit in which the view is being built anew lets go of its old result, which may be damaged.
                 let is_ready = |it: &&Arc<Committed>| it.catalog.get(id).is_some_and(|view| view.is_ready());

@@ -93,7 +93,8 @@ impl Mirror {
         };
         let mut unanswered = Vec::from_iter(objects.iter().copied().map(Some).chain([None]));
         loop {
-            let lookups = std::mem::take(&mut unanswered).into_iter().map(|it| look_for(it).map(move |found| (it, found)));
+            let lookups =
+                std::mem::take(&mut unanswered).into_iter().map(|it| look_for(it).map(move |found| (it, found)));
             let mut answers = stream::iter(Vec::from_iter(lookups)).buffer_unordered(CONCURRENT_LOOKUPS);
             let mut failure = None;
             while let Some(answer) = answers.next().await {
