@@ -110,8 +110,6 @@ impl Audit {
             assert!(trails || trailing_upstream.is_none(), "{} doesn't trail with its upstream", relation.name);
             if trails {
                 // A spill excuses the table's readers and theirs, and no other cause.
-                let is_bulk = |view| commit.trailing.cause(view) == Some(Overrun::BulkChange);
-                Mark::TrailedForSpill.hit_if(Mark::PutsMaySpill.count() > 0 && commit.trailing.views().any(is_bulk));
                 let is_for_spill = Mark::TrailedForSpill.count() > 0
                     && matches!(commit.trailing.cause(id), Some(Overrun::BulkChange | Overrun::Upstream));
                 assert!(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use seamline_core::catalog::Definition;
 use seamline_core::cluster::PartitionScan;
-use seamline_core::{Barrier, Epoch, EpochReport, Generation, RelationId, Result};
+use seamline_core::{Barrier, Epoch, EpochReport, Generation, Overrun, RelationId, Result};
 use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
@@ -87,6 +87,9 @@ impl Audit {
             assert!(!is_late_swap, "a replacement that trails is swapped in at epoch {epoch}");
         }
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
+        // No commit may show it: such a view can rejoin before the next, while its own readers still trail.
+        let has_bulk = report.builds.iter().any(|build| build.overrun == Some(Overrun::BulkChange));
+        Mark::TrailedForSpill.hit_if(has_bulk && Mark::PutsMaySpill.count() > 0);
         let entry = self.entry.as_ref().expect("a generation starts in the log");
         let is_deposed = generation < entry.generation;
         Mark::DeposedWorkerStepped.hit_if(is_deposed);
