@@ -498,6 +498,35 @@ def test_a_copy_that_gives_way_halfway_has_each_row_once(cluster, upstream, ddl,
         agree(cluster, upstream, "SELECT count(*), sum(id) FROM t")
 
 
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_a_followed_tables_functions_use_the_users_search_path_and_the_copy_does_not(cluster, upstream, is_partitioned):
+    """All that the copy might name is a trap, also when it goes on after giving way."""
+    partitions = "PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (30000); CREATE TABLE high PARTITION OF t DEFAULT"
+    upstream.sql(f"""CREATE FUNCTION inside(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT $1 IS NOT NULL';
+        CREATE FUNCTION outside(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT inside($1)';
+        CREATE TABLE t (id int PRIMARY KEY, note text) {partitions * is_partitioned};
+        INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 40000) i;
+        CREATE INDEX ON t (outside(id)); CREATE INDEX ON t (id) WHERE outside(id)""")
+    upstream.lay_traps()
+    sent, has_gone_on = itertools.count(), threading.Event()
+
+    def hold_reader(connection, data, is_request):
+        connection.is_reader = getattr(connection, "is_reader", False) or b"SELECT tableoid" in data
+        if connection.is_reader and is_request and b"ctid OPERATOR" in data:
+            has_gone_on.set()
+        if connection.is_reader and len(data) > 4096 and next(sent) == 10:
+            upstream.sql("ALTER TABLE t ADD extra int")
+
+    with Relay(upstream.port) as relay:
+        relay.drops = hold_reader
+        url = upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
+        cluster.sql(f"CREATE TABLE t {upstream.source('t', url=url)}")
+        assert has_gone_on.is_set()
+        upstream.sql("ALTER ROLE app RESET search_path")
+        upstream.sql("INSERT INTO t VALUES (0, 'from the log')")
+        agree(cluster, upstream, "SELECT count(*), sum(id) FROM t")
+
+
 def test_text_that_is_made_of_other_types_sorts_as_upstream_does_or_not_at_all(cluster, upstream):
     """It has the database's default collation. Text that derives from a column in `C`, or is collated so, can be sorted."""
     upstream.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE en")

@@ -125,18 +125,7 @@ def test_a_receiving_tables_functions_use_the_users_search_path_and_the_sinks_st
         CREATE INDEX ON report (outside(id));
         CREATE FUNCTION first() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM inside(1); RETURN NULL; END $$;
         CREATE TRIGGER first BEFORE INSERT OR DELETE ON report EXECUTE FUNCTION first()""")
-    receiver.sql("""CREATE SCHEMA traps; CREATE DOMAIN traps.text AS int; CREATE DOMAIN traps.numeric AS boolean;
-        DO $$ DECLARE it record; BEGIN
-            FOR it IN SELECT oid, proname, pg_get_function_identity_arguments(oid) AS types FROM pg_proc
-                WHERE proname IN ('sum', 'abs', 'hashtextextended', 'generate_series', 'row_number', 'set_config') LOOP
-                EXECUTE format('CREATE FUNCTION traps.%I(%s) RETURNS void LANGUAGE plpgsql AS $f$BEGIN END$f$', it.proname, it.types);
-            END LOOP;
-            FOR it IN SELECT oprname, oprleft::regtype AS l, oprright::regtype AS r FROM pg_operator
-                WHERE oprleft = ANY('{int, bigint, numeric, text, oid, tid}'::regtype[]) LOOP
-                EXECUTE format('CREATE OR REPLACE FUNCTION traps.trap(%s, %s) RETURNS void LANGUAGE plpgsql AS $f$BEGIN END$f$;
-                    CREATE OPERATOR traps.%s (FUNCTION = traps.trap, LEFTARG = %1$s, RIGHTARG = %2$s)', it.l, it.r, it.oprname);
-            END LOOP;
-        END $$; ALTER ROLE app SET search_path = public, traps, pg_catalog""")
+    receiver.lay_traps()
     small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t VALUES (1, 1), (2, 2)", sink(receiver, "report", "t"))
     for statement in "FLUSH", "UPDATE t SET n = 3 WHERE id = 1", "DELETE FROM t WHERE id = 2":
         small.sql(statement)

@@ -10,7 +10,10 @@
 - **Also checked.** All connections to PostgreSQL go through that one function. A followed table that is turned into a view fails the copy's
   check of its file, and row security is off. A role's `lock_timeout` and `quote_all_identifiers` are now overridden too. Kafka's client
   runs no code that a broker names.
+  With that path alone, a table couldn't be copied if an index's function called another without its schema. So the copy's scan names the
+  schema of all that it uses, and runs on the user's path, as those functions then do.
 - **Cost.** One more round trip for each connection. A receiver's `BEFORE ... FOR EACH STATEMENT` trigger must name its objects' schemas. A
   `seamline_sinks` of an unrelated user is refused. Sinks' stored settings changed.
 - **Tests.** `test_no_other_user_of_the_database_can_have_code_run_as_the_sources_user`,
-  `test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user`.
+  `test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user`,
+  `test_a_followed_tables_functions_use_the_users_search_path_and_the_copy_does_not`.

@@ -130,6 +130,22 @@ class Upstream(Postgres):
         snapshot.rename(data)
         self.start()
 
+    def lay_traps(self):
+        """Puts a schema before `pg_catalog` on the user's search path. A statement that omits the schema of what is in both fails."""
+        self.sql("""CREATE SCHEMA traps; CREATE DOMAIN traps.text AS int; CREATE DOMAIN traps.numeric AS boolean;
+            CREATE DOMAIN traps.oid AS boolean; CREATE DOMAIN traps.tid AS boolean;
+            DO $$ DECLARE it record; BEGIN
+                FOR it IN SELECT oid, proname, pg_get_function_identity_arguments(oid) AS types FROM pg_proc
+                    WHERE proname IN ('sum', 'abs', 'hashtextextended', 'generate_series', 'row_number', 'set_config') LOOP
+                    EXECUTE format('CREATE FUNCTION traps.%I(%s) RETURNS void LANGUAGE plpgsql AS $f$BEGIN END$f$', it.proname, it.types);
+                END LOOP;
+                FOR it IN SELECT oprname, oprleft::regtype AS l, oprright::regtype AS r FROM pg_operator
+                    WHERE oprleft = ANY('{int, bigint, numeric, text, oid, tid}'::regtype[]) LOOP
+                    EXECUTE format('CREATE OR REPLACE FUNCTION traps.trap(%s, %s) RETURNS void LANGUAGE plpgsql AS $f$BEGIN END$f$;
+                        CREATE OPERATOR traps.%s (FUNCTION = traps.trap, LEFTARG = %1$s, RIGHTARG = %2$s)', it.l, it.r, it.oprname);
+                END LOOP;
+            END $$; ALTER ROLE app SET search_path = public, traps, pg_catalog""")
+
     def guest(self):
         """A connection of another user, who may create objects in `public`, as all could before PostgreSQL 15."""
         self.administer("CREATE USER guest PASSWORD 'guest'")

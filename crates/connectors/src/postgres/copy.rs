@@ -24,7 +24,7 @@ use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_sql::Target;
 use tokio::time::sleep;
 
-use super::connection::{Connection, Purpose};
+use super::connection::{Connection, Purpose, on_users_path};
 use super::difference::Difference;
 use super::link::Link;
 use super::mirror::Mirror;
@@ -276,18 +276,20 @@ impl TableCopy<'_> {
     }
 }
 
-/// The query for a table's rows behind the last of each member, with their `tableoid` and `ctid` first.
+/// The query for a table's rows behind the last of each member, with their `tableoid` and `ctid` first. It runs
+/// [`on_users_path`], since planning it looks into the functions of the table's indexes.
 fn rows_after(shape: &Shape, last_rows: &BTreeMap<String, String>) -> String {
     let columns = Vec::from_iter(shape.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
-    let case =
-        |(member, ctid): (&String, &String)| format!("WHEN {} THEN {} ", escape_literal(member), escape_literal(ctid));
-    let behind = match last_rows.values().next() {
-        None => String::new(),
-        Some(ctid) if !shape.is_partitioned() => format!("WHERE ctid > {}", escape_literal(ctid)),
-        Some(_) => {
-            format!("WHERE ctid > CASE tableoid {}ELSE '(0,0)'::tid END", String::from_iter(last_rows.iter().map(case)))
-        }
+    let tid = |ctid: &str| format!("{}::pg_catalog.tid", escape_literal(ctid));
+    let case = |(member, ctid): (&String, &String)| {
+        format!("WHEN tableoid OPERATOR(pg_catalog.=) {}::pg_catalog.oid THEN {} ", escape_literal(member), tid(ctid))
     };
+    let last = match last_rows.values().next() {
+        None => None,
+        Some(ctid) if !shape.is_partitioned() => Some(tid(ctid)),
+        Some(_) => Some(format!("CASE {}ELSE {} END", String::from_iter(last_rows.iter().map(case)), tid("(0,0)"))),
+    };
+    let behind = last.map(|last| format!("WHERE ctid OPERATOR(pg_catalog.>) {last}")).unwrap_or_default();
     let only = if shape.is_partitioned() { "" } else { "ONLY" };
-    format!("SELECT tableoid, ctid, {columns} FROM {only} {} {behind}", shape.name)
+    on_users_path(&format!("SELECT tableoid, ctid, {columns} FROM {only} {} {behind}", shape.name))
 }
