@@ -129,7 +129,10 @@ impl Selector {
                 break;
             }
             let rest = start.max(from.clone())..end.clone();
-            let page = trace.page(&host.store, &rest, trace.rows_in(bytes_left), Cut::Anywhere).await?;
+            let mut page = trace.page(&host.store, &rest, trace.rows_in(bytes_left), Cut::Anywhere).await?;
+            if page.end < end {
+                page.shorten_end();
+            }
             parts.extend((page.rows() > 0).then(|| page.present(wanted)));
             bytes_left = bytes_left.saturating_sub(page.bytes());
             if page.end < end {

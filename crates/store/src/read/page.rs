@@ -25,6 +25,9 @@ use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
+/// A place of over this many bytes is worth shortening.
+const LONG_END_BYTES: usize = 64 << 10;
+
 /// All the rows from the start of a range to some place in it.
 pub struct Page {
     layout: Arc<Layout>,
@@ -272,39 +275,56 @@ impl Page {
         (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
     }
 
+    /// Moves a long end back to a prefix of itself, if the page then still gets somewhere. The place of a row is as large as
+    /// the row, and a reader holds several copies. The new end is not the place of a row: it serves only to start the next page.
+    pub fn shorten_end(&mut self) {
+        if self.end.memory_bytes() > LONG_END_BYTES
+            && let end = self.end.lower_bound(LONG_END_BYTES)
+            && end > self.start
+        {
+            self.end_at(end);
+        }
+    }
+
     /// Ends it at about these limits, if it may end anywhere. Each run gave a row at least, which is too many for a tight rate
     /// limit, or if rows are very large.
     fn trimmed(mut self, max_rows: usize, max_bytes: usize) -> Self {
         if self.cut == Cut::Anywhere
             && self.bytes() / 2 > max_bytes
-            && let Some(end) = self.start_of_pick_beyond(max_bytes)
+            && let Some(end) = self.start_of_pick_beyond(max_bytes, Pick::bytes)
         {
             self.end_at(end);
         }
         if self.rows() > max_rows && self.cut == Cut::Anywhere {
-            let rows = self.sorted(None);
-            if rows.len() > max_rows.max(1) {
-                self.end_at(rows.rows(&self.layout).key(max_rows.max(1)));
+            // Very large rows have a block each, and must not be unpacked just to be counted.
+            let end = if self.rows() == self.picks.len() {
+                self.start_of_pick_beyond(max_rows.saturating_sub(1), |_| 1)
+            } else {
+                let rows = self.sorted(None);
+                (rows.len() > max_rows.max(1)).then(|| rows.rows(&self.layout).key(max_rows.max(1)))
+            };
+            if let Some(end) = end {
+                self.end_at(end);
             }
         }
         self
     }
 
-    /// The first row of a pick, such that the picks that start before it have over `max_bytes`. Rows are compared in place.
-    fn start_of_pick_beyond(&self, max_bytes: usize) -> Option<Key> {
+    /// The first row of a pick, such that the picks that start before it have a `size` over `limit`. Rows are compared in place.
+    fn start_of_pick_beyond(&self, limit: usize, size: impl Fn(&Pick<Partition>) -> usize) -> Option<Key> {
         let mut firsts = Vec::from_iter(self.picks.iter().map(|pick| {
             let (partition, rows) = &pick.ranges[0];
-            (*partition, pick.block.columns(self.layout.order()), rows.start as usize, pick.bytes())
+            (*partition, pick.block.columns(self.layout.order()), rows.start as usize, size(pick))
         }));
         let compare = |(a, ours, row, _): &(Partition, Columns, usize, usize),
                        (b, theirs, other, _): &(_, Columns, _, _)| {
             a.cmp(b).then_with(|| ours.compare(*row, theirs, *other))
         };
         firsts.sort_by(compare);
-        let mut bytes = 0;
+        let mut total = 0;
         let pair = firsts.windows(2).find(|pair| {
-            bytes += pair[0].3;
-            bytes > max_bytes && compare(&pair[0], &pair[1]).is_lt()
+            total += pair[0].3;
+            total > limit && compare(&pair[0], &pair[1]).is_lt()
         })?;
         let (partition, columns, row, _) = &pair[1];
         Some(columns.key(*partition, *row))

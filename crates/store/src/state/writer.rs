@@ -148,9 +148,11 @@ impl Writer<'_> {
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
                 merging.push_back((index, bytes, AbortOnDropHandle::new(tokio::spawn(merge))));
-                // A page of one row may be far larger than a segment should be.
+                // A page of one row may be far larger than a segment should be. Packing it takes several times as much
+                // again, so the next is not even read meanwhile.
                 let (most, segment_bytes) = (3 * threads, self.objects.sizes.block_bytes);
-                while merging.len() >= most || merging.iter().map(|it| it.1).sum::<usize>() > 2 * most * segment_bytes {
+                let max_bytes = if bytes > ALIKE_GROWTH * segment_bytes { 0 } else { 2 * most * segment_bytes };
+                while merging.len() >= most || merging.iter().map(|it| it.1).sum::<usize>() > max_bytes {
                     self.append_next(&mut merging, &mut runs).await?;
                 }
                 // Flushes and merges share these threads. A yield after each page would leave this task waiting behind
