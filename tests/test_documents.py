@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parent.parent
-DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")])
+DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")])
 FENCED = re.compile(r"^```(\w*)\n(.*?)^```", re.MULTILINE | re.DOTALL)
 
 
@@ -32,9 +32,16 @@ def test_links_lead_somewhere(document):
         assert not anchor or anchor in anchors(file), f"{file.name} has no #{anchor}"
 
 
-def test_the_journal_lists_every_entry():
-    index = ROOT / "journal/README.md"
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journal_lists_every_entry(folder):
+    index = ROOT / folder / "README.md"
     assert not set(index.parent.glob("*.md")) - {index, *(file for file, _ in links(index))}
+
+
+def test_the_readme_leads_to_every_known_issue():
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    marked = {f"tests/{file.name}" for file in ROOT.glob("tests/test_*.py") if re.search(r"^@known_issue|=known_issue", file.read_text(), re.M)}
+    assert set(re.findall(r"tests/test_\w+\.py", section)) == marked
 
 
 def test_the_architecture_names_code_that_exists():
