@@ -20,6 +20,12 @@ It exits with 1 if a promise is broken, and leaves the history and the nodes' lo
 - **Checks** read only the history. SQLite recomputes each answer from the batches up to that answer's offsets.
 - **Times** are reported, and fail no run, but for the minute that a recovery may take.
 
+## At c790ffa
+
+A release build, on a crowded machine, after the fixes for all that broke below. Seed 101 (42 faults, 3 workers, a folder) and seed 102 (30, 5, a bucket) made 232,000 calls, and
+each of the 57 rows that they check held. The worst times were 1.6 s for row 25, 2.4 s for 62, 3.5 s for 63, 1.7 s for 64 and 3.8 s for 66. Seed 7 held too, on a debug build of about the same commit, with a
+peak of 270 MiB. One expectation was widened meanwhile: a subscriber that resumes across a change of columns may get `72000` as well as `42P01`. The same rows as below were not exercised.
+
 ## At ea64f08
 
 A release build, on a crowded machine. The counts are of three runs, with 110 faults and 351,000 calls: seed 3 (51 faults, 6 workers, a bucket;

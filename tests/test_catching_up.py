@@ -86,12 +86,17 @@ def test_a_window_over_a_long_partition_survives_a_bulk_change(launch, change):
     assert cluster.sql("SET statement_timeout = 80000", "SELECT count(*) FROM steps") == cluster.sql("SELECT count(*) FROM base")
 
 
-@known_issue("catching up unpacks all of a partition's waiting changes at once")
+UNPACKED = "catching up unpacks all of a partition's waiting changes at once"
+
+
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT id, text, lag(id) OVER (PARTITION BY key ORDER BY id) FROM t",
-        f"SELECT count(*) FROM t JOIN keys USING (key) WHERE {hashed(3, 'text || name')} < '1'",
+        pytest.param("SELECT id, text, lag(id) OVER (PARTITION BY key ORDER BY id) FROM t", marks=known_issue(UNPACKED)),
+        pytest.param(
+            f"SELECT count(*) FROM t JOIN keys USING (key) WHERE {hashed(3, 'text || name')} < '1'",
+            marks=known_issue(UNPACKED, strict=False),
+        ),
     ],
     ids=["window", "join"],
 )

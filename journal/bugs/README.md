@@ -11,47 +11,60 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
+- [A backup to a full disk never ended](backup-to-a-full-disk.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
+- [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
+- [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
+- [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
+- [A folder store kept the files that a crash left half written](half-written-objects.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
+- [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
+- [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
+- [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
+- [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
+- [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
 - [A statement acted on whatever had its name by then](name-taken-meanwhile.md)
 - [A statement that failed had written its rows](error-after-the-commit.md)
 - [A stranger could fill a worker's memory through the Flight port](stranger-filled-memory.md)
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
 - [A subscriber resumed from an epoch of another history](resumed-in-another-history.md)
+- [A subscriber resumed in a cluster that had been created anew](resumed-in-another-cluster.md)
 - [A subscriber that came during a replacement was ended by it](subscriber-during-a-replacement.md)
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)
 - [A table went on from an offset in another history of its upstream](upstream-gone-back-in-time.md)
+- [A table's offset passed DDL that its rows didn't show](offset-past-invisible-ddl.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
+- [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
@@ -62,33 +75,41 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
+- [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
+- [Many streams expanded their dictionaries at once](dictionaries-on-many-streams.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)
+- [Parsing could not be stopped](parsing-could-not-be-stopped.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
+- [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
 - [The parser read some of PostgreSQL's syntax as something else](misread-syntax.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
+- [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
 - [Twenty short statements made the catalog too large to start from](catalog-without-a-bound.md)
+- [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
+- [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
+- [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
 - [`REFRESH TABLE` succeeded, but the old table was still followed](refresh-table-undone.md)
