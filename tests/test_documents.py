@@ -40,7 +40,7 @@ def test_the_journal_lists_every_entry(folder):
 
 def test_the_readme_leads_to_every_known_issue():
     section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    marked = {f"tests/{file.name}" for file in ROOT.glob("tests/test_*.py") if re.search(r"known_issue\(", file.read_text())}
+    marked = {f"tests/{file.name}" for file in ROOT.glob("tests/test_*.py") if re.search(r"\bknown_issue\(", file.read_text())}
     assert set(re.findall(r"tests/test_\w+\.py", section)) == marked
 
 
