@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, patiently, refused, seamline, until
+from harness import Upstream, in_background, known_issue, outcome, patiently, refused, seamline, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -489,6 +489,18 @@ def test_no_other_user_of_the_database_can_have_code_run_as_the_sources_user(clu
         upstream.sql("INSERT INTO t VALUES (1)")
         agree(cluster, upstream, "SELECT * FROM t")
         assert guest.execute("SELECT has_table_privilege('salaries', 'SELECT')").fetchall() == [(False,)]
+
+
+@known_issue("what an index's function calls without a schema is found on the user's search path, where others may create functions")
+def test_no_other_user_can_have_code_run_through_the_function_of_an_index(cluster, upstream):
+    """PostgreSQL folds the call as it plans any scan of the table. Here another user's error shows that its code has run."""
+    function = "CREATE FUNCTION public.{} RETURNS int IMMUTABLE LANGUAGE {} AS $$ {} $$".format
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)", function("step(bigint)", "sql", "SELECT 1"))
+    upstream.sql(function("next(int)", "sql", "SELECT $1 + step(1)"), "CREATE INDEX ON t (next(id))")
+    with upstream.guest() as guest:
+        guest.execute(function("step(int)", "plpgsql", "BEGIN RAISE 'the guest has run as %', current_user; END"))
+    with cluster.connect() as connection:
+        assert "the guest has run" not in outcome(connection, f"CREATE TABLE t {upstream.source('t')}").message
 
 
 def test_a_table_with_ssl_ca_is_always_verified_whatever_newer_tables_say(cluster, upstream, tmp_path):
