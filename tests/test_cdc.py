@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, known_issue, outcome, patiently, refused, seamline, until
+from harness import Upstream, in_background, known_issue, patiently, refused, seamline, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -499,8 +499,9 @@ def test_no_other_user_can_have_code_run_through_the_function_of_an_index(cluste
     upstream.sql(function("next(int)", "sql", "SELECT $1 + step(1)"), "CREATE INDEX ON t (next(id))")
     with upstream.guest() as guest:
         guest.execute(function("step(int)", "plpgsql", "BEGIN RAISE 'the guest has run as %', current_user; END"))
-    with cluster.connect() as connection:
-        assert "the guest has run" not in outcome(connection, f"CREATE TABLE t {upstream.source('t')}").message
+    cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t')}")
+    [[error]] = until(lambda: cluster.sql("SELECT error FROM seamline.sources WHERE state = 'running' OR error IS NOT NULL"), "it has tried")
+    assert "the guest has run" not in (error or "")
 
 
 def test_a_table_with_ssl_ca_is_always_verified_whatever_newer_tables_say(cluster, upstream, tmp_path):
