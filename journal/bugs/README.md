@@ -36,6 +36,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
+- [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
