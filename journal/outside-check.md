@@ -25,6 +25,7 @@ It exits with 1 if a promise is broken, and leaves the history and the nodes' lo
 A release build, on a crowded machine, after the fixes for all that broke below. Seed 101 (42 faults, 3 workers, a folder) and seed 102 (30, 5, a bucket) made 232,000 calls, and
 each of the 57 rows that they check held. The worst times were 1.6 s for row 25, 2.4 s for 62, 3.5 s for 63, 1.7 s for 64 and 3.8 s for 66. Seed 7 held too, on a debug build of about the same commit, with a
 peak of 270 MiB. One expectation was widened meanwhile: a subscriber that resumes across a change of columns may get `72000` as well as `42P01`. The same rows as below were not exercised.
+At ec5f67b, after further fixes, the same 57 rows held with seed 103 (25 faults, 4 workers, a folder; 99,000 calls).
 
 ## At ea64f08
 
