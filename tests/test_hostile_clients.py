@@ -52,7 +52,6 @@ def listed(pattern, count):
 # Memory
 
 
-@known_issue("a statement's syntax can take far more memory than is claimed for it")
 @pytest.mark.parametrize("way", ["statements", "values", "http"])
 def test_the_syntax_of_a_text_that_is_let_in_fits_in_memory(cluster, way):
     cluster.sql("CREATE TABLE t (id int)")

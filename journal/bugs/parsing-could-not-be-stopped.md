@@ -9,3 +9,5 @@
   `pg_stat_activity` shows a session as `idle` while it parses.
 - **Cost.** A thread-local addition at each of those answers. The dialect's list of methods must follow `sqlparser`'s upgrades.
 - **Tests.** `test_parsing_stops_at_a_timeout`, `test_parsing_stops_when_its_client_gives_up`.
+- **A second effect.** The same checkpoints meter the parser's memory, so a text whose syntax would take gigabytes is now refused:
+  `test_the_syntax_of_a_text_that_is_let_in_fits_in_memory`.
