@@ -52,7 +52,6 @@ def test_a_heavy_load_alone_keeps_the_five_seconds():
 # While views are created
 
 
-@known_issue("views that fit one by one are all admitted, and together leave every view behind", strict=False)
 def test_new_views_that_are_each_affordable_are_not_all_let_in(launch):
     """Under a steady load, 40 views of about 4 µs a change are created together. Only those that fit may become ready."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2})
@@ -85,7 +84,6 @@ def test_a_backfill_leaves_the_disk_cache_to_the_existing_views(launch):
     assert lag_s() <= PROMISE_S
 
 
-@known_issue("a view with a rate limit is never refused, however far it falls behind")
 def test_a_limited_view_that_cannot_keep_up_is_refused_before_it_fills_the_store(launch):
     """Its backlog keeps every change that it has yet to see, which here is 10 MB a second."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})

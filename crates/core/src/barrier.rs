@@ -37,6 +37,8 @@ pub struct Allowance {
     /// The fraction of its threads' time that scans may take; at 1 there is no limit. It is 0 while a commit is stuck,
     /// and then no step starts at all, as a failure would undo its work.
     pub share: f64,
+    /// Whether new views take no steps at all, be it to scan or to catch up. Ready views that trail still do.
+    pub stops_new_views: bool,
     /// Whether a view that takes too long in an epoch is stopped, and trails. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,
     /// The workers that are there to take scans.
@@ -56,7 +58,7 @@ pub struct Scanner {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { share: 1.0, is_enforced: true, scanners: Vec::new() }
+        Self { share: 1.0, stops_new_views: false, is_enforced: true, scanners: Vec::new() }
     }
 }
 
@@ -71,8 +73,6 @@ pub struct EpochReport {
     pub threads: usize,
     /// The room that is left in the store, if it has an end.
     pub store_free_bytes: Option<u64>,
-    /// Whether its inbox was full again before this epoch ended, so that writes had to wait.
-    pub pushed_back: bool,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
     /// What its [steady clock](crate::clock::SteadyClock) says.
@@ -127,6 +127,8 @@ pub struct BuildProgress {
     pub stage_done: bool,
     /// Whether it is further behind the live changes than it means to be.
     pub is_behind: bool,
+    /// The share of this worker's threads that a new view would take in the epochs, once that has been measured.
+    pub maintenance: Option<f64>,
     /// Why it was last left out of an epoch, if it is ready.
     pub overrun: Option<Overrun>,
     /// The rows of upstream tables and views that the scans of these partitions have passed on.

@@ -1,15 +1,19 @@
 //! When a view in the background may enter the epochs, and when it is given up.
 //!
-//! Nothing is predicted. A view catches up only in the time that epochs leave idle, so one that has caught up has shown
-//! that there is time for it; and if it overruns an epoch all the same, it trails. What is left to decide is when to stop
-//! waiting for one that doesn't get there.
+//! Nothing is predicted. A new view enters once it has caught up in the time that epochs leave idle, if the maintenance
+//! that its workers have measured meanwhile fits beside the [load](super::load). If it overruns an epoch all the same, it
+//! trails. A view that trails had its room already, and needs only to catch up. No view waits without end.
 
 use std::time::Duration;
 
 use seamline_core::{BuildProgress, Error, SqlState};
 
+use super::load::MAX_LOAD;
+
 /// How long a new view may go without scanning a row or becoming ready, unless only its rate limit holds it back.
 const MAX_WAIT: Duration = Duration::from_secs(50);
+/// An obstacle that has held a view for this long is shown in place of its rate limit.
+const LASTING: Duration = Duration::from_secs(5);
 /// How long a view may trail. Meanwhile it keeps an old commit's objects, as the longest transaction may.
 const MAX_TRAILING: Duration = Duration::from_secs(600);
 /// The least time between two attempts to rejoin, as each that fails delays all views by about a second.
@@ -22,17 +26,47 @@ pub(super) enum Obstacle {
     Behind,
     /// It reads a view that trails.
     Upstream,
-    /// The epochs are as long as the promised staleness allows.
-    NoSlack,
+    /// The cluster is full, or would be with it.
+    NoRoom { load: f64, maintenance: Option<f64> },
+    /// It has yet to meet the live changes that will show what it costs.
+    Unmeasured,
+    /// Staleness is near the promise.
+    Stale,
 }
 
 impl Obstacle {
     /// What `throttled_by` shows.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Behind => "live load",
+            Self::Behind | Self::NoRoom { .. } | Self::Unmeasured => "live load",
             Self::Upstream => "upstream",
-            Self::NoSlack => "staleness",
+            Self::Stale => "staleness",
+        }
+    }
+
+    /// What it means, and what to do about it.
+    pub fn explain(self) -> String {
+        match self {
+            Self::Upstream => "a view that it reads has trailed. REFRESH it once that has caught up".into(),
+            Self::NoRoom { load, maintenance } => {
+                let percent = |share: f64| format!("{:.0}%", share * 100.0);
+                let own = maintenance.map(|it| format!(", it would add {}", percent(it))).unwrap_or_default();
+                format!(
+                    "the cluster has had no room for it: live changes take {} of the time{own}, and more than {} would \
+                     endanger the existing views' freshness. Add workers, drop views, or try again at a lower load, or \
+                     when a bulk load has ended",
+                    percent(load),
+                    percent(MAX_LOAD)
+                )
+            }
+            Self::Stale => "the existing views have been nearly five seconds stale. Add workers, or try again at a lower \
+                            load, or when the store is faster"
+                .into(),
+            Self::Behind | Self::Unmeasured => {
+                "it has not kept up with the live changes in the time that the other views leave. Add workers, try again \
+                 at a lower load, or make the view cheaper: filter earlier, or join on a more selective key"
+                    .into()
+            }
         }
     }
 }
@@ -55,17 +89,12 @@ impl Admission {
     pub fn wait(&mut self, elapsed: Duration, is_new: bool) -> Option<Error> {
         self.waited += elapsed;
         let limit = Some(if is_new { MAX_WAIT } else { MAX_TRAILING }).filter(|&limit| self.waited >= limit)?;
-        let reason = match self.obstacle {
-            Some(Obstacle::Upstream) => "a view that it reads has trailed. REFRESH it once that has caught up",
-            Some(Obstacle::NoSlack) => {
-                "the existing views have left it no time. Add workers, or try again at a lower load"
-            }
-            Some(Obstacle::Behind) | None => {
-                "it has not kept up with the live changes in the time that the other views leave. Add workers, try again \
-                 at a lower load, or make the view cheaper: filter earlier, or join on a more selective key"
-            }
-        };
+        let reason = self.obstacle.unwrap_or(Obstacle::Behind).explain();
         Some(SqlState::REFUSED.error(format!("for {} s {reason}", limit.as_secs())))
+    }
+
+    pub fn lasting_obstacle(&self) -> Option<Obstacle> {
+        self.obstacle.filter(|_| self.waited >= LASTING)
     }
 
     /// Whether a trailing view that has caught up is to try an epoch now.

@@ -4,6 +4,7 @@
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
 pub mod governor;
+pub mod load;
 
 mod admission;
 mod eta;
@@ -13,10 +14,12 @@ use std::time::Duration;
 
 use seamline_core::catalog::{Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, SqlState, Trailing};
+use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, Result, SqlState, Trailing};
 
 use self::admission::{Admission, Obstacle};
 use self::eta::Eta;
+use self::governor::Stop;
+use self::load::{Intake, Load};
 use crate::catalog::{indexes, seeds};
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
@@ -73,6 +76,20 @@ pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Ve
     states.into_iter().rev().map(|(id, state)| Definition::SetState(id, state)).collect()
 }
 
+/// Fails with the `refusal`, if there is one and a command's `definitions` create a view that has to be built.
+pub(crate) fn turn_away(refusal: Option<&Error>, definitions: &[Definition]) -> Result<()> {
+    let Some(refusal) = refusal else { return Ok(()) };
+    definitions.iter().try_for_each(|definition| match definition {
+        Definition::Create(_, relation) if relation.view().is_some() => Err(refusal.state.error(format!(
+            "{} \"{}\" is refused: {}",
+            relation.noun(),
+            relation.name,
+            refusal.message
+        ))),
+        _ => Ok(()),
+    })
+}
+
 /// The view, if it is backfilling, and at which stage.
 pub(crate) fn backfilling(catalog: &Catalog, id: RelationId) -> Option<(&View, u32)> {
     let view = catalog.get(id)?.view()?;
@@ -87,8 +104,10 @@ pub(crate) struct Conditions {
     pub(crate) elapsed: Duration,
     /// How long the last intake took.
     pub(crate) intake_took: Duration,
-    /// Whether the epochs are short enough to let in another view.
-    pub(crate) has_slack: bool,
+    /// Why the governor has stopped the new views, if it has.
+    pub(crate) stop: Option<Stop>,
+    /// Whether a new view has to fit beside the load. It needn't without protection.
+    pub(crate) keeps_reserve: bool,
     /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
     pub(crate) counts: bool,
 }
@@ -99,6 +118,8 @@ pub(crate) struct Steps {
     pub(crate) definitions: Vec<Definition>,
     /// See [`seamline_core::Barrier::rejoining`].
     pub(crate) rejoining: Vec<RelationId>,
+    /// Whether a view waits only for changes to be measured on.
+    pub(crate) wants_intake: bool,
 }
 
 /// What is known of the views that are backfilling or trail.
@@ -107,6 +128,9 @@ pub(crate) struct Builds {
     builds: BTreeMap<RelationId, Build>,
     /// The views that damage has failed since they were last ready.
     retries: BTreeMap<RelationId, Retry>,
+    load: Load,
+    /// Whether a view has waited for room in vain, and the cluster has been full ever since.
+    has_refused: bool,
 }
 
 /// When a view that damage has failed is next built.
@@ -145,6 +169,26 @@ impl Build {
 }
 
 impl Builds {
+    /// Takes every worker's report of one epoch, which `took` so long, and may have been an `intake`.
+    pub(crate) fn measure_load(&mut self, took: Duration, intake: Option<Intake>, reports: &[EpochReport]) {
+        match intake {
+            Some(intake) => self.load.observe_intake(intake, reports.iter().any(EpochReport::is_congested)),
+            None if reports.iter().any(|report| report.row_count > 0) => self.load.observe_statements(took),
+            None => {}
+        }
+        self.has_refused &= self.is_full();
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.load.is_full()
+    }
+
+    /// Why a new view is refused at once, if it is. It would only wait as the last one has.
+    pub(crate) fn standing_refusal(&self) -> Option<Error> {
+        let obstacle = Obstacle::NoRoom { load: self.load.average(), maintenance: None };
+        self.has_refused.then(|| SqlState::REFUSED.error(obstacle.explain()))
+    }
+
     /// Takes every worker's report of one epoch, at whose end these views are `trailing`. Moves on the views whose stage
     /// they have all finished, lets in those that have caught up, and fails those that never will.
     pub(crate) fn observe(
@@ -172,22 +216,36 @@ impl Builds {
             let is_last = stage + 1 == parts[0].stages;
             let stays_out = |upstream| trailing.contains(&upstream) && !steps.rejoining.contains(&upstream);
             let build = self.builds.entry(id).or_default();
-            build.admission.obstacle = match () {
-                () if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
+            let hopeless = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
+            let (stop, load) = (conditions.stop.filter(|_| !is_ready), self.load.average());
+            let would_enter = is_last && is_done && !is_ready && hopeless.is_none() && conditions.keeps_reserve;
+            let maintenance = parts.iter().try_fold(0.0, |worst: f64, part| Some(worst.max(part.maintenance?)));
+            build.admission.obstacle = match stop {
+                _ if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
                     Some(Obstacle::Upstream)
                 }
-                () if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
-                () if is_last && is_done && !is_ready && !conditions.has_slack => Some(Obstacle::NoSlack),
-                () => None,
+                Some(Stop::Full) => Some(Obstacle::NoRoom { load, maintenance: None }),
+                Some(Stop::Stale) => Some(Obstacle::Stale),
+                None if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
+                None if !would_enter => None,
+                None => match maintenance {
+                    Some(share) => (!self.load.reserve(share)).then_some(Obstacle::NoRoom { load, maintenance }),
+                    None => Some(Obstacle::Unmeasured),
+                },
             };
+            steps.wants_intake |= build.admission.obstacle == Some(Obstacle::Unmeasured);
             if !is_ready {
                 build.advance(conditions, view, stage, &parts);
             }
-            // A ready view fails with its upstream, if at all, and then comes back with it.
-            let counts = conditions.counts && !(is_ready && build.admission.obstacle == Some(Obstacle::Upstream));
-            let refusal = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready))
-                .or_else(|| counts.then(|| build.admission.wait(conditions.elapsed, build.is_new))?);
-            if let Some(error) = refusal {
+            // A ready view fails with its upstream, if at all, and then comes back with it. A paused one needs no room yet.
+            let is_excused = match is_ready {
+                true => build.admission.obstacle == Some(Obstacle::Upstream),
+                false => stop.is_some() && view.rate_limit == Some(0),
+            };
+            let counts = conditions.counts && !is_excused;
+            let overdue = counts.then(|| build.admission.wait(conditions.elapsed, build.is_new)).flatten();
+            self.has_refused |= overdue.is_some() && stop == Some(Stop::Full);
+            if let Some(error) = hopeless.or(overdue) {
                 build.admission = Admission::default();
                 stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
             } else if !is_done || build.admission.obstacle.is_some() {
@@ -266,9 +324,11 @@ impl Builds {
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),
                 (ViewState::Backfilling { .. }, limit) => {
-                    let obstacle = build.and_then(|build| build.admission.obstacle).map(Obstacle::name);
+                    let admission = build.map(|build| &build.admission);
+                    let obstacle =
+                        admission.and_then(|it| if limit.is_some() { it.lasting_obstacle() } else { it.obstacle });
                     (
-                        limit.map(|_| "rate limit").or(obstacle).or(governed_by),
+                        obstacle.map(Obstacle::name).or(limit.map(|_| "rate limit")).or(governed_by),
                         build.filter(|_| limit.is_some() || !are_threads_shared).and_then(|build| build.eta.seconds()),
                     )
                 }

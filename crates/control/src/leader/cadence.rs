@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use seamline_core::Epoch;
 
+use crate::Settings;
+use crate::builds::load::{Intake, MAX_PERIOD};
 use crate::message::Need;
-use crate::{PROMISED_STALENESS, Settings};
 
 /// Intakes are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
 const INTAKE_SPACING: u32 = 4;
@@ -24,10 +25,6 @@ const REST: u32 = 2;
 /// The rest that may be owed before any is taken, as in a token bucket. Each stage of a view ends with three barriers in
 /// a row, and nothing can run until the last of them.
 const REST_CREDIT: Duration = Duration::from_millis(250);
-/// The part of the promised staleness that intakes must leave, for a new view to be let in.
-const UPLOAD_RESERVE: Duration = Duration::from_secs(1);
-/// Producers that are pushed back for this long are taken to send as fast as they are let.
-const BULK_LOAD: Duration = Duration::from_secs(30);
 
 /// A barrier that is due.
 pub(crate) struct DueBarrier {
@@ -62,8 +59,9 @@ pub(crate) struct Cadence {
     /// How long the last intake took, and the last commit after its epoch.
     pub(crate) intake_took: Duration,
     upload_took: Duration,
-    /// When the first intake was sent, of the latest that have all left writes waiting.
-    backpressure_since: Option<Duration>,
+    /// The time from the intake before the last to the last, and whether that came when it did for its own sake.
+    intake_period: Duration,
+    was_called_for: bool,
     /// When the last published intake was sent, and its predecessor's age as it was published.
     published_intake_at: Duration,
     last_peak: Duration,
@@ -96,7 +94,8 @@ impl Cadence {
             intake_took: Duration::ZERO,
             rested_at: now,
             upload_took: Duration::ZERO,
-            backpressure_since: None,
+            intake_period: Duration::ZERO,
+            was_called_for: false,
             published_intake_at: now,
             last_peak: Duration::ZERO,
             next_timed: now + settings.barrier_interval,
@@ -128,24 +127,31 @@ impl Cadence {
         self.must_take_in = true;
     }
 
+    /// Asks for an intake now, unless the last was so recent that they would take over a third of the time.
+    pub(crate) fn offer_intake(&mut self, now: Duration) {
+        if now >= self.last.intake_at + (3 * self.intake_took).max(self.settings.barrier_interval / 2) {
+            self.ask(Need::Intake, self.next_epoch());
+        }
+    }
+
     pub(crate) fn force_commit(&mut self) {
         self.must_commit = true;
     }
 
-    /// Notes that all workers have run the last barrier's epoch. Returns how long that took.
-    pub(crate) fn finished(&mut self, now: Duration, has_backpressure: bool) -> Duration {
+    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the intake if it was one.
+    pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<Intake>) {
         let (took, was_intake) = (now - self.last.at, self.last_intake == self.last.epoch);
         match was_intake {
             true => self.intake_took = took,
             false => self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST),
         }
-        self.backpressure_since =
-            self.backpressure_since.or(was_intake.then_some(self.last.at)).filter(|_| has_backpressure);
         self.finished_at = Some(now);
         if self.last_commit.epoch == self.last.epoch {
             self.committing_since = Some(now);
         }
-        took
+        let period = self.intake_period;
+        let slot = if self.was_called_for { period } else { period.max(self.spacing()) };
+        (took, was_intake.then_some(Intake { took, period, slot }))
     }
 
     /// Notes that the commit in flight is durable.
@@ -156,16 +162,9 @@ impl Cadence {
     }
 
     /// The age of the oldest change that no commit shows: now, or just before the last commit if it was higher then.
-    /// Changes that wait in their producers can't be seen, so they are taken to be as old as the backpressure.
+    /// Changes that wait in their producers can't be seen here. They call for intake upon intake, and so show as load.
     pub(crate) fn staleness(&self, now: Duration) -> Duration {
-        self.last_peak.max(now - self.published_intake_at.min(self.backpressure_since.unwrap_or(now)))
-    }
-
-    /// Whether one more view may enter the epochs. A change waits for one intake and then runs in the next, so two of them
-    /// and an upload must fit in the promise. A bulk load would never leave that slack, and isn't waited for.
-    pub(crate) fn has_slack(&self, now: Duration) -> bool {
-        2 * self.intake_took + UPLOAD_RESERVE < PROMISED_STALENESS
-            || self.backpressure_since.is_some_and(|since| now >= since + BULK_LOAD)
+        self.last_peak.max(now - self.published_intake_at)
     }
 
     /// When the next barrier is due, unless that has to wait for the workers.
@@ -205,6 +204,7 @@ impl Cadence {
 
         (self.last.epoch, self.last.at, self.finished_at) = (self.next_epoch(), now, None);
         if intake {
+            (self.intake_period, self.was_called_for) = (now - self.last.intake_at, self.is_asked(Need::Intake));
             (self.last_intake, self.last.intake_at, self.awaits_resends) = (self.last.epoch, now, false);
         }
         if commit {
@@ -219,12 +219,16 @@ impl Cadence {
 
     /// The time from one regular commit's intake to the next. Staleness peaks at this plus the next commit's latency.
     ///
-    /// So it is what the latency leaves of the freshness that is asked for. It is longer if intakes are costly, but not so
-    /// long that the peak passes half of the promise: the other half is for surprises.
+    /// So it is what the latency leaves of the freshness that is asked for, or longer if intakes are costly.
     fn interval(&self) -> Duration {
-        let leaving = |staleness: Duration| staleness.saturating_sub(self.intake_took + self.upload_took);
-        let affordable = (self.intake_took * INTAKE_SPACING).min(leaving(PROMISED_STALENESS / 2));
-        leaving(self.settings.freshness).max(affordable).min(self.settings.fixed_interval())
+        let left = self.settings.freshness.saturating_sub(self.intake_took + self.upload_took);
+        left.max(self.spacing()).min(self.settings.fixed_interval())
+    }
+
+    /// The least time between regular intakes that are as costly as the last. Much of that cost is fixed, so a busy
+    /// cluster pays it as seldom as the promise allows.
+    fn spacing(&self) -> Duration {
+        (self.intake_took * INTAKE_SPACING).min(MAX_PERIOD)
     }
 
     fn commit_due_at(&self) -> Duration {
@@ -268,7 +272,7 @@ mod tests {
             let now = Duration::from_millis(millisecond);
             found = if millisecond == 30_000 { (0, 0, 0) } else { found };
             if finishes_at == Some(millisecond) {
-                cadence.finished(now, false);
+                cadence.finished(now);
                 is_saturated.then(|| cadence.ask(Need::Intake, cadence.next_epoch()));
             }
             if published_at == Some(millisecond) {
@@ -296,9 +300,10 @@ mod tests {
     }
 
     #[test]
-    fn costly_intakes_are_spaced_out_as_far_as_half_of_the_promise() {
+    fn costly_intakes_are_spaced_out_as_far_as_two_seconds() {
         assert_eq!(play(1000, 300, 100, false), (25, 25, 1600));
-        assert_eq!(play(1000, 900, 100, false), (20, 20, 2500));
+        assert_eq!(play(1000, 900, 100, false), (15, 15, 3000));
+        assert_eq!(play(1000, 1500, 100, false), (15, 15, 3600));
     }
 
     #[test]
@@ -306,18 +311,5 @@ mod tests {
         let (commits, intakes, staleness) = play(1000, 1499, 300, true);
         assert_eq!((commits, intakes), (20, 20));
         assert!(staleness <= 2 * 1500 + 300, "{staleness}");
-    }
-
-    #[test]
-    fn backpressure_counts_as_staleness_until_an_intake_has_left_nobody_waiting() {
-        let mut cadence = Cadence::new(Settings::default(), Epoch(0), Duration::ZERO);
-        let peaks = [true, true, true, false, false, false].into_iter().zip(0..).map(|(has_backpressure, second)| {
-            let now = Duration::from_secs(second);
-            assert!(cadence.next(now).unwrap().commit);
-            cadence.finished(now, has_backpressure);
-            cadence.published(now);
-            cadence.staleness(now).as_secs()
-        });
-        assert_eq!(Vec::from_iter(peaks), [0, 1, 2, 1, 1, 1]);
     }
 }

@@ -109,6 +109,9 @@ pub(crate) struct LiveGeneration {
     congested: bool,
     /// Whether any view was being built then.
     is_building: bool,
+    /// Whether the cluster was full then, and what new views are told if one has already waited for room in vain.
+    is_full: bool,
+    refusal: Option<Error>,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     /// The objects that the workers had named by the last proposal.
@@ -139,6 +142,8 @@ impl LiveGeneration {
             reports: BTreeMap::new(),
             committing: None,
             congested: false,
+            is_full: false,
+            refusal: None,
             sources_down: BTreeMap::new(),
             objects_named: 0,
         };
@@ -245,6 +250,7 @@ impl LiveGeneration {
             }
             _ => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
         };
+        let decision = decision.and_then(|it| builds::turn_away(self.refusal.as_ref(), &it.0).map(|()| it));
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
             self.define(definitions);
@@ -329,8 +335,9 @@ impl LiveGeneration {
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.congested = reports.iter().any(EpochReport::is_congested);
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
-        let has_backpressure = self.congested || reports.iter().any(|report| report.pushed_back);
-        let took = self.cadence.finished(now, has_backpressure);
+        let (took, intake) = self.cadence.finished(now);
+        builds.measure_load(took, intake, &reports);
+        (self.is_full, self.refusal) = (self.protection && builds.is_full(), builds.standing_refusal());
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
@@ -344,10 +351,14 @@ impl LiveGeneration {
         let in_background = || reports[0].builds.iter();
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
         let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
-        let has_slack = !self.protection || self.cadence.has_slack(now);
         let (intake_took, counts) = (self.cadence.intake_took, self.protection && !self.is_stuck(now));
-        let conditions = Conditions { now, elapsed, intake_took, has_slack, counts };
-        let Steps { definitions, rejoining } = builds.observe(conditions, &self.catalog, &self.trailing, reports);
+        let (stop, keeps_reserve) = (self.governor.stop(), self.protection);
+        let conditions = Conditions { now, elapsed, intake_took, stop, keeps_reserve, counts };
+        let Steps { definitions, rejoining, wants_intake } =
+            builds.observe(conditions, &self.catalog, &self.trailing, reports);
+        if wants_intake {
+            self.cadence.offer_intake(now);
+        }
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if definitions.iter().any(is_final) || !rejoining.is_empty() {
@@ -461,9 +472,10 @@ impl LiveGeneration {
             }
         }
         let staleness = self.cadence.staleness(now.elapsed);
-        let share = self.governor.update(now.elapsed, staleness, self.protection && self.is_building);
+        let share = self.governor.update(now.elapsed, staleness, self.is_full, self.protection && self.is_building);
         let allowance = Allowance {
             share: if self.is_stuck(now.elapsed) { 0.0 } else { share },
+            stops_new_views: self.governor.stop().is_some(),
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };

@@ -47,15 +47,70 @@ fn one_that_catches_up_in_time_is_ready() {
     assert_eq!(committed_state(story.symptoms(|_, _| {}).wait(500)), "ready");
 }
 
+fn ready_count(story: &Story) -> usize {
+    story.catalog.views().filter(|(_, view)| matches!(view.state, ViewState::Ready { .. })).count()
+}
+
+/// Forty views that have caught up at once, beside intakes of 100 ms and so many more for each that is ready.
+fn forty(symptoms: fn(&Barrier, &mut EpochReport), each: u64) -> Story {
+    let mut story = Story::running(true);
+    story.create("t", None).symptoms(symptoms).live(10, false, |_| 100).resume();
+    (0..40).for_each(|view| _ = story.create(&format!("v{view}"), Some(2)));
+    story.finish_stages("a", 2).finish_stages("b", 2).live(60, false, |it| 100 + each * ready_count(it) as u64);
+    story
+}
+
 #[test]
-fn a_view_waits_while_epochs_are_too_long_for_the_promise_unless_that_is_a_bulk_load() {
-    let after = |epochs, symptoms| {
+fn of_forty_views_only_those_that_fit_enter_and_the_rest_are_refused() {
+    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240);
+    assert_eq!(ready_count(&story), 6);
+    let failures = Vec::from_iter(story.catalog.iter().filter_map(|(_, it)| it.failure()));
+    assert_eq!(failures.len(), 34);
+    assert!(failures[0].contains("77% of the time, it would add 12%"), "{}", failures[0]);
+}
+
+#[test]
+fn cheap_views_all_enter_in_one_barrier() {
+    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.01)), 20);
+    assert!(story.trace.iter().any(|line| line.matches(":ready").count() == 40));
+}
+
+#[test]
+fn a_view_enters_only_once_it_is_measured_and_intakes_are_brought_forward_for_that() {
+    let mut story = backfilling(true);
+    story.symptoms(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = None)).intakes.clear();
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(1000).expect_views("v stage1 10/16 live load");
+    assert!((3..=8).contains(&story.intakes.len()), "{:?}", story.intakes);
+    assert_eq!(committed_state(story.symptoms(|_, _| {}).wait(250)), "ready");
+}
+
+#[test]
+fn a_view_waits_out_a_bulk_load_that_ends() {
+    let mut story = backfilling(true);
+    story.live(10, true, |_| 300).finish_stages("a", 2).finish_stages("b", 2).live(40, true, |_| 300);
+    assert_eq!(committed_state(story.expect_views("v stage0 10/16 live load").resume().wait(3000)), "ready");
+}
+
+#[test]
+fn a_full_cluster_refuses_one_view_within_a_minute_and_the_next_at_once_until_it_has_room() {
+    for (is_flood, milliseconds) in [(true, 300), (false, 1800)] {
         let mut story = backfilling(true);
-        story.symptoms(symptoms).slow_epochs(3, 2200).finish_stages("a", 2).finish_stages("b", 2);
-        committed_state(story.slow_epochs(epochs, 2200))
-    };
-    assert_eq!([after(15, |_, _| {}), after(30, |_, _| {})], ["stage1", "failed"]);
-    assert_eq!(after(30, |_, report| report.pushed_back = true), "ready");
+        assert_eq!(committed_state(story.live(65, is_flood, |_| milliseconds)), "failed");
+        story.skip().create("w", Some(2)).create("u", None).live(5, is_flood, |_| milliseconds);
+        assert!(story.trace.join("; ").contains("53000; ok"), "{:?}", story.trace);
+        assert!(story.resume().wait(3000).create("w", Some(2)).committed.find("w").is_some());
+    }
+}
+
+#[test]
+fn a_full_cluster_neither_refuses_a_paused_view_nor_keeps_out_one_that_has_trailed() {
+    let mut story = backfilling(true);
+    story.command(Command::SetRateLimit("v".into(), Some(0))).live(100, true, |_| 300).resume();
+    story.command(Command::SetRateLimit("v".into(), None)).finish_stages("a", 2).finish_stages("b", 2);
+    assert_eq!(committed_state(story.wait(3000)), "ready");
+    story.trailing = [V].into();
+    story.live(20, true, |_| 300).has_caught_up = true;
+    assert!(story.live(1, true, |_| 300).trailing.is_empty());
 }
 
 #[test]

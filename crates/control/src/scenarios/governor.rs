@@ -5,7 +5,7 @@ use super::*;
 fn a_slow_commit_cuts_the_share_before_it_ends_and_quick_ones_restore_it() {
     let mut story = backfilling(true);
     story.wait(1000).stall(UPLOADS).wait(3000).expect_views("v stage0 10/16 -");
-    story.wait(1250).expect_views("v stage0 10/16 staleness");
+    story.wait(2000).expect_views("v stage0 10/16 staleness");
     assert!(story.share < 0.5);
     story.resume().wait(3000).expect_views("v stage0 10/16 -");
     assert_eq!(story.share, 1.0);
@@ -34,31 +34,45 @@ fn after_a_join_backfills_start_small() {
 }
 
 #[test]
-fn lasting_backpressure_throttles_a_backfill_and_never_stops_it() {
-    let throttled = |symptoms| {
+fn a_full_cluster_stops_a_backfill_until_it_has_room_again() {
+    let stopped = |fill: fn(&mut Story) -> &mut Story| {
         let mut story = backfilling(true);
-        story.symptoms(symptoms).wait(10_000).expect_views("v stage0 10/16 staleness");
-        assert_eq!(story.share, 1.0 / 16.0);
-        story.symptoms(|_, _| {}).wait(3500).expect_views("v stage0 10/16 -");
+        assert!(fill(&mut story).expect_views("v stage0 10/16 live load").stops_new_views);
+        assert_eq!(story.symptoms(|_, _| {}).live(8, false, |_| 1000).expect_views("v stage0 10/16 -").share, 1.0);
     };
-    throttled(|_, report| report.pushed_back = true);
-    throttled(|_, report| report.memory_used = 1.1);
+    stopped(|story| story.live(20, false, |_| 1700));
+    stopped(|story| story.live(10, true, |_| 300));
+    stopped(|story| story.symptoms(|_, report| report.memory_used = 1.1).wait(10_000));
 }
 
 #[test]
-fn writes_that_wait_now_and_then_cost_a_backfill_nothing() {
+fn neither_long_intakes_that_leave_the_reserve_nor_a_short_flood_cost_a_backfill_anything() {
+    assert_eq!(backfilling(true).live(60, false, |_| 1500).share, 1.0);
+    assert_eq!(backfilling(true).live(4, true, |_| 300).share, 1.0);
+}
+
+#[test]
+fn intakes_that_flushes_bring_forward_do_not_fill_the_cluster() {
     let mut story = backfilling(true);
-    story
-        .symptoms(|barrier, report| report.pushed_back = barrier.epoch.0.is_multiple_of(8) || barrier.epoch.0 % 8 > 4)
-        .wait(10_000);
+    (0..30).for_each(|_| _ = story.command(Command::Flush).live(1, false, |_| 1000));
     assert_eq!(story.share, 1.0);
+}
+
+#[test]
+fn staleness_stops_a_backfill_but_not_for_good_if_that_does_not_help() {
+    let mut story = backfilling(true);
+    let mut slow_commit = || {
+        story.stall(LOG).wait(2500).answer_an_epoch();
+        story.wait(250).stops_new_views
+    };
+    let stops = Vec::from_iter((0..10).map(|_| slow_commit()));
+    assert_eq!((stops[3], stops[9], story.share), (true, false, 1.0 / 16.0), "{stops:?}");
 }
 
 #[test]
 fn a_backfill_does_not_pay_for_a_bulk_load_before_it() {
     let mut story = Story::running(true);
-    story.create("t", None).symptoms(|_, report| report.pushed_back = true).wait(5000);
-    story.symptoms(|_, _| {}).create("v", Some(2)).wait(250);
+    story.create("t", None).live(20, true, |_| 300).resume().create("v", Some(2)).wait(2500);
     assert_eq!(story.share, 1.0);
 }
 

@@ -57,6 +57,7 @@ struct Story {
     warmed: Vec<(&'static str, Vec<u16>)>,
     /// Those of the last barrier.
     share: f64,
+    stops_new_views: bool,
     /// The epochs that were intakes.
     intakes: Vec<u64>,
     reassured_at: Duration,
@@ -88,6 +89,7 @@ impl Story {
             status: None,
             warmed: Vec::new(),
             share: 1.0,
+            stops_new_views: false,
             intakes: Vec::new(),
             reassured_at: Duration::ZERO,
             is_cut: |_, _| false,
@@ -158,19 +160,39 @@ impl Story {
     /// For `count` epochs or more, the workers take this long to answer.
     fn slow_epochs(&mut self, count: usize, milliseconds: u64) -> &mut Self {
         for _ in 0..count {
-            self.stall(|event| RAN(event) || UPLOADS(event)).wait(milliseconds);
-            let epoch = |event: &Event| match event {
-                Event::Heard(_, ToLeader::Progress(_, Progress::Ran(epoch, _))) => Some(*epoch),
-                _ => None,
-            };
-            let first = self.stalled.iter().find_map(epoch);
-            let end = self.stalled.iter().position(|event| epoch(event) > first).unwrap_or(self.stalled.len());
-            for event in self.stalled.drain(..end).collect::<Vec<_>>() {
-                let next = self.step(event);
-                self.play(next.into());
-            }
+            self.stall(|event| RAN(event) || UPLOADS(event)).wait(milliseconds).answer_an_epoch();
         }
         self
+    }
+
+    /// For so many seconds, each intake takes as many milliseconds as the story then says. In a flood, each calls for the next.
+    fn live(&mut self, seconds: u64, is_flood: bool, milliseconds: impl Fn(&Self) -> u64) -> &mut Self {
+        let end = self.now + Duration::from_secs(seconds);
+        self.stall(|event| RAN(event) || UPLOADS(event));
+        while self.now < end {
+            let Some(epoch) = self.stalled.iter().find_map(ran) else {
+                self.wait(10);
+                continue;
+            };
+            if self.intakes.last() == Some(&epoch.0) {
+                if is_flood {
+                    self.report("a", Progress::Needs(Need::Intake, epoch.next()));
+                }
+                self.wait(milliseconds(self));
+            }
+            self.answer_an_epoch();
+        }
+        self
+    }
+
+    /// Lets through what the workers have said of the first epoch that is stalled.
+    fn answer_an_epoch(&mut self) {
+        let first = self.stalled.iter().find_map(ran);
+        let end = self.stalled.iter().position(|event| ran(event) > first).unwrap_or(self.stalled.len());
+        for event in self.stalled.drain(..end).collect::<Vec<_>>() {
+            let next = self.step(event);
+            self.play(next.into());
+        }
     }
 
     fn stall(&mut self, stalls: fn(&Event) -> bool) -> &mut Self {
@@ -319,7 +341,7 @@ impl Story {
         }
         self.trace.push(line);
         self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
-        self.share = barrier.allowance.share;
+        (self.share, self.stops_new_views) = (barrier.allowance.share, barrier.allowance.stops_new_views);
 
         let mut news = Vec::new();
         for &link in workers {
@@ -339,6 +361,7 @@ impl Story {
                     stages: 2,
                     overrun,
                     stage_done: stage < done,
+                    maintenance: Some(0.0),
                     rows_scanned: 5,
                     rows_total: 8,
                     ..BuildProgress::default()
@@ -359,6 +382,11 @@ impl Story {
         }
         news.into_iter().map(|(link, news)| Event::Heard(link, ToLeader::Progress(self.generation, news))).collect()
     }
+}
+
+/// The epoch that the event says a worker has run.
+fn ran(event: &Event) -> Option<Epoch> {
+    if let Event::Heard(_, ToLeader::Progress(_, Progress::Ran(epoch, _))) = event { Some(*epoch) } else { None }
 }
 
 fn introduce(name: &str, role: Role) -> Introduction {

@@ -11,6 +11,8 @@ use seamline_core::Epoch;
 const RIPE: Duration = Duration::from_secs(2);
 /// If they wait for this long, it isn't keeping up.
 const STALE: Duration = Duration::from_secs(5);
+/// If they wait for this long, its view scans no further until it has caught up.
+const OVERDUE: Duration = Duration::from_secs(10);
 /// A flow that lacks only this much, or two epochs, can make it up within an epoch.
 const RECENT: Duration = Duration::from_millis(500);
 
@@ -29,8 +31,13 @@ impl Lags {
     pub fn seal(&mut self, epoch: Epoch, at: SystemTime) {
         let elapsed = self.last_at.replace(at).map_or(STALE, |last| at.duration_since(last).unwrap_or_default());
         self.epochs.push_back((epoch, self.last().1 + elapsed));
-        let stale = self.stale();
-        self.epochs.retain(|(epoch, _)| *epoch >= stale);
+        let overdue = self.overdue();
+        self.epochs.retain(|(epoch, _)| *epoch >= overdue);
+    }
+
+    /// The time of the last barrier, from some start.
+    pub fn now(&self) -> Duration {
+        self.last().1
     }
 
     pub fn sealed(&self) -> Epoch {
@@ -50,6 +57,11 @@ impl Lags {
     /// The last epoch whose changes have waited too long.
     pub fn stale(&self) -> Epoch {
         self.before(STALE)
+    }
+
+    /// The last epoch whose changes come before any scan.
+    pub fn overdue(&self) -> Epoch {
+        self.before(OVERDUE)
     }
 
     fn last(&self) -> (Epoch, Duration) {

@@ -279,6 +279,11 @@ impl Backfill {
         self.progress.summary().epoch
     }
 
+    /// The same, once the finished steps count.
+    pub fn epoch_ahead(&self) -> Option<Epoch> {
+        self.ahead.summary().epoch
+    }
+
     /// Whether any partition is being swept.
     pub fn is_sweeping(&self) -> bool {
         self.progress.summary().is_sweeping

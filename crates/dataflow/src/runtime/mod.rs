@@ -10,6 +10,7 @@ pub mod witness;
 mod checkpoint;
 mod definitions;
 mod evolve;
+mod maintenance;
 mod round;
 mod scheduler;
 mod shared_lookups;
@@ -39,6 +40,7 @@ use crate::exchange::{Exchange, ShipmentStatus};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::Budget;
 use crate::read::with_all_upstream;
+use crate::runtime::maintenance::Traffic;
 use crate::runtime::round::{Carried, Delta, Rounds};
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::shipment::Shipper;
@@ -84,6 +86,7 @@ pub struct Dataflow {
     failed: Option<RelationId>,
     scheduler: Scheduler,
     shipper: Shipper,
+    traffic: Traffic,
     /// Whether a barrier has been asked for since the last one.
     hurried: bool,
 }
@@ -114,6 +117,7 @@ impl Dataflow {
             failed: None,
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
             shipper: Shipper::new(&host, for_shipments),
+            traffic: Traffic::default(),
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
             hurried: false,
@@ -140,7 +144,8 @@ impl Dataflow {
 
         let (changes, outcomes) = self.apply_writes(barrier, writes).await?;
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
-        let row_count = user_changes.map(|(_, changed)| changed.rows()).sum();
+        let row_counts = BTreeMap::from_iter(user_changes.map(|(&table, changed)| (table, changed.rows())));
+        let row_count = row_counts.values().sum();
 
         let writes_took = began.elapsed();
         self.run_flows(barrier, changes, row_count).await?;
@@ -162,6 +167,7 @@ impl Dataflow {
         };
 
         self.hurried = false;
+        self.measure_new_views(row_counts);
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
@@ -307,6 +313,22 @@ impl Dataflow {
         let all = self.exchange.agree(ShipmentStatus { is_under_way: self.shipper.is_under_way(), is_wanted }).await?;
         self.shipper.advance(all, barrier.epoch, &self.scheduler.lags, &mut self.views, &mut self.state);
         Ok(())
+    }
+
+    /// Goes on measuring the maintenance of the new views that are scanned, after an epoch with so many `changes`.
+    fn measure_new_views(&mut self, changes: BTreeMap<RelationId, u64>) {
+        let lags = &self.scheduler.lags;
+        self.traffic.record(lags.now(), changes);
+        for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.is_at_last_stage() && view.overrun().is_none())
+        {
+            let mut maintenance = std::mem::take(&mut view.build.as_mut().expect("a new view").maintenance);
+            if view.has_stepped_through(&self.state, Epoch::default()) {
+                let traffic = (&self.traffic, &with_all_upstream(&self.catalog, id));
+                let has_stepped_through = |epoch| view.has_stepped_through(&self.state, epoch);
+                maintenance.observe(traffic, lags.sealed(), self.host.threads, has_stepped_through);
+            }
+            view.build.as_mut().expect("a new view").maintenance = maintenance;
+        }
     }
 
     fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {

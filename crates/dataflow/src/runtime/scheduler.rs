@@ -1,9 +1,10 @@
 //! Which steps run, and where. Views take turns, so a small one doesn't wait behind a large one. In its turn a view
 //! catches up if that is due, and otherwise scans. But while it can scan, catching up gets a quarter of its time at most:
-//! some flows pay a high fixed cost for each catch-up, and would do nothing else on a busy worker.
+//! some flows pay a high fixed cost for each catch-up, and would do nothing else on a busy worker. A view that falls far
+//! behind scans no further, so one that can't keep up makes no progress, and is refused before its backlog is large.
 //!
-//! Steps run at the lowest priority. Two things hold them back: the governor's share, which limits the processor time of
-//! scans; and the output that waits for a [shipment](super::shipment), which is bounded.
+//! Steps run at the lowest priority. Two things hold them back: the governor, which limits the processor time of scans, or
+//! stops new views altogether; and the output that waits for a [shipment](super::shipment), which is bounded.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
@@ -21,6 +22,7 @@ use seamline_store::{Cut, State, Trace};
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, Lags, RateLimiter, Ticket};
 use crate::exchange::Piece;
+use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
 use crate::request::step_at;
@@ -61,8 +63,6 @@ pub(crate) struct Scheduler {
     shipped_through: Epoch,
     /// The view that last had a turn.
     turn: RelationId,
-    /// The same for the step that is kept for views with nothing to scan.
-    scanned_turn: RelationId,
 }
 
 struct Running {
@@ -108,7 +108,6 @@ impl Scheduler {
             next_ticket: 0,
             shipped_through: start,
             turn: RelationId::UNIT,
-            scanned_turn: RelationId::UNIT,
         }
     }
 
@@ -128,7 +127,8 @@ impl Scheduler {
     /// Starts as many steps as it may, between two epochs.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
-        let unfinished: Vec<_> = unfinished(views).collect();
+        let may_step = |id: &_| !self.allowance.stops_new_views || views[id].overrun().is_some();
+        let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
         let is_full = output_bytes(views) >= Some(MAX_WAITING_SHIPMENTS * self.shipment_bytes());
         if self.allowance.share == 0.0 || is_full {
             return;
@@ -145,14 +145,14 @@ impl Scheduler {
                 Some((id, catch_up.or_else(|| may_scan.then(scan)?)?))
             };
             // One step at a time is kept for the views that have only to catch up. Waiting behind every other view's scan,
-            // they would never be current, and would be refused for that.
+            // they would never be current, and would be refused for that. It goes to the oldest, so that of more views than
+            // can all keep up, some do.
             let is_kept_free = self.running.iter().all(|running| running.is_scan);
             let is_scanned = |id: &_| views[id].build.as_ref().is_some_and(|build| build.is_scanned());
-            let first =
-                after(&unfinished, self.scanned_turn).filter(|id| is_kept_free && is_scanned(id)).find_map(choose);
+            let first = unfinished.iter().copied().filter(|id| is_kept_free && is_scanned(id)).find_map(choose);
             let is_out_of_turn = first.is_some();
             let Some((id, choice)) = first.or_else(|| after(&unfinished, self.turn).find_map(choose)) else { return };
-            *if is_out_of_turn { &mut self.scanned_turn } else { &mut self.turn } = id;
+            self.turn = if is_out_of_turn { self.turn } else { id };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
             self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner);
         }
@@ -217,7 +217,12 @@ impl Scheduler {
             let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
             view.build.as_ref().is_some_and(|build| !build.was_done) && view.has_stepped_through(state, due)
         };
-        views.values().any(ends_stage) || output_bytes(views) >= Some(self.shipment_bytes())
+        let ends_sample = |view: &View| {
+            let awaited = view.build.as_ref().and_then(|build| build.maintenance.awaited());
+            awaited.is_some_and(|epoch| view.has_stepped_through(state, epoch))
+        };
+        views.values().any(|view| ends_stage(view) || ends_sample(view))
+            || output_bytes(views) >= Some(self.shipment_bytes())
     }
 
     /// The output that is worth a shipment, in bytes. Each shipment is a run, which later stages must merge with all others.
@@ -241,6 +246,9 @@ impl Scheduler {
     /// step later on costs less than many.
     fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| build.hopeless.is_none())?;
+        if build.overrun.is_none() && build.maintenance.is_gathering() {
+            return None;
+        }
         let is_scanning = build.backfills.values().flat_map(Backfill::unscanned).next().is_some();
         let awaits_shipment = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
         let due = match (is_scanning, awaits_shipment) {
@@ -275,9 +283,15 @@ impl Scheduler {
         Some(Choice { flow, partitions, max_rows: 0, is_split: false })
     }
 
-    /// The next partitions to scan, if the view's rate limit allows any rows.
+    /// The next partitions to scan, if the view's rate limit allows any rows, and it is not far behind.
     fn scan(&self, view: &View, state: &State) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| !build.limiter.is_paused() && build.hopeless.is_none())?;
+        let is_overdue = |(flow, backfill): (&Arc<Flow>, &Backfill)| {
+            backfill.epoch_ahead().is_some_and(|it| it < flow.needed_epoch(state, self.lags.overdue()))
+        };
+        if view.backfills().any(is_overdue) {
+            return None;
+        }
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
@@ -371,6 +385,7 @@ impl Running {
                 let rows: u64 = stepped.reached.iter().map(|(.., rows)| rows).sum();
                 build.limiter.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
                 build.pass.iter_mut().for_each(|pass| pass.time += stepped.time);
+                build.maintenance.time += stepped.time;
                 build.scan_time_owed = match self.is_scan {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,

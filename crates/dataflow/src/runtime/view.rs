@@ -26,6 +26,7 @@ use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budget, Budgeted};
 use crate::host::run_on;
 use crate::operator::Pipeline;
+use crate::runtime::maintenance::Maintenance;
 use crate::{Host, shard};
 
 pub(crate) struct View {
@@ -58,6 +59,7 @@ pub(crate) struct Build {
     was_caught_up: bool,
     /// The pass that is under way, once its last stage has been scanned.
     pub pass: Option<Pass>,
+    pub maintenance: Maintenance,
     /// Whether it is to try the coming epoch.
     pub is_joining: bool,
     pub hopeless: Option<Error>,
@@ -84,6 +86,7 @@ impl Build {
     /// Goes back to what has been emitted. Every worker must do so in the same epoch, as it recalls a shipment.
     pub fn abandon_steps(&mut self) {
         (self.shipped, self.was_caught_up, self.pass) = (None, false, None);
+        self.maintenance = Maintenance::default();
         self.backfills.values_mut().for_each(Backfill::abandon_steps);
     }
 
@@ -251,6 +254,7 @@ impl View {
                 .map(Backfill::rows_total)
                 .chain(ahead.map(|flow| rows(flow.inputs[0])))
                 .sum(),
+            maintenance: build.maintenance.share,
             stage_rows,
             later_rows,
             wanted_rows: self

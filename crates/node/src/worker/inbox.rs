@@ -232,7 +232,6 @@ impl Inbox {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }
         state.has_backfill = !report.builds.is_empty();
-        report.pushed_back = state.next.is_hurried;
         self.congested.send_replace(barrier.congested || report.is_congested());
         Ok(())
     }

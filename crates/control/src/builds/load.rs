@@ -1,0 +1,68 @@
+//! The *load*: the share of the time that intakes take, which says whether there is room for a new view.
+//!
+//! A change waits for one intake, runs in the next, and is then uploaded. So if intakes come 2 s apart and take 2 s at
+//! most, a second is left for the upload, and the promise holds. At a load of [`MAX_LOAD`] they take 1.6 s, and may still
+//! become a quarter dearer. No new view is given any of that reserve.
+
+use std::time::Duration;
+
+/// The longest time from one intake to the next that leaves the promise time for an intake and an upload.
+pub(crate) const MAX_PERIOD: Duration = Duration::from_secs(2);
+/// The load above which the cluster is full.
+pub(super) const MAX_LOAD: f64 = 0.8;
+/// How far back the average reaches: an intake of this long ago counts for a third.
+const AVERAGED_OVER: Duration = Duration::from_secs(4);
+
+/// An intake that all workers have run.
+#[derive(Clone, Copy)]
+pub(crate) struct Intake {
+    pub(crate) took: Duration,
+    /// The time since the one before.
+    pub(crate) period: Duration,
+    /// The time that it had to itself: its period, or the usual one if a statement or a setting has cut that short.
+    pub(crate) slot: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Load {
+    average: f64,
+    /// That of the last intake alone.
+    latest: f64,
+    /// The longest epoch of statements since that intake. Their clients wait for each commit, so however much of the
+    /// time such epochs take, only their length makes anything late.
+    longest_statements: Duration,
+}
+
+impl Load {
+    /// Notes an epoch that was no intake, and changed some rows.
+    pub fn observe_statements(&mut self, took: Duration) {
+        self.longest_statements = self.longest_statements.max(took);
+    }
+
+    /// While a worker `is_saturated` in some other way than by time, the load is 1.
+    pub fn observe_intake(&mut self, Intake { took, period, slot }: Intake, is_saturated: bool) {
+        let of_streams = took.as_secs_f64() / slot.clamp(Duration::from_millis(1), MAX_PERIOD).as_secs_f64();
+        let of_statements = std::mem::take(&mut self.longest_statements).div_duration_f64(MAX_PERIOD);
+        self.latest = if is_saturated { 1.0 } else { of_streams.max(of_statements).min(1.0) };
+        // One intake is no trend, however long the stall before it or in it.
+        let kept = (-period.max(took).min(MAX_PERIOD).div_duration_f64(AVERAGED_OVER)).exp();
+        self.average = self.average * kept + self.latest * (1.0 - kept);
+    }
+
+    pub fn average(&self) -> f64 {
+        self.average
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.average > MAX_LOAD
+    }
+
+    /// Takes room for a view that adds this much, if there is enough. The next view can then not be given the same.
+    pub fn reserve(&mut self, maintenance: f64) -> bool {
+        let fits = self.average.max(self.latest) + maintenance <= MAX_LOAD;
+        if fits {
+            (self.average, self.latest) = (self.average + maintenance, self.latest + maintenance);
+        }
+        fits
+    }
+}
