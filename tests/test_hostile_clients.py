@@ -12,7 +12,7 @@ import urllib.request
 import psycopg
 import pytest
 
-from harness import in_background, known_issue, outcome, until
+from harness import in_background, outcome, until
 from harness.bucket import Bucket
 from harness.memory import within_memory
 from test_hostile_reads import QUADRATIC, await_idle
@@ -74,7 +74,6 @@ PLANS = {
 }
 
 
-@known_issue("the memory of planning isn't counted")
 @pytest.mark.parametrize("name", PLANS)
 def test_planning_stays_within_memory(cluster, name):
     cluster.sql("CREATE TABLE t (s text)", f"CREATE TABLE wide ({listed('c{} int', 1600)})")
@@ -82,7 +81,6 @@ def test_planning_stays_within_memory(cluster, name):
         cluster.sql(PLANS[name])
 
 
-@known_issue("settings and savepoints aren't counted")
 def test_savepoints_and_settings_stay_within_memory(cluster):
     with survived(cluster), cluster.connect() as connection:
         connection.execute("BEGIN")
@@ -90,7 +88,6 @@ def test_savepoints_and_settings_stay_within_memory(cluster):
             connection.execute(f"SET app.v{number} = '{'x' * 1000}'; SAVEPOINT s")
 
 
-@known_issue("connections' buffers aren't counted", strict=False)
 @pytest.mark.parametrize("way", ["unfinished_messages", "past_results", "pipelines"])
 def test_the_buffers_of_many_connections_stay_within_memory(cluster, way):
     cluster.sql("CREATE TABLE t (note text)", "CREATE TABLE sizes AS SELECT 30000000 AS n")
@@ -107,7 +104,6 @@ def test_the_buffers_of_many_connections_stay_within_memory(cluster, way):
         time.sleep(8 if way == "pipelines" else 1)
 
 
-@known_issue("a read holds a whole partition of a window outside its share of memory")
 @pytest.mark.parametrize(
     "query",
     [
@@ -121,7 +117,6 @@ def test_a_read_of_one_large_partition_of_a_series_stays_within_memory(cluster, 
         cluster.sql("SET statement_timeout = '60s'", query)
 
 
-@known_issue("only streams are pushed back, and not statements", strict=False)
 def test_statements_that_time_out_in_an_outage_of_the_bucket_stay_within_memory(stack, launch):
     """Each gets 40003, and its client sends the next."""
     bucket = stack.enter_context(Bucket())
@@ -194,10 +189,7 @@ def test_parsing_stops_when_its_client_gives_up(cluster, way):
     await_idle(cluster)
 
 
-WITHOUT_TIMEOUT = known_issue("idle blocks without a timeout can hold all of a worker's memory for statements")
-
-
-@pytest.mark.parametrize("idle_timeout", ["1s", pytest.param("0", marks=WITHOUT_TIMEOUT)])
+@pytest.mark.parametrize("idle_timeout", ["1s", "0"])
 def test_idle_blocks_dont_keep_other_statements_out(cluster, idle_timeout):
     """Two blocks have inserted 70 MB, which is all that a worker lets statements claim."""
     cluster.sql("CREATE TABLE t (note text)")

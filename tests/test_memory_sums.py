@@ -88,7 +88,6 @@ def test_one_kafka_batch_that_unpacks_to_more_than_memory_stays_within_memory(la
             until(lambda: cluster.value("SELECT count(*) FROM t") == 4000, "all have arrived")
 
 
-@known_issue("a read holds a whole partition of a window outside its share of memory")
 @pytest.mark.parametrize(
     "query",
     [

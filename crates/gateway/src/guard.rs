@@ -1,16 +1,44 @@
-//! Keeps one statement's trouble, be it a panic or a long computation, from the rest of the node.
+//! Keeps one statement's trouble, be it a panic, a long computation or its memory, from the rest of the node.
 
 use std::any::Any;
+use std::time::Duration;
 
 use seamline_core::cancel::Cancel;
-use seamline_core::memory::metered;
+use seamline_core::memory::{Account, metered};
 use seamline_core::{Error, Result, SqlState};
 use tokio::task::JoinError;
+use tokio::time::{sleep, timeout};
+
+/// How long the tasks of a statement that has been stopped may take to free its memory.
+const RELEASE_TIME: Duration = Duration::from_secs(1);
 
 /// Does `work` off the threads that serve sockets. Dropping the future stops it, even within an expression.
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let (cancel, _guard) = Cancel::on_drop();
-    joined(tokio::task::spawn_blocking(move || cancel.call(|| metered(work))??).await)
+    let account = Account::current();
+    joined(tokio::task::spawn_blocking(move || account.call(|| cancel.call(|| metered(work)))??).await)
+}
+
+/// Waits until a client's account has stayed overdrawn although its statements were stopped. So it is what the client keeps
+/// that is too much, and only ending its connection gets that back.
+pub async fn keeps_too_much(account: &Account) -> Error {
+    loop {
+        let error = account.overdrawn().await;
+        if timeout(2 * RELEASE_TIME, settled(account)).await.is_err() {
+            return error;
+        }
+    }
+}
+
+/// Waits, for a while, until the tasks of a statement that has failed no longer keep its account overdrawn.
+pub async fn await_release() {
+    let _ = timeout(RELEASE_TIME, settled(&Account::current())).await;
+}
+
+async fn settled(account: &Account) {
+    while account.is_overdrawn() {
+        sleep(RELEASE_TIME / 100).await;
+    }
 }
 
 /// A task's result, with its panic as an error.

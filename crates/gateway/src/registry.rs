@@ -10,8 +10,11 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use seamline_core::cluster::{SessionStatus, Sessions, Signal};
+use seamline_core::memory::Account;
 use seamline_core::{Error, Result, SqlState};
 use tokio_util::sync::CancellationToken;
+
+use crate::guard::keeps_too_much;
 
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new("53300");
 const ADMIN_SHUTDOWN: SqlState = SqlState::new("57P01");
@@ -110,15 +113,18 @@ impl Registration {
         self.entry.has_sent_change.store(is_sent, Relaxed);
     }
 
-    /// Resolves to the error for the client, once the session has been terminated.
+    /// Resolves to the error for the client, once the session has been terminated, or keeps too much in the current account.
     pub fn terminated(&self) -> impl Future<Output = Error> + use<> {
-        let entry = self.entry.clone();
+        let (entry, account) = (self.entry.clone(), Account::current());
         async move {
-            entry.terminated.cancelled().await;
-            let message = "terminating connection due to administrator command";
+            let (state, cause) = tokio::select! {
+                () = entry.terminated.cancelled() => (ADMIN_SHUTDOWN, " due to administrator command".into()),
+                error = keeps_too_much(&account) => (error.state, format!(": {}", error.message)),
+            };
+            let message = format!("terminating connection{cause}");
             match entry.has_sent_change.load(Relaxed) {
                 true => SqlState::OUTCOME_UNKNOWN.error(format!("{message}; its last change may still take effect")),
-                false => ADMIN_SHUTDOWN.error(message),
+                false => state.error(message),
             }
         }
     }

@@ -29,7 +29,7 @@ pub use parse::{Control, TransactionMode};
 pub use parsed::{Description, Parsed, parse};
 pub use read::{Effort, Field, Query, limit_reads, move_long_reads};
 pub use scalar::SqlCompiler;
-pub use statement::claim::{Claim, limit_writes};
+pub use statement::claim::Claim;
 pub use statement::explain::Explain;
 pub use statement::returning::Returning;
 pub use statement::serial::Serials;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use seamline_core::Result;
 use seamline_core::cancel::Cancel;
 use seamline_core::expr::Compiler;
+use seamline_core::memory::Account;
 use seamline_store::{Sizes, Store, joined};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -125,14 +126,14 @@ impl Tuning {
     }
 }
 
-/// Starts `work` on `pool` at once. Dropping the future stops it, even within an expression.
+/// Starts `work` on `pool` at once, for the current account. Dropping the future stops it, even within an expression.
 pub(crate) fn run_on<T, F>(pool: &Handle, work: F) -> impl Future<Output = Result<T>> + use<T, F>
 where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
     let (cancel, guard) = Cancel::on_drop();
-    let task = AbortOnDropHandle::new(pool.spawn(async { cancel.run(work).await? }));
+    let task = AbortOnDropHandle::new(pool.spawn(Account::current().run(async { cancel.run(work).await? })));
     async {
         let _guard = guard;
         joined(task.await)

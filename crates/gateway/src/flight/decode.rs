@@ -61,7 +61,7 @@ impl Decoder {
         let Some((offset, sent)) = self.attempt(cluster, |this| this.read(&message)).await? else { return Ok(None) };
         let size = |this: &mut Self| this.mapping(sent.schema()).map(|mapping| mapping.expanded_bytes(&sent));
         let bytes = self.attempt(cluster, |this| size(this).map_err(|error| at_offset(offset, error))).await?;
-        messages.reserve_expansion(bytes).await;
+        messages.reserve(bytes).await;
         let put = self.attempt(cluster, |this| this.put(&sent).map_err(|error| at_offset(offset, error))).await?;
         Ok(Some(Batch { offset, sent, put }))
     }

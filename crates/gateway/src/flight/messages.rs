@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes};
 use futures::{FutureExt, StreamExt};
 use prost::Message;
 use seamline_core::Result;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use seamline_core::memory::{Queue, Turn};
 use tokio::time::timeout;
 
 use super::{MAX_BATCH_BYTES, invalid, too_large};
@@ -29,22 +29,17 @@ const HEADER_BYTES: usize = 5;
 /// The memory for all streams' batches that the cluster has not yet admitted.
 #[derive(Clone)]
 pub struct Budget {
-    room: Arc<Semaphore>,
-    /// As much again for what compressed batches unpack to, and for what dictionaries and views then expand to. A stream
-    /// takes the three in this order, each once, so no two streams wait for each other.
-    unpacking: Arc<Semaphore>,
-    expanding: Arc<Semaphore>,
-    capacity: usize,
+    queue: Arc<Queue>,
     /// What a producer may send beyond what was read. The most allows 4 GB/s at a round trip of a millisecond.
     pub window_bytes: u32,
 }
 
 impl Budget {
     pub fn within(memory_bytes: u64) -> Self {
-        let capacity = (memory_bytes / 16).min(1 << 30) as usize;
+        // A batch may wait for as long as the cluster pushes back, so its turn has no end.
+        let queue = Arc::new(Queue::new((memory_bytes / 16).min(1 << 30) as usize, Duration::MAX));
         let window_bytes = (memory_bytes / 1024).clamp(256 << 10, 4 << 20) as u32;
-        let [room, unpacking, expanding] = [(); 3].map(|()| Arc::new(Semaphore::new(capacity)));
-        Self { room, unpacking, expanding, capacity, window_bytes }
+        Self { queue, window_bytes }
     }
 }
 
@@ -53,18 +48,18 @@ pub struct Messages {
     budget: Budget,
     body: BodyDataStream,
     unread: Bytes,
-    /// What the last message holds of the budget.
-    turn: Vec<OwnedSemaphorePermit>,
+    /// What the last message holds of the budget, and the bytes that this is for.
+    turn: (Turn, usize),
 }
 
 impl Messages {
     pub fn new(budget: Budget, body: Body) -> Self {
-        Self { budget, body: body.into_data_stream(), unread: Bytes::new(), turn: Vec::new() }
+        Self { budget, body: body.into_data_stream(), unread: Bytes::new(), turn: Default::default() }
     }
 
     /// The next message. The last one must have been handed on, as its memory is given back.
     pub async fn next(&mut self) -> Result<Option<FlightData>> {
-        self.turn.clear();
+        self.turn = Default::default();
         if !self.has_more().await? {
             return Ok(None);
         }
@@ -75,33 +70,26 @@ impl Messages {
             return Err(invalid("compressed messages are not supported"));
         } else if len > MAX_MESSAGE_BYTES {
             return Err(too_large());
-        } else if len > FREE_BYTES {
-            self.take(self.budget.room.clone(), len).await;
         }
+        self.reserve(len).await;
         let mut message = Vec::with_capacity(len);
         match timeout(TURN, self.fill(&mut message, len)).await {
             Ok(filled) => filled?,
             Err(_slow) => {
-                self.turn.clear();
+                self.turn = Default::default();
                 self.fill(&mut message, len).await?;
             }
         }
         let message = FlightData::decode(Bytes::from(message)).map_err(unreadable)?;
-        if let more @ FREE_BYTES.. = buffer_bytes(&message).saturating_sub(len) {
-            self.take(self.budget.unpacking.clone(), more).await;
-        }
+        self.reserve(buffer_bytes(&message).saturating_sub(len)).await;
         Ok(Some(message))
     }
 
-    /// Waits until there is memory for the last message's batch to expand to this many bytes.
-    pub async fn reserve_expansion(&mut self, bytes: usize) {
-        if bytes > FREE_BYTES {
-            self.take(self.budget.expanding.clone(), bytes).await;
-        }
-    }
-
-    async fn take(&mut self, room: Arc<Semaphore>, bytes: usize) {
-        self.turn.extend(room.acquire_many_owned(bytes.min(self.budget.capacity) as u32).await);
+    /// Waits until there is memory for the last message to take so many bytes more, as it is unpacked and expanded.
+    pub async fn reserve(&mut self, bytes: usize) {
+        let (turn, total) = &mut self.turn;
+        *total = total.saturating_add(bytes);
+        self.budget.queue.grow(turn, *total).await;
     }
 
     /// The next message, if it is small and all of it has arrived, and the last one holds none of the budget.
@@ -109,7 +97,7 @@ impl Messages {
         self.has_more().now_or_never().transpose()?;
         let len = self.unread.get(1..HEADER_BYTES).map(|mut header| header.get_u32() as usize);
         let is_ready = len.is_some_and(|len| len <= FREE_BYTES && HEADER_BYTES + len <= self.unread.len());
-        if is_ready && self.turn.is_empty() { self.next().await } else { Ok(None) }
+        if is_ready && !self.turn.0.holds_any() { self.next().await } else { Ok(None) }
     }
 
     /// It is safe to cancel.

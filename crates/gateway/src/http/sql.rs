@@ -7,6 +7,8 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use seamline_core::login::Login;
+use seamline_core::memory::{Account, Kind};
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -62,6 +64,10 @@ pub(super) async fn run(
     let question = serde_json::from_slice(&body).ok().filter(|_| text(&headers, CONTENT_TYPE).starts_with(JSON));
     let question = question
         .ok_or_else(|| refusal(SqlState::INVALID_ARGUMENT.error(r#"send {"sql": "..."} as application/json"#)))?;
+    Account::open(Kind::Client).run(answer(&site, login, question)).await
+}
+
+async fn answer(site: &Site, login: Login, question: Question) -> Result<impl IntoResponse + use<>, Refusal> {
     // A request can't report progress, and the console shows it anyway.
     let settings = Settings::initial(login.name(), [("background_ddl", "on")]);
     let (sender, mut notices) = mpsc::unbounded_channel();

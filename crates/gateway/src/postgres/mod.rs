@@ -14,6 +14,7 @@ use pgwire::messages::response::{GssEncResponse, SslResponse};
 use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
 use seamline_core::login::Login;
+use seamline_core::memory::{Account, Kind};
 use seamline_core::{Error, Result, SqlState};
 use tokio::time::timeout;
 
@@ -34,8 +35,10 @@ const OPEN: &str = "this cluster has no users, so anyone on its network is an ad
 /// Serves SQL clients until dropped, which closes their connections.
 pub async fn serve_sql(port: Port, gateway: Arc<Gateway>) -> Infallible {
     let (is_exposed, lobby) = (port.is_exposed, Lobby::within(gateway.memory_bytes));
-    port.serve("postgresql", lobby, move |socket, tls, visit| serve(socket, tls, visit, is_exposed, gateway.clone()))
-        .await
+    port.serve("postgresql", lobby, move |socket, tls, visit| {
+        Account::open(Kind::Client).run(serve(socket, tls, visit, is_exposed, gateway.clone()))
+    })
+    .await
 }
 
 async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool, gateway: Arc<Gateway>) {

@@ -74,6 +74,10 @@ async fn stream<P: Printer>(
                 Ok((printer, row, messages))
             };
             (printer, row, messages) = interrupt.guard(effort.clone().run(print)).await?;
+            if messages.len() > 2 * FULL_BYTES {
+                // Joining it to earlier output would copy it.
+                wire.flush().await?;
+            }
             wire.output.unsplit(messages);
             if wire.is_full() {
                 wire.flush().await?;

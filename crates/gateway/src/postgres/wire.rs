@@ -1,4 +1,5 @@
-//! Messages on a socket. Memory follows the bytes that have really come, never a length that a client claims.
+//! Messages on a socket. Memory follows the bytes that have really come, never a length that a client claims,
+//! and no large buffer outlasts its message.
 
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use pgwire::messages::startup::Authentication;
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Frontend, ProtocolVersion, SslNegotiationMetaMessage,
 };
+use seamline_core::memory::Account;
 use seamline_core::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -107,6 +109,11 @@ impl Wire {
     }
 
     async fn read(&mut self) -> Result<(), Failure> {
+        // A buffer that is full doubles. No later message can be found without this one, so a refusal is the end.
+        if self.input.len() > FULL_BYTES {
+            let is_full = self.input.capacity() - self.input.len() < READ_BYTES;
+            Account::current().check(if is_full { self.input.len() } else { 0 }).map_err(Failure::Fatal)?;
+        }
         self.input.reserve(if self.context.authentication_in_progress { LOGIN_READ_BYTES } else { READ_BYTES });
         if !self.ahead.is_empty() {
             self.input.unsplit(std::mem::take(&mut self.ahead));
@@ -163,7 +170,12 @@ impl Wire {
         if !self.context.awaiting_frontend_startup {
             self.inspect()?;
         }
+        let is_large = self.input.len() > FULL_BYTES;
         let message = Frontend::decode(&mut self.input, &self.context).map_err(violation)?;
+        if is_large && self.input.len() <= FULL_BYTES {
+            // The buffer goes with the message.
+            self.input = BytesMut::from(&self.input[..]);
+        }
         match message {
             Some(Frontend::SslNegotiation(SslNegotiationMetaMessage::None)) => {
                 self.context.awaiting_frontend_ssl = false
@@ -217,7 +229,11 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> Result<(), Failure> {
+        let is_large = self.output.capacity() > READ_BYTES;
         self.socket.write_all_buf(&mut self.output).await.map_err(|_| Failure::Disconnected)?;
+        if is_large {
+            self.output = BytesMut::new();
+        }
         self.socket.flush().await.map_err(|_| Failure::Disconnected)
     }
 

@@ -1,7 +1,8 @@
-//! The two things that stop a statement early: a request to cancel, and `statement_timeout`.
+//! What stops a statement early: a request to cancel, `statement_timeout`, and its session's account being overdrawn.
 
 use std::time::Duration;
 
+use seamline_core::memory::Account;
 use seamline_core::{Error, Result, SqlState};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -28,12 +29,14 @@ impl Interrupt {
         SqlState::CANCELLED.error(format!("canceling statement due to {cause}"))
     }
 
-    /// Does `work` unless the statement is stopped first. It must be safe to abandon.
+    /// Does `work` unless the statement is stopped first, or must give its memory back. It must be safe to abandon.
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let account = Account::current();
         tokio::select! {
             biased;
             error = self.raised() => Err(error),
             result = work => result,
+            error = account.overdrawn() => Err(error),
         }
     }
 }

@@ -26,6 +26,7 @@ use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Login;
+use seamline_core::memory::Account;
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
@@ -75,8 +76,6 @@ struct Planned {
     statement: Statement,
     /// For the command that it comes to, if any.
     binding: Binding,
-    /// The memory that it takes.
-    bytes: usize,
 }
 
 /// Something that the client should hear at once, though the statement goes on.
@@ -235,23 +234,19 @@ impl Session {
             self.recent = None;
             return self.control(control, tag, interrupt).await;
         }
-        let (Planned { statement, binding, bytes: plan_bytes }, snapshot) =
-            interrupt.guard(self.plan(parsed, parameters)).await?;
+        let (Planned { statement, binding }, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
         self.recent = None;
         match statement {
             Statement::Query(_) | Statement::Explain(_) | Statement::Subscribe(_) | Statement::Verify(_) => {
-                return Ok(Response::Rows(self.read(statement, snapshot, interrupt).await?.with_plan(plan_bytes)?));
+                return Ok(Response::Rows(self.read(statement, snapshot, interrupt).await?));
             }
             Statement::CopyOut(rows, style) => {
-                return Ok(Response::CopyOut(
-                    self.read(*rows, snapshot, interrupt).await?.with_plan(plan_bytes)?,
-                    style,
-                ));
+                return Ok(Response::CopyOut(self.read(*rows, snapshot, interrupt).await?, style));
             }
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;
                 let rows = self.read(*rows, snapshot, interrupt).await?;
-                self.cursors.declare(name, hold, self.savepoints_made(), rows.with_plan(plan_bytes)?.open_ended()?);
+                self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?);
             }
             Statement::Mutation(mutation) => {
                 let (write, claim) = interrupt
@@ -450,6 +445,12 @@ impl Session {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(IN_FAILED_TRANSACTION.error(message));
         }
+        // A session that keeps too much can still let go of it.
+        if !ends_block
+            && !matches!(parsed.control(), Some(Control::Close(_) | Control::Deallocate(_) | Control::DiscardAll))
+        {
+            Account::current().check(0)?;
+        }
         self.report_activity(Some(parsed));
         self.transaction().held.admit(parsed)
     }
@@ -504,7 +505,7 @@ impl Session {
     /// Starts a query where it, and the tasks that it spawns, can't hold up any socket.
     async fn evaluate<T: Send + 'static>(&self, query: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
         let (cancel, _guard) = Cancel::on_drop();
-        joined(AbortOnDropHandle::new(self.queries.spawn(cancel.run(query))).await)?
+        joined(AbortOnDropHandle::new(self.queries.spawn(Account::current().run(cancel.run(query)))).await)?
     }
 
     /// Has a command carried out, and returns the relations that it created or dropped.

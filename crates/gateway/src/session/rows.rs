@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use seamline_core::memory::Reservation;
+use seamline_core::memory::{Account, Reservation};
 use seamline_core::{Error, Result};
 use seamline_sql::Field;
 use tokio::sync::mpsc;
@@ -15,7 +15,7 @@ use super::settings::MAX_PIN;
 use super::transaction::{after_commit, too_old};
 use crate::guard::joined;
 
-/// What a query that is not being fetched from may hold uncounted: a few small batches, in its tasks and channels.
+/// What a query that is not being fetched from may hold: a few small batches, in its tasks and channels.
 const IDLE_QUERY_BYTES: usize = 1 << 20;
 
 /// Rows on their way to a client. Dropping them stops the query.
@@ -27,17 +27,17 @@ pub struct Rows {
     is_committed: bool,
     /// What is left of the batch being handed over.
     rest: Option<RecordBatch>,
-    /// The memory of that batch.
+    /// The memory for printing that batch.
     current: Reservation,
     batches: mpsc::Receiver<(RecordBatch, Reservation)>,
     query: Option<AbortOnDropHandle<Result<()>>>,
-    /// The memory that the query holds apart from its batches.
-    fixed: Vec<Reservation>,
+    /// The memory that is set aside for it between requests.
+    kept: Option<Reservation>,
 }
 
 impl Rows {
     /// Runs `query` in a task of its own. A query pins a commit, so the task gives it up when its transaction
-    /// `expires`, or when the client has long stopped fetching.
+    /// `expires`, or when the client has long stopped fetching; and it gives way even while nobody fetches.
     pub fn new(
         fields: Vec<Field>,
         mut query: BoxStream<'static, Result<RecordBatch>>,
@@ -53,21 +53,23 @@ impl Rows {
             }
             Ok(())
         };
+        let account = Account::current();
         let query = tokio::spawn(async move {
             tokio::select! {
-                result = run => result,
+                result = account.clone().run(run) => result,
+                error = account.overdrawn() => Err(error),
                 () = until(expires) => Err(too_old()),
             }
         });
-        let (query, current, fixed) = (Some(AbortOnDropHandle::new(query)), Reservation::default(), Default::default());
-        Self { fields, is_live: false, is_committed: false, rest: None, current, batches, query, fixed }
+        let (query, current) = (Some(AbortOnDropHandle::new(query)), Reservation::default());
+        Self { fields, is_live: false, is_committed: false, rest: None, current, batches, query, kept: None }
     }
 
     /// The rows that a write is to return. All that they need is reserved now, before anything is written.
     pub fn of_write(fields: Vec<Field>, batch: RecordBatch, is_committed: bool) -> Result<Self> {
         let (current, (_, batches)) = (reserve(&batch)?, mpsc::channel(1));
         let rest = Some(batch).filter(|batch| batch.num_rows() > 0);
-        Ok(Self { fields, is_live: false, is_committed, rest, current, batches, query: None, fixed: Vec::new() })
+        Ok(Self { fields, is_live: false, is_committed, rest, current, batches, query: None, kept: None })
     }
 
     /// What may stop them on their way, given what may stop their statement. After a commit it is too late for that.
@@ -80,15 +82,9 @@ impl Rows {
         if self.is_committed { after_commit(error) } else { error }
     }
 
-    /// Reserves memory for a plan of this many bytes, of which a running query holds about two copies.
-    pub fn with_plan(mut self, bytes: usize) -> Result<Self> {
-        self.fixed.push(Reservation::new(2 * bytes)?);
-        Ok(self)
-    }
-
     /// Reserves memory for rows that outlast their request, as a session may have any number of those.
     pub fn open_ended(mut self) -> Result<Self> {
-        self.fixed.push(Reservation::kept(IDLE_QUERY_BYTES).map_err(|error| self.failure(error))?);
+        self.kept = Some(Reservation::kept(IDLE_QUERY_BYTES).map_err(|error| self.failure(error))?);
         Ok(self)
     }
 

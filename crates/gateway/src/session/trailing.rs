@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use seamline_core::Result;
 use seamline_core::cluster::Snapshot;
-use seamline_core::memory::measured;
 use seamline_sql::{Context, Parsed, Statement, Statistics};
 use tokio::time::timeout;
 
@@ -29,8 +28,8 @@ impl Session {
         let planning = |statistics: Option<Statistics>| {
             let (parsed, parameters) = (parsed.clone(), parameters.clone());
             move |context: &Context| {
-                let (planned, bytes) = measured(|| parsed.plan_with(context, &parameters, statistics.as_ref()));
-                planned.map(|(statement, binding)| Planned { statement, binding, bytes })
+                let planned = parsed.plan_with(context, &parameters, statistics.as_ref());
+                planned.map(|(statement, binding)| Planned { statement, binding })
             }
         };
         loop {

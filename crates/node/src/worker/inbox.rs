@@ -105,7 +105,7 @@ impl Inbox {
         }
     }
 
-    /// Streams wait for this. Statements needn't, as each client waits for a commit before it sends another.
+    /// Every write waits for this. Statements do too, as a client whose statement has timed out sends the next.
     pub(super) async fn uncongested(&self) {
         let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
     }

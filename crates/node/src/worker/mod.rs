@@ -243,6 +243,7 @@ impl Shared {
         {
             self.snapshots.try_put(put).await?;
         }
+        seat.inbox.uncongested().await;
         let room = seat.inbox.room_for(std::slice::from_ref(&write)).await?;
         let commits = match sender {
             Some(link) => Some(calls::confirm(link, &seat).await?),

@@ -8,6 +8,7 @@ use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use seamline_core::memory;
 use seamline_store::Store;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
@@ -88,13 +89,14 @@ pub fn processor_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// Keeps the process within `memory_bytes`, and returns `store` with a memory cache that takes what all else leaves.
+/// Gives the ledger `memory_bytes` and tells it what the process holds, and returns `store` with a memory cache that takes what all else leaves.
 ///
 /// The cache has under half of the memory, and shrinks whenever the process is above a low-water mark. Above a high-water mark
 /// the allocator also gives freed memory back at once; otherwise what one burst of work has freed counts for seconds, on top of
 /// what the next takes. The marks are apart because a full cache keeps the process at the first, and memory that is given back
 /// all the time costs a page fault whenever it is used.
 pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
+    memory::set_limit(memory_bytes as usize);
     let high_water = memory_bytes - BURST_BYTES.clamp(memory_bytes / 8, memory_bytes / 4);
     let (min_cache_bytes, low_water) = (memory_bytes / 32, high_water - memory_bytes / 8);
     let max_cache_bytes = (memory_bytes.saturating_sub(BURST_BYTES) / 2).max(min_cache_bytes);
@@ -120,6 +122,7 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             cache_bytes = watched.stats().memory_bytes.max(cache_bytes);
             let spare_bytes = (cache_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
+            memory::observe(bytes as usize, watched.stats().memory_bytes.saturating_sub(min_cache_bytes) as usize);
             // Collecting doesn't reach what other threads' heaps have freed, so they must give that back themselves.
             let purge_delay = if bytes > high_water { Duration::ZERO } else { PURGE_DELAY };
             // SAFETY: it only sets a number, which the allocator reads whenever it frees a page.

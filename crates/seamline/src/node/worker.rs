@@ -46,9 +46,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     seamline_sql::limit_reads(resources.memory as usize / 3, &identity.dir.join("spill"), resources.cache)
         .context("can't make a folder for reads to spill to")?;
     seamline_sql::load_pg_catalog();
-    seamline_core::memory::limit_statements(resources.memory as usize / 4);
     let tuning = Tuning::within(resources.memory, threads);
-    seamline_sql::limit_writes(tuning.edit_bytes);
     // Without partitions there is nothing to give way to, and the owners wait for its scans.
     let scans = if backfill_only { Pool::Foreground } else { Pool::Background };
     let vault = Vault::new(&[&environment.secret, &identity.access.password_key()?]).for_store(bucket.clone());

@@ -16,6 +16,7 @@ use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt};
+use seamline_core::memory::Account;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,16 +39,23 @@ pub fn move_long_reads(pool: Handle, processor_time: fn() -> Duration) {
     }
 }
 
-/// The processor time that one read has taken. Clones count together.
-#[derive(Clone, Default)]
+/// The processor time that one read has taken, and the account that its memory is charged to. Clones count together.
+#[derive(Clone)]
 pub struct Effort {
     nanoseconds: Arc<AtomicU64>,
+    account: Account,
+}
+
+impl Default for Effort {
+    fn default() -> Self {
+        Self { nanoseconds: Arc::default(), account: Account::current() }
+    }
 }
 
 impl Effort {
     /// Does a part of the read. Dropping the future stops it, wherever it is by then.
     pub async fn run<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> T {
-        let mut work = Box::pin(CURRENT.scope(self.clone(), work));
+        let mut work = Box::pin(CURRENT.scope(self.clone(), self.account.clone().run(work)));
         let Some(LongReads { pool, processor_time }) = LONG_READS.get() else { return work.await };
         let while_short = poll_fn(|context| {
             if Duration::from_nanos(self.nanoseconds.load(Relaxed)) > SHORT {

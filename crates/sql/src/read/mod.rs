@@ -11,6 +11,7 @@ mod functions;
 mod lower;
 mod scan;
 mod spill;
+mod whole;
 
 use std::panic::resume_unwind;
 use std::path::Path;
@@ -32,6 +33,7 @@ use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_optimizer::topk_repartition::TopKRepartition;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::stream::RecordBatchReceiverStream;
+use datafusion::physical_plan::windows::WindowAggExec;
 use datafusion::physical_plan::{ExecutionPlan, SendableRecordBatchStream, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
@@ -227,6 +229,9 @@ fn start(plan: Arc<dyn ExecutionPlan>, session: &SessionState) -> datafusion::er
     // DataFusion gives way only as it reads a leaf, but a join can make rows for hours out of one batch.
     let mut joins = 0;
     let plan = plan.transform_up(|node| {
+        if let Some(window) = node.downcast_ref::<WindowAggExec>() {
+            return whole::reserving(window).map(Transformed::yes);
+        }
         if node.children().len() != 2 || joins == MAX_YIELDING_JOINS {
             return Ok(Transformed::no(node));
         }

@@ -31,6 +31,7 @@ use std::collections::BTreeSet;
 
 use arrow::array::ArrayRef;
 use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
 use serde::{Deserialize, Serialize};
 
 pub use self::arithmetic::Arithmetic;
@@ -59,10 +60,18 @@ pub struct Var {
     pub ty: Type,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Scalar {
     pub ty: Type,
     pub node: Node,
+}
+
+/// Copying is how a short statement gets a large plan, and every part of a plan has expressions. So it can be stopped here.
+impl Clone for Scalar {
+    fn clone(&self) -> Self {
+        checkpoint(size_of::<Self>() + self.as_literal().flatten().map_or(0, str::len));
+        Self { ty: self.ty, node: self.node.clone() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -184,6 +193,7 @@ pub struct Ids(Id);
 
 impl Ids {
     pub fn var(&mut self, ty: Type) -> Var {
+        checkpoint(size_of::<Scalar>());
         self.0 += 1;
         Var { id: self.0, ty }
     }

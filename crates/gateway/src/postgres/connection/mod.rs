@@ -18,7 +18,7 @@ use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use seamline_core::login::Login;
-use seamline_core::memory::measured;
+use seamline_core::memory::{self, measured};
 use seamline_core::write::{Put, Write};
 use seamline_core::{Result, SqlState};
 use seamline_sql::{Claim, CopyIn, Field, Parsed};
@@ -30,7 +30,7 @@ use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
-use crate::guard::{compute, panicked};
+use crate::guard::{await_release, compute, panicked};
 use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
@@ -42,6 +42,7 @@ const IDLE_IN_TRANSACTION: SqlState = SqlState::new("25P03");
 /// A syntax tree takes 160 times its text, and rows on their way into a table a few times their size.
 const ROW_BYTES_LIKE_A_BYTE_OF_SQL: usize = 24;
 const SYNTAX_BYTES_PER_BYTE_OF_SQL: usize = 160;
+const MIN_GATHERED_BYTES: usize = 128 << 10;
 const MAX_GATHERED_BYTES: usize = 16 << 20;
 /// How long parsing runs before it can be stopped. So even the shortest `statement_timeout` lets the `SET` that lifts it through.
 const PARSE_GRACE: Duration = Duration::from_millis(250);
@@ -140,6 +141,7 @@ impl<'a> Connection<'a> {
                     let detail = self.session.fail(&error);
                     self.wire.send_error(error, detail, place);
                     self.skipping = true;
+                    await_release().await;
                 }
                 if ends_request { self.end_request().await? } else { self.wire.flush().await? }
             }
@@ -305,11 +307,9 @@ impl<'a> Connection<'a> {
         let bytes = put.rows.get_array_memory_size()
             + parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum::<usize>()
             + last.map_or(0, |(last, _)| insert.text_bytes_beside(last) * SYNTAX_BYTES_PER_BYTE_OF_SQL);
-        if self
-            .gathered
-            .as_ref()
-            .is_some_and(|g| !go_together(&g.puts[0], &put) || g.bytes + bytes > MAX_GATHERED_BYTES)
-        {
+        // Many pipelines at once write sooner, and leave most of the memory alone.
+        let max_bytes = (memory::available() / 32).clamp(MIN_GATHERED_BYTES, MAX_GATHERED_BYTES);
+        if self.gathered.as_ref().is_some_and(|g| !go_together(&g.puts[0], &put) || g.bytes + bytes > max_bytes) {
             self.settle().await?;
         }
         let answers_from = self.wire.output.len();

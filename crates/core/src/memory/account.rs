@@ -1,0 +1,271 @@
+//! Accounts, and the ledger that adds them up.
+
+use std::cell::RefCell;
+use std::fmt::Display;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Weak};
+
+use tokio::sync::Notify;
+
+use super::allocator::{Balance, charging, live_bytes};
+use super::rule::{self, Kind, SMALL_BYTES};
+use crate::{Error, Result, SqlState};
+
+/// The node's `--memory`. Until it is set, nothing is limited.
+static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+/// What the operating system last said that the process holds, and the part of that which the cache will give up.
+static RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+static CACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// The sum of all reservations.
+static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// The open accounts, and some that have been closed.
+static ACCOUNTS: Mutex<Vec<Weak<Entry>>> = Mutex::new(Vec::new());
+static NODE: LazyLock<Account> = LazyLock::new(|| Account(Arc::default()));
+
+thread_local!(static CURRENT: RefCell<Option<Account>> = const { RefCell::new(None) });
+
+/// Gives the ledger the node's `--memory`. Call it before any work.
+pub fn set_limit(memory_bytes: usize) {
+    MEMORY_BYTES.store(memory_bytes, Relaxed);
+}
+
+/// The node's `--memory`.
+pub fn limit() -> usize {
+    MEMORY_BYTES.load(Relaxed)
+}
+
+/// Tells the ledger how much the process holds as the operating system sees it, which covers fragments, stacks and C
+/// libraries, and how much of that a cache gives up when others need it. Call it many times a second.
+pub fn observe(resident_bytes: usize, cached_bytes: usize) {
+    RESIDENT_BYTES.store(resident_bytes, Relaxed);
+    CACHED_BYTES.store(cached_bytes, Relaxed);
+    wake_overdrawn();
+}
+
+/// The bytes of the memory that are in use or reserved, the cache aside. An eighth is set aside for what the allocator
+/// takes beyond its blocks, unless the process is seen to take more.
+fn used_bytes() -> usize {
+    let counted = (live_bytes() + limit() / 8).saturating_add(RESERVED_BYTES.load(Relaxed));
+    counted.max(RESIDENT_BYTES.load(Relaxed)).saturating_sub(CACHED_BYTES.load(Relaxed))
+}
+
+/// The bytes that work may yet take before some account must give way.
+pub fn available() -> usize {
+    limit().saturating_sub(used_bytes())
+}
+
+fn accounts() -> MutexGuard<'static, Vec<Weak<Entry>>> {
+    ACCOUNTS.lock().expect("no panic while listing")
+}
+
+/// The bytes by which the node would be over its memory, if it took so many `more`.
+fn excess(more: usize) -> usize {
+    used_bytes().saturating_add(more).saturating_sub(limit())
+}
+
+/// The accounts that must give way for an `excess`, if the `asker` took so many bytes more.
+fn giving_way(excess: usize, asker: Option<&Account>, more: usize) -> Vec<Account> {
+    if excess == 0 {
+        return Vec::new();
+    }
+    let open = Vec::from_iter(accounts().iter().filter_map(Weak::upgrade).map(Account));
+    let charge = |it: &Account| it.bytes().saturating_add(if Some(it) == asker { more } else { 0 });
+    let charges = Vec::from_iter(open.iter().map(|it| (it.0.owner.as_ref().expect("it is listed").0, charge(it))));
+    rule::largest(&charges, excess, limit()).into_iter().map(|place| open[place].clone()).collect()
+}
+
+fn wake_overdrawn() {
+    giving_way(excess(0), None, 0).iter().for_each(|account| account.0.woken.notify_waiters());
+}
+
+/// What one client, or one piece of work on a view, is charged: all that was allocated for it and is still live, and what
+/// it has reserved. Clones are the same account. Once all are dropped, what is still live is the node's.
+#[derive(Clone)]
+pub struct Account(Arc<Entry>);
+
+#[derive(Default)]
+struct Entry {
+    /// None for the node's own.
+    owner: Option<(Kind, Balance)>,
+    reserved_bytes: AtomicUsize,
+    /// Notified when it may be overdrawn.
+    woken: Notify,
+}
+
+impl PartialEq for Account {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Account {
+    /// A new one, with nothing in it.
+    pub fn open(kind: Kind) -> Self {
+        charging(None, || {
+            let entry = Arc::new(Entry { owner: Some((kind, Balance::new())), ..Entry::default() });
+            let mut accounts = accounts();
+            if accounts.len() == accounts.capacity() {
+                accounts.retain(|it| it.strong_count() > 0);
+                let open = accounts.len();
+                accounts.reserve(open);
+            }
+            accounts.push(Arc::downgrade(&entry));
+            Self(entry)
+        })
+    }
+
+    /// The node's own, for what no one piece of work could give back, such as a cache. It never gives way.
+    pub fn node() -> Self {
+        NODE.clone()
+    }
+
+    /// The one that this thread is working for.
+    pub fn current() -> Self {
+        CURRENT.with_borrow(Option::clone).unwrap_or_else(Self::node)
+    }
+
+    pub(super) fn is_node(&self) -> bool {
+        self.0.owner.is_none()
+    }
+
+    /// What it is charged.
+    pub fn bytes(&self) -> usize {
+        self.held_bytes() + self.0.reserved_bytes.load(Relaxed)
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.0.owner.as_ref().map_or(0, |(_, balance)| balance.bytes())
+    }
+
+    /// Calls `work`, and charges what it allocates on this thread. That alone stops nothing.
+    pub fn call<T>(&self, work: impl FnOnce() -> T) -> T {
+        struct Restore(Option<Account>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0.take());
+            }
+        }
+        let (_outer, before) = (Restore(CURRENT.replace(Some(self.clone()))), self.held_bytes());
+        let result = charging(self.0.owner.as_ref().map(|(_, balance)| balance), work);
+        // Work can take hundreds of megabytes between two observations.
+        if self.held_bytes() > before.max(SMALL_BYTES) {
+            wake_overdrawn();
+            if self.is_too_large(0) {
+                self.0.woken.notify_waiters();
+            }
+        }
+        result
+    }
+
+    /// The same for each poll of a future. The tasks that it spawns are not covered.
+    pub async fn run<T>(self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|context| self.call(|| work.as_mut().poll(context))).await
+    }
+
+    /// One step of work can double what it holds, and no allocation can be refused. So none gets near the whole.
+    fn is_too_large(&self, more: usize) -> bool {
+        self.bytes().saturating_add(more) > limit() / 8 * 5
+    }
+
+    /// Fails with `53200` unless it may go on growing, by `more` bytes for now. It may pass again later.
+    ///
+    /// The largest accounts may be slow to give way. So far beyond the limit, it fails for all but small ones.
+    pub fn check(&self, more: usize) -> Result<()> {
+        self.judge(if excess(0) > limit() / 16 { usize::MAX } else { excess(more) }, more)
+    }
+
+    /// Whether it must give way.
+    pub fn is_overdrawn(&self) -> bool {
+        self.judge(excess(0), 0).is_err()
+    }
+
+    fn judge(&self, excess: usize, more: usize) -> Result<()> {
+        let bytes = self.bytes().saturating_add(more);
+        match self.0.owner {
+            _ if bytes <= SMALL_BYTES => Ok(()),
+            None if bytes > limit() / 4 => Err(exceeded("the values that scans compute for statements may take 1/4")),
+            None => Ok(()),
+            Some(_) if self.is_too_large(more) => Err(exceeded("one client or view may hold 5/8")),
+            Some(_) if giving_way(excess, Some(self), more).contains(self) => Err(exceeded(format!(
+                "this is among the largest work, at {} MiB, when there is nothing left",
+                bytes >> 20
+            ))),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Waits until it must give way, and says why. Its owner then drops the work that holds the memory.
+    pub async fn overdrawn(&self) -> Error {
+        loop {
+            let woken = self.0.woken.notified();
+            match self.judge(excess(0), 0) {
+                Err(error) => return error,
+                Ok(()) => woken.await,
+            }
+        }
+    }
+}
+
+/// The error for a limit, which is told as a part of the node's memory.
+pub(super) fn exceeded(what: impl Display) -> Error {
+    SqlState::OUT_OF_MEMORY.error(format!("out of memory: {what} of this worker's --memory ({} MiB)", limit() >> 20))
+}
+
+/// A charge to the current account for memory that its work is about to take, until this is dropped. Work reserves before a
+/// step that can't be stopped, such as the copy of a large value.
+pub struct Reservation {
+    account: Account,
+    bytes: usize,
+}
+
+impl Default for Reservation {
+    fn default() -> Self {
+        Self { account: Account::current(), bytes: 0 }
+    }
+}
+
+impl Reservation {
+    /// For memory that is needed while a statement runs.
+    pub fn new(bytes: usize) -> Result<Self> {
+        let mut reservation = Self::default();
+        reservation.resize(bytes).map(|()| reservation)
+    }
+
+    /// For something that a session keeps between statements. Each byte counts, as it may keep any number of things.
+    /// They are refused long before the node is full, as only ending the session could get them back.
+    pub fn kept(bytes: usize) -> Result<Self> {
+        let mut reservation = Self::default();
+        let [own, all] = [&reservation.account.0.reserved_bytes, &RESERVED_BYTES].map(|it| it.load(Relaxed) + bytes);
+        if own > limit() / 16 * 3 || own > SMALL_BYTES && all > limit() / 8 * 3 {
+            return Err(exceeded("cursors and prepared statements may take 3/16 (3/8 for all sessions)"));
+        }
+        reservation.set(bytes).map(|()| reservation)
+    }
+
+    /// Makes it cover `bytes`. If that fails, it stays as it was.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        self.set(bytes.saturating_sub(SMALL_BYTES))
+    }
+
+    fn set(&mut self, wanted: usize) -> Result<()> {
+        let (reserved, more) = (&self.account.0.reserved_bytes, wanted.saturating_sub(self.bytes));
+        if more > 0 {
+            self.account.check(more)?;
+        }
+        let change = wanted.wrapping_sub(std::mem::replace(&mut self.bytes, wanted));
+        if change != 0 {
+            reserved.fetch_add(change, Relaxed);
+            RESERVED_BYTES.fetch_add(change, Relaxed);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set(0).expect("less is never refused");
+    }
+}

@@ -1,0 +1,51 @@
+//! The last resort: who gives way when a node is short of memory. It only decides, from the numbers that it is given.
+
+/// Whose work an account is for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// A session or a stream. It gives way by failing with `53200`.
+    Client,
+    /// Work on one view. It gives way by being discarded, and done later in smaller parts.
+    View,
+}
+
+/// An account with up to this many bytes never gives way, so that small statements work on a node that is full.
+pub const SMALL_BYTES: usize = 256 << 10;
+
+/// The accounts that must give way for the node to get `excess` bytes back, by their places in `accounts`.
+///
+/// They are the largest, and as few as will do. Those of a kind keep a share of the `memory` together, whatever the rest
+/// of the node holds: an excess that they haven't caused is not theirs to make up for.
+pub fn largest(accounts: &[(Kind, usize)], mut excess: usize, memory: usize) -> Vec<usize> {
+    let total = |kind| accounts.iter().filter(|it| it.0 == kind).map(|it| it.1).fold(0, usize::saturating_add);
+    let mut beyond_share = [(Kind::Client, memory / 8 * 3), (Kind::View, memory / 4)]
+        .map(|(kind, share)| total(kind).saturating_sub(share));
+    let mut places = Vec::from_iter((0..accounts.len()).filter(|&place| accounts[place].1 > SMALL_BYTES));
+    places.sort_by_key(|&place| std::cmp::Reverse(accounts[place].1));
+    places.retain(|&place| {
+        let (kind, bytes) = accounts[place];
+        let beyond_share = &mut beyond_share[kind as usize];
+        let gives_way = excess > 0 && *beyond_share > 0;
+        if gives_way {
+            (excess, *beyond_share) = (excess.saturating_sub(bytes), beyond_share.saturating_sub(bytes));
+        }
+        gives_way
+    });
+    places
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Kind::{Client, View};
+    use super::*;
+
+    #[test]
+    fn the_fewest_and_largest_give_way_unless_their_kind_is_within_its_share() {
+        let among = |accounts: &[(Kind, usize)], excess: usize| {
+            largest(&Vec::from_iter(accounts.iter().map(|&(kind, mib)| (kind, mib << 20))), excess << 20, 800 << 20)
+        };
+        let clients = [(Client, 150), (Client, 250), (Client, 200)];
+        assert_eq!([0, 10, 260, 700].map(|excess| among(&clients, excess)), [vec![], vec![1], vec![1, 2], vec![1, 2]]);
+        assert_eq!(among(&[(Client, 290), (View, 120), (View, 110)], 500), [1]);
+    }
+}
