@@ -2,7 +2,8 @@
 
 import pytest
 from outside import checks, queries
-from outside.history import History
+from outside.checks import sizes
+from outside.history import Call, History
 
 TOTALS = queries.over("events")
 TRUE = {
@@ -42,3 +43,26 @@ def test_a_true_history_passes():
 )
 def test_a_false_history_breaks_its_promise(promise, name, lie):
     assert promise in broken(TRUE | {name: TRUE[name] | lie})
+
+
+def late(fault, streams=(), is_timed=True):
+    """What is broken if, of two producers, one has no acknowledgement during a fault of the worker at port 1."""
+    calls = [{"op": "fault", "kind": fault, "was_whole": True, "ports": [1], "start": 1, "end": 21}]
+    calls += [{"op": "recovery", "start": 21, "end": 23}, *({"op": "stream", "producer": "b"} | it for it in streams)]
+    for producer, moments in ("a", range(23)), ("b", [0, 22]):
+        calls += [{"op": "acknowledgement", "producer": producer, "offset": at + 1, "start": at, "end": at, "epoch": 1} for at in moments]
+    return set(checks.judge(History(calls), is_timed).broken)
+
+
+def test_each_producer_is_timed_while_a_fault_lasts():
+    on_the_worker = [{"port": 1, "start": 0, "end": 21}]
+    assert late("drop_large_packets") == late("drop_large_packets", on_the_worker) == {63}
+    assert not late("drop_large_packets", is_timed=False)
+    assert not late("pause_worker", on_the_worker), "a paused worker can't tell its clients"
+    assert not late("outage"), "nothing can commit without the store"
+
+
+@pytest.mark.parametrize("epoch, states", [(5, {None}), (11, {None, (1, 1)}), (12, {(1, 1)}), (99, {(1, 1), (1, 2)})])
+def test_a_large_change_may_or_may_not_show_until_it_is_known_to_be_in(epoch, states):
+    changes = [Call(state=[1, 1], before=10, after=12), Call(state=[1, 2], before=20)]
+    assert sizes.states_at(changes, epoch) == states

@@ -15,6 +15,8 @@ parser.add_argument("--faults", type=int, default=30)
 parser.add_argument("--workers", type=int, default=3)
 parser.add_argument("--bucket", action="store_true", help="use SeaweedFS and etcd in place of a folder")
 parser.add_argument("--without", nargs="+", default=[], choices=load.CLIENTS, metavar="CLIENT", help="leave out clients")
+parser.add_argument("--only", nargs="+", metavar="FAULT", help="deal only these faults")
+parser.add_argument("--timed", action="store_true", help="fail if a time is missed: for a release build on a quiet machine")
 parser.add_argument("--judge", type=Path, metavar="HISTORY", help="only judge the history of an earlier run")
 parser.add_argument("--doctor", action="store_true", help="then falsify the history in many ways, and see each caught")
 options = parser.parse_args()
@@ -25,7 +27,7 @@ if not (path := options.judge):
     run.record(options, folder)
     path = folder / "history.jsonl"
 history = History.load(path)
-verdict = checks.judge(history)
+verdict = checks.judge(history, options.timed)
 print(verdict.report(history))
 if options.doctor:
     sys.exit(not doctor.catches_all(history, verdict))

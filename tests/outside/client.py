@@ -84,6 +84,6 @@ class Client:
 
     def insist(self, op, *statements, **fields):
         """Repeats statements that may be repeated, until they succeed or are refused for good."""
-        while (call := self.attempt(op, *statements, **fields)).error in (LOST, "57P03", "40003", "40001"):
+        while (call := self.attempt(op, *statements, **fields)).error in (LOST, "57P03", "40003", "40001", "53200"):
             pass
         return call

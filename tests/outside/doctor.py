@@ -22,10 +22,12 @@ LIES = [
     (3, "audit", None, lambda it: {"offsets": it.offsets | {"s": 10**6}}),
     (4, "audit", None, lambda it: {"epoch": 1}),
     (5, "audit", None, lambda it: {"ledger": []}),
+    (9, "bulk_read", lambda it: it.rows[0][-1], lambda it: {"rows": one_more(it.rows)}),
     (10, "increment", None, lambda it: {"error": "XX000"}),
     (12, "acknowledgement", None, lambda it: {"epoch": 1}),
     (13, "read", lambda it: it.view, lambda it: {"error": "42P01"}),
     (17, "read", lambda it: it.client == "analyst_0" and it.answers, first_answer(lambda rows: rows * 2)),
+    (29, "flood", None, lambda it: {"status": "FlightInternalError"}),
     (30, "audit", None, lambda it: {"ledger": [[it.ledger[0][0], 6, 0], *it.ledger[1:]]}),
     (31, "insert", lambda it: it.how == "insert", lambda it: {"error": "57P03"}),
     (33, "audit", None, lambda it: {"counters": [[0]] * 8}),
@@ -39,8 +41,10 @@ LIES = [
     (43, "replace", None, lambda it: {"version": 10**6}),
     (44, "read", lambda it: it.progress, lambda it: {"rollup": one_more(it.rollup)}),
     (45, "batch", lambda it: it.producer == "a", lambda it: {"rows": it.rows[-1:]}),
+    (47, "topic", None, lambda it: {"last": it.last + 1}),
     (48, "followed", None, lambda it: {"balances": one_more(it.balances)}),
     (50, "followed", None, lambda it: {"confirmed": 1 << 60}),
+    (51, "bulk_subscribed", None, lambda it: {"rows": it.rows[1:]}),
     (52, "subscribed", lambda it: it.since, lambda it: {"progress": it.progress + it.progress[:1]}),
     (54, "received", None, lambda it: {"epoch": it.epoch + 500}),
     (56, "restore", None, lambda it: {"calls": [call | {"counters": [[10**6]] * 8} for call in it.calls]}),
@@ -58,7 +62,7 @@ def catches_all(history, honest):
         if victims:
             victim = victims[len(victims) // 2]
             false = json.loads(json.dumps(victim | lie(victim)))
-            verdict = checks.judge(History(false if call is victim else call for call in history.calls))
+            verdict = checks.judge(History(false if call is victim else call for call in history.calls), honest.is_timed)
             outcome = "caught" if len(verdict.broken[promise]) > len(honest.broken.get(promise, [])) else "MISSED"
         print(f"row {promise:2}: a false {op}: {outcome}", flush=True)
         missed += outcome != "caught"

@@ -1,26 +1,34 @@
 """Faults, dealt from a shuffled deck. Each ends healed, and the next waits until every worker commits again."""
 
+import re
 import shutil
 import signal
 import subprocess
 import threading
 import time
+import urllib.request
 
 import psycopg
 
 from .client import url
 
 RECOVERY_LIMIT_S = 60
+#: How long a fault lasts if the cluster is to get past it meanwhile: longer than any wait that is allowed.
+LASTING_S = 20
 
 
 class Nemesis:
-    def __init__(self, nodes, upstream, recorder, random):
+    def __init__(self, nodes, upstream, recorder, random, only=None):
         self.nodes, self.upstream, self.recorder, self.random = nodes, upstream, recorder, random
         self.deck = [self.kill_worker, self.kill_leader, self.kill_several, self.kill_all, self.pause_worker]
         self.deck += [self.pause_leader, self.spoil_folder, self.rolling_restart, self.drain, self.join, self.cut_peers]
         self.deck += [self.reset_links, self.crash_database, self.kill_during_recovery]
+        self.deck += [self.cut_pair, self.cut_from_leader, self.cut_off_standby, self.drop_large_packets, self.narrow_link]
+        self.deck += [self.kill_connections_silently, self.slow_node]
         if nodes.bucket:
-            self.deck += [self.cut_store, self.cut_log, self.outage]
+            self.deck += [self.cut_store, self.cut_log, self.outage, self.refuse_reads, self.refuse_writes]
+            self.deck += [self.refuse_object, self.fill_store]
+        self.deck = [getattr(self, name) for name in only] if only else self.deck
 
     def run(self, count):
         """Returns whether the cluster recovered from all."""
@@ -29,8 +37,11 @@ class Nemesis:
             hand = hand or self.random.sample(self.deck, len(self.deck))
             fault = hand.pop()
             print(f"fault {number + 1}: {fault.__name__}", flush=True)
-            with self.recorder.call("fault", kind=fault.__name__) as call:
-                call.nodes = [node.name for node in fault() or []]
+            if fault in (self.join, self.drain):
+                time.sleep(10)  # Views must stay fresh through these, but need not be so just after a fault.
+            with self.recorder.call("fault", kind=fault.__name__, was_whole=self.await_members()) as self.fault:
+                chosen = fault() or []
+                self.fault.nodes, self.fault.ports = [node.name for node in chosen], [node.port for node in chosen]
             if not self.await_recovery():
                 return False
             time.sleep(self.random.uniform(1, 4))
@@ -47,10 +58,20 @@ class Nemesis:
             call.stuck = [worker.name for worker in waiting]
         return not waiting
 
+    def await_members(self):
+        """Whether all nodes are in service again, so that the next fault is the only one."""
+        deadline = time.monotonic() + RECOVERY_LIMIT_S / 2
+        while time.monotonic() < deadline:
+            rows = self.ask(self.worker(), "SELECT name FROM seamline.nodes WHERE is_leader OR state IN ('active', 'standby')")
+            if {node.name for node in self.nodes.running()} <= {name for [name] in rows or []}:
+                return True
+            time.sleep(0.3)
+        return False
+
     def revive_the_dead(self):
         for node in self.nodes.running():
             if (status := node.child.poll()) is not None:
-                self.recorder.note("death", node=node.name, status=status)
+                self.recorder.note("death", node=node.name, port=node.port, status=status)
                 node.kill()
                 node.start()
 
@@ -80,7 +101,7 @@ class Nemesis:
 
     def linger(self):
         """Waits for less than it takes to notice a fault, or for longer."""
-        time.sleep(self.random.choice([0.3, 1.4, 3, 3, 7, 12]))
+        time.sleep(self.random.choice([0.3, 1.4, 3, 3, 7, 12, LASTING_S]))
 
     def restart(self, *nodes, meanwhile=lambda: None):
         self.revive_the_dead()
@@ -98,6 +119,28 @@ class Nemesis:
         self.linger()
         for process in processes:
             process.signal(signal.SIGCONT)
+
+    def impair(self, *impairments, meanwhile=lambda: None):
+        """Gives each link its rules, for long enough that the cluster must live with them."""
+        for link, rules in impairments:
+            link.impair(**rules)
+        meanwhile()
+        time.sleep(LASTING_S)
+        for link, _ in impairments:
+            link.impair()
+
+    def impair_worker(self, links, **rules):
+        """Impairs one of these links of one worker."""
+        worker = self.worker()
+        name = self.random.choice([name for name in links if name in worker.links])
+        self.fault.about = f"on the link to the {name}"
+        self.impair((worker.links[name], rules))
+        return [worker]
+
+    def separate(self, node, others):
+        """Cuts the paths between a node and some others, and no more."""
+        theirs = [(other.links["peers"], {"deaf_to": [node.child.pid]}) for other in others]
+        self.impair((node.links["peers"], {"deaf_to": [other.child.pid for other in others]}), *theirs)
 
     def terminate(self, node):
         self.revive_the_dead()
@@ -179,7 +222,11 @@ class Nemesis:
 
     def cut(self, link):
         node = self.random.choice([self.worker(), self.worker(), self.leader()])
-        self.pause(node.links[link])
+        self.fault.about = f"of a {node.role}"
+        if self.random.random() < 0.5:
+            self.pause(node.links[link])
+        else:
+            self.impair((node.links[link], {"largest": -1}))
         return [node]
 
     def cut_peers(self):
@@ -190,6 +237,60 @@ class Nemesis:
 
     def cut_log(self):
         return self.cut("log")
+
+    def cut_pair(self):
+        first, second = self.random.sample(self.nodes.running("worker"), 2)
+        self.fault.about = f"among {len(self.nodes.running('worker'))} workers"
+        self.separate(first, [second])
+        return [first, second]
+
+    def cut_from_leader(self):
+        self.separate(worker := self.worker(), [self.leader()])
+        return [worker]
+
+    def cut_off_standby(self):
+        leader = self.leader()
+        [standby] = [node for node in self.nodes.running("coordinator") if node is not leader]
+        self.separate(standby, [node for node in self.nodes.running() if node is not standby])
+        return [standby]
+
+    def drop_large_packets(self):
+        return self.impair_worker(["peers", "store"], largest=1400)
+
+    def narrow_link(self):
+        return self.impair_worker(["peers", "store"], rate=self.random.choice([50_000, 500_000]))
+
+    def kill_connections_silently(self):
+        return self.impair_worker(["peers", "store", "log"], dead_before=time.monotonic())
+
+    def refuse_reads(self):
+        return self.impair_worker(["store"], refused="(GET|HEAD) /", status=self.random.choice(["403 Forbidden", "503 Busy"]))
+
+    def refuse_writes(self):
+        return self.impair_worker(["store"], refused="(PUT|POST) /", status=self.random.choice(["403 Forbidden", "503 Busy"]))
+
+    def fill_store(self):
+        rules = {"refused": "PUT /", "status": "507 Insufficient Storage"}
+        self.impair(*((node.links["store"], rules) for node in self.nodes.running()))
+
+    def refuse_object(self):
+        """The store is too busy to give one object to anybody, while a worker starts without its cache."""
+        with urllib.request.urlopen(f"http://127.0.0.1:{self.nodes.bucket.port}/bucket?prefix=cluster/objects/") as listing:
+            name = self.random.choice(re.findall("<Key>(.*?)</Key>", listing.read().decode()))
+        worker, rules = self.worker(), {"refused": f"GET /bucket/{re.escape(name)}[ ?]", "status": "503 Busy"}
+        worker.kill()
+        shutil.rmtree(worker.folder, ignore_errors=True)
+        self.impair(*((node.links["store"], rules) for node in self.nodes.all), meanwhile=worker.start)
+        return [worker]
+
+    def slow_node(self):
+        """Lets a node run for a tenth of the time, and never pauses it for long enough to be missed."""
+        node, until = self.random.choice([self.worker(), self.worker(), self.leader()]), time.monotonic() + LASTING_S
+        while time.monotonic() < until:
+            for number, seconds in (signal.SIGSTOP, 0.45), (signal.SIGCONT, 0.05):
+                node.signal(number)
+                time.sleep(seconds)
+        return [node]
 
     def outage(self):
         link = self.random.choice(["store", "log"])

@@ -1,6 +1,7 @@
 """The cluster under test. Each node is a process, and so is each of its links: from its peers, to the store, to the log."""
 
 import contextlib
+import json
 import os
 import random
 import re
@@ -51,6 +52,17 @@ class Process:
             child.wait()
 
 
+class Link(Process):
+    def __init__(self, port, target, folder):
+        self.rules = folder / f"link-{port}.json"
+        super().__init__([sys.executable, "-IS", Path(__file__).with_name("relay.py"), port, target, self.rules], folder / "links.txt")
+
+    def impair(self, **rules):
+        """Replaces its rules, which `relay` lists. With none it is sound."""
+        self.rules.write_text(json.dumps(rules))
+        self.signal(signal.SIGUSR1)
+
+
 class Node(Process):
     def __init__(self, role, number, port, cluster):
         self.role, self.name, self.port = role, f"{role}-{number}", port
@@ -63,11 +75,7 @@ class Node(Process):
             targets |= {"store": cluster.bucket.port, "log": cluster.bucket.etcd_port}
             environment |= {"AWS_ENDPOINT": f"http://127.0.0.1:{port + 5}", "AWS_SKIP_SIGNATURE": "true"}
             argv += ["--meta", f"etcd://127.0.0.1:{port + 6}/cluster"]
-        relay = [sys.executable, "-IS", Path(__file__).with_name("relay.py")]
-        self.links = {
-            name: Process([*relay, port + 4 + at, target], cluster.folder / "links.txt")
-            for at, (name, target) in enumerate(targets.items())
-        }
+        self.links = {name: Link(port + 4 + at, target, cluster.folder) for at, (name, target) in enumerate(targets.items())}
         super().__init__(argv, cluster.folder / f"{self.name}.log", environment)
 
     def measure(self):

@@ -32,6 +32,22 @@ EQUIVALENTS = [
     "SELECT id, g, v FROM events WHERE v < 500 UNION ALL SELECT id, g, v FROM events WHERE v >= 500",
 ]
 
+BULK_ROWS, BULK_GROUPS = 300_000, 100
+BULK_TABLES = {"bulk": "id bigint PRIMARY KEY, g bigint, v bigint", "bulk_groups": "g bigint PRIMARY KEY, kind bigint"}
+#: Each has a row even while `bulk` is empty, so that a read can name its epoch.
+BULK_VIEWS = {
+    "bulk_joined": "SELECT r.kind, count(b.id) AS n, sum(b.v) AS s FROM bulk_groups r LEFT JOIN bulk b ON b.g = r.g GROUP BY r.kind",
+    "bulk_paired": "SELECT count(*) AS n, sum(a.v * b.v) AS s FROM bulk a JOIN bulk b ON b.id = a.id + 2",
+    "bulk_windowed": "SELECT count(*) AS n, sum(v * k) AS s FROM "
+    "(SELECT v, lag(v) OVER (PARTITION BY g ORDER BY id) AS k FROM bulk) x",
+    "bulk_rolled_up": "SELECT sum(n) AS n, max(s) AS s FROM bulk_joined",
+}
+
+
+def bulk_columns(version):
+    """The row of `bulk` for an `id`."""
+    return f"id, id % {BULK_GROUPS}, id * {version} % 997"
+
 
 def over(relation):
     return f"SELECT g, count(*) AS n, sum(v) AS s FROM {relation} GROUP BY g"

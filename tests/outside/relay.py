@@ -1,32 +1,100 @@
-"""A link, as a process: `relay.py PORT TARGET`. Pausing it makes the link silent, and killing it resets connections."""
+"""A link, as a process: `relay.py PORT TARGET RULES`. Pausing it makes the link silent, and killing it resets connections.
+
+At SIGUSR1 it reads the JSON file RULES, which may impair the link in these ways:
+
+- `largest`: a connection stalls at the first piece of more bytes than this, as with a wrong MTU;
+- `rate`: all connections share so many bytes a second;
+- `dead_before`: the connections that were opened before this time are silent;
+- `deaf_to`: so are those that these processes open;
+- `refused`, `status`: HTTP requests that match the pattern get the status.
+
+What was held back passes once the rule is lifted.
+"""
 
 import contextlib
+import json
+import os
+import re
+import signal
 import socket
 import sys
 import threading
+import time
+
+#: What a narrow link sends at a time, so that its connections take turns.
+NARROW_PIECE_BYTES = 4096
+rules, narrows = {}, threading.Lock()
 
 
-def forward(source, sink):
-    sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    with contextlib.suppress(OSError):
-        while data := source.recv(1 << 20):
-            sink.sendall(data)
-    with contextlib.suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
+def is_opened_by(port, pids):
+    """Whether the TCP socket with this local port belongs to one of the processes."""
+    with open("/proc/net/tcp") as table:
+        sockets = {f"socket:[{row[9]}]" for row in map(str.split, table) if row[1].endswith(f":{port:04X}")}
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for descriptor in os.listdir(f"/proc/{pid}/fd"):
+                with contextlib.suppress(OSError):
+                    if os.readlink(f"/proc/{pid}/fd/{descriptor}") in sockets:
+                        return True
+    return False
 
 
-def serve(port, target):
+class Connection:
+    def __init__(self, client_port):
+        self.client_port, self.opened_at, self.openers = client_port, time.monotonic(), {}
+
+    def is_held(self, data):
+        pids = tuple(rules.get("deaf_to", []))
+        if pids and pids not in self.openers:
+            self.openers[pids] = is_opened_by(self.client_port, pids)
+        is_dead = self.opened_at < rules.get("dead_before", 0)
+        return is_dead or self.openers.get(pids) or len(data) > rules.get("largest", len(data))
+
+    def forward(self, source, sink):
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while True:
+                data = source.recv(NARROW_PIECE_BYTES if "rate" in rules else 1 << 20)
+                while self.is_held(data):
+                    time.sleep(0.05)
+                now = rules
+                if not data:
+                    break
+                if "refused" in now and re.match(now["refused"].encode(), data):
+                    source.sendall(f"HTTP/1.1 {now['status']}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".encode())
+                    break
+                if "rate" in now:
+                    with narrows:
+                        time.sleep(min(len(data), NARROW_PIECE_BYTES) / now["rate"])
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def serve(port, target, path):
+    def read_rules(*_):
+        global rules
+        with open(path) as file:
+            rules = json.load(file)
+
+    signal.signal(signal.SIGUSR1, read_rules)
     listener = socket.create_server(("127.0.0.1", port), backlog=1024)
+    # The signal may be delivered to another thread, and its handler runs only when this one wakes.
+    listener.settimeout(0.1)
     while True:
-        client, _ = listener.accept()
+        try:
+            client, (_, client_port) = listener.accept()
+        except TimeoutError:
+            continue
         try:
             server = socket.create_connection(("127.0.0.1", target))
         except OSError:
             client.close()
             continue
+        connection = Connection(client_port)
         for ends in (client, server), (server, client):
-            threading.Thread(target=forward, args=ends).start()
+            threading.Thread(target=connection.forward, args=ends).start()
 
 
 if __name__ == "__main__":
-    serve(*map(int, sys.argv[1:]))
+    serve(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])

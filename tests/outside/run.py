@@ -1,6 +1,7 @@
 """One run: start everything, deal the faults, let the clients finish, and restore some of the backups."""
 
 import contextlib
+import json
 import multiprocessing
 import os
 import random
@@ -16,6 +17,7 @@ from harness.postgres import Upstream
 
 from . import load, queries
 from .client import Client
+from .drills import Drills
 from .history import History, Recorder
 from .load import views, writes
 from .load.changes import USER_PASSWORD
@@ -23,6 +25,8 @@ from .nemesis import RECOVERY_LIMIT_S, Nemesis
 from .nodes import MEMORY_MIB, PASSWORD, Nodes
 
 RESTORED_BACKUPS = 2
+#: A view may trail for ten minutes.
+HAULING_LIMIT_S = 600 + RECOVERY_LIMIT_S
 
 
 @contextlib.contextmanager
@@ -80,6 +84,21 @@ def await_rounds(run, names, recorder):
             call.stuck = sorted(set(names) - finished)
 
 
+def await_hauler(run, nemesis):
+    """Deals no fault until the large requests' round is over. Returns whether that came to be."""
+    with nemesis.recorder.call("hauling") as call:
+        while True:
+            time.sleep(3)
+            nemesis.revive_the_dead()
+            with open(run.history) as lines:
+                calls = [json.loads(line) for line in lines if '"hauler_0"' in line and line.endswith("\n")]
+            if any(it["op"] in ("round", "client_failure") and it["start"] > call.start for it in calls):
+                return True
+            if time.monotonic() > max([call.start, *(it["start"] for it in calls if it["op"] == "burden")]) + HAULING_LIMIT_S:
+                call.stuck = True
+                return False
+
+
 def read_copy(run):
     client = Client(run, "restored")
     while not views.reader(client).ok or not writes.auditor(client).ok:
@@ -118,18 +137,24 @@ def record(options, folder):
         nodes = Nodes(folder, options.workers, bucket)
         run = SimpleNamespace(history=history, seed=options.seed, ports=nodes.ports, upstream=upstream, store=nodes.store)
         run.producers, run.backups = queries.PRODUCERS, folder / "backups"
+        run.last_call = folder / "last-call"  # Once this file exists, no large request begins.
         run.environment = bucket.flags()["environment"] if bucket else {}
         kinds = {kind: clients for kind, clients in load.CLIENTS.items() if kind not in options.without}
         jobs = [(load.repeat, run, name, function) for function, names in kinds.values() for name in names]
-        endless = ("producer", "subscriber", "upstream_writer")
+        endless = ("producer", "subscriber", "upstream_writer", "publisher", "bulk_subscriber")
         with nodes, watched(nodes, recorder):
             assert finishes(load.prepare, Client(run, "prepare")), f"the cluster did not start: see {folder}"
             with processes(*jobs):
                 time.sleep(5)
-                nemesis = Nemesis(nodes, upstream, recorder, chance)
-                if nemesis.run(options.faults):
+                nemesis = Nemesis(nodes, upstream, recorder, chance, options.only)
+                hauled = lambda: "hauler" not in kinds or await_hauler(run, nemesis)
+                is_well = hauled() and nemesis.run(options.faults)
+                run.last_call.touch()
+                if is_well := is_well and hauled():
                     await_rounds(run, [name for kind in kinds if kind not in endless for name in kinds[kind][1]], recorder)
                 nemesis.revive_the_dead()
+            if is_well and not bucket:
+                Drills(run, nemesis, finishes).run()
         epochs = sorted({call.backup_epoch for call in History.load(history).all("backup") if call.backup_epoch})
         for epoch in chance.sample(epochs, min(RESTORED_BACKUPS, len(epochs))):
             restore(run, folder / f"restored-{epoch}", epoch, chance.randrange(1, 4), recorder)

@@ -1,12 +1,15 @@
 """Views come and go when they are told to, and changes to tables, followed ones too, do just what they say."""
 
 import math
+import re
 
 from ..history import LOST
 from ..queries import transfer
 from .verdict import Highest
 
-RETRIED = (LOST, "57P03", "40003")
+RETRIED = (LOST, "57P03", "40003", "53200")
+#: Reasons for a `failed` view that are not a lack of capacity.
+NO_REFUSAL = re.compile("internal|panic|object|checksum|connection|recover")
 
 
 def check_views(history, verdict):
@@ -30,8 +33,11 @@ def check_views(history, verdict):
                     verdict.check(promise, call.error != error, call, why)
     creates = {call.view: call for call in reversed(history.all("create"))}
     for call in history.ok("state"):
-        verdict.check(20, all(row[0] != "failed" for row in call.rows), call, f"{call.view} is {call.rows}")
         create = creates[call.view]
+        # A view that is refused in the background stays, as `failed`. The usual load is too light to warrant that.
+        may_refuse = any(it.start < call.end and create.start < it.end for it in history.all("burden"))
+        holds = all(state != "failed" or (may_refuse and error and not NO_REFUSAL.search(error)) for state, error, _ in call.rows)
+        verdict.check(20, holds, call, f"{call.view} is {call.rows}")
         if isinstance(create.rate, int) and call.rows:
             # A second's worth may be scanned at once.
             scanned, most = call.rows[0][2] or 0, create.rate * (call.end - create.start + 1)

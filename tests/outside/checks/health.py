@@ -1,22 +1,19 @@
 """Errors are the documented ones, nodes live within their memory, and everything resumes."""
 
-import bisect
-import itertools
-import math
-
 from ..history import LOST
-from .verdict import Highest
 
 #: The promise that a client's getting stuck breaks, if not that of recovery.
 WAITS_FOR = dict.fromkeys(["analyst", "seeder", "swapper", "replacer", "deepener", "roller"], 20)
-LONE_FAULTS = {"kill_worker": 62, "kill_leader": 62, "pause_worker": 62, "pause_leader": 62, "cut_peers": 63, "cut_store": 63}
 
 
 def check_errors(history, verdict):
     for call in history.calls:
         if call.error and call.error != LOST and not call.allowed and call.op != "sink":
-            is_read = call.op in ("read", "audit", "followed", "extent", "retained", "subscribe")
+            is_read = call.op in ("read", "audit", "followed", "extent", "retained", "subscribe", "bulk_read", "watch", "topic")
             documented = ["57P03", *call.expecting, *([] if is_read else ["40003"])]
+            # All statements on a worker share its memory, so a large one may leave others none.
+            if call.error == "53200" and any(it.start < call.end and call.start < it.end + 1 for it in history.all("burden")):
+                continue
             why = f"{call.error} for {call.statements or call.view or call.op}: {call.message}"
             verdict.check(52 if call.op == "subscribe" else 10, call.error in documented, call, why)
     renames = history.all("rename")
@@ -35,6 +32,13 @@ def check_nodes(history, verdict):
         verdict.check(75, not node.leaks, node, f"{node.node} logged {node.leaks[:1]}")
     for death in history.all("death"):
         verdict.check(67, False, death, f"{death.node} ended with status {death.status}")
+    for call in history.all("noise"):
+        is_alive = not any(it.port == call.port and 0 < it.start - call.start < 1 and it.status != -9 for it in history.all("death"))
+        verdict.check(76, is_alive, call, f"the worker at port {call.port} died")
+    for call in history.all("drill"):
+        verdict.check(call.promise, call.holds, call, f"it is not so that {call.about}")
+    for call in history.ok("hauling"):
+        verdict.check(27, not call.stuck, call, "a large request, or a read of a view under it, has not ended")
     for op, promise in ("recovery", 61), ("join", 66), ("terminate", 66):
         for call in history.all(op):
             verdict.check(promise, not call.stuck, call, f"{call.node or call.stuck} is stuck")
@@ -60,29 +64,6 @@ def check_resumption(history, verdict):
                 verdict.check(promise, reached >= due, calm, f"{client} stays at {reached}, short of {due}")
 
 
-def measure(history, verdict):
-    faults, waits = history.all("fault"), []
-    for producer in "abc":
-        acknowledged = Highest((call.end, call.offset) for call in history.all("acknowledgement", producer=producer))
-        for batch in history.all("batch", producer=producer):
-            if (at := bisect.bisect_left(acknowledged.highest, batch.offset)) <= len(acknowledged.moments):
-                waits.append((batch.start, acknowledged.moments[at - 1]))
-        for fault in faults:
-            verdict.time(64, next((at for at in acknowledged.moments if at > fault.end), math.inf) - fault.end, 10)
-    for fault in faults:
-        if fault.kind in LONE_FAULTS:
-            resumed = min((done for sent, done in waits if sent > fault.start + 0.2), default=math.inf)
-            verdict.time(LONE_FAULTS[fault.kind], resumed - fault.start, 10)
-    for recovery, following in itertools.pairwise(it for it in history.calls if it.op in ("recovery", "fault", "calm")):
-        if recovery.op == "recovery" and following.op != "recovery":
-            until = following.end if following.op == "calm" else following.start
-            for sent, done in waits:
-                if recovery.end < sent < until:
-                    verdict.time(25, min(done, until) - sent, 5)
-    for call in history.all("terminate"):
-        verdict.time(66, call.end - call.start, 20)
-
-
 def check(history, verdict):
-    for part in check_errors, check_nodes, check_resumption, measure:
+    for part in check_errors, check_nodes, check_resumption:
         part(history, verdict)

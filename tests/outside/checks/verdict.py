@@ -12,7 +12,8 @@ LIKENESS_CHARS = 110
 
 
 class Verdict:
-    def __init__(self):
+    def __init__(self, is_timed):
+        self.is_timed = is_timed
         self.exercised, self.broken, self.times = Counter(), defaultdict(list), defaultdict(list)
 
     def check(self, promise, holds, call, why):
@@ -20,9 +21,11 @@ class Verdict:
         if not holds:
             self.broken[promise].append((call, why))
 
-    def time(self, promise, seconds, limit_s):
-        """Times depend on the machine, so they are reported apart, and fail no run."""
-        self.times[promise, limit_s].append(seconds)
+    def time(self, promise, seconds, limit_s, call, about):
+        """Times depend on the machine, so they are reported apart, and break a promise only if the run is timed."""
+        self.times[promise, limit_s].append((seconds, about))
+        if self.is_timed:
+            self.check(promise, seconds <= limit_s, call, f"{about} {seconds:.1f} s")
 
     def report(self, history):
         faults = history.all("fault")
@@ -41,8 +44,10 @@ class Verdict:
                 when = f"{call.start - history.calls[0].start:.1f} s, after {last}"
                 lines.append(f"    {1 + len(alike)} like {call.client} {call.op} {call.id} at {when}: {why[:400]}")
         for (promise, limit_s), times in sorted(self.times.items()):
-            late = sum(seconds > limit_s for seconds in times)
-            lines.append(f"row {promise:2}: {len(times):6} times, {late} over {limit_s} s, the worst {max(times):.1f} s")
+            late = sorted(it for it in times if it[0] > limit_s)
+            lines.append(f"row {promise:2}: {len(times):6} times, {len(late)} over {limit_s} s, the worst {max(times)[0]:.1f} s")
+            worst = {about.split(",")[0]: f"    {about} {seconds:.1f} s" for seconds, about in late}
+            lines += worst.values()
         tried = {*self.exercised, *(promise for promise, _ in self.times)} - {0}
         return "\n".join([*lines, f"not exercised: {[promise for promise in PROMISES if promise not in tried]}"])
 

@@ -5,12 +5,13 @@ import traceback
 
 from .. import queries
 from ..client import Client
-from . import changes, crossings, neighbours, streams, views, writes
+from . import changes, crossings, heavy, neighbours, probes, streams, views, writes
 
 #: Each function, and the names of the clients that run it.
 CLIENTS = {
     "producer": (lambda client, _: streams.producer(client), list(queries.PRODUCERS)),
     "subscriber": (lambda client, _: views.subscriber(client), ["subscriber_0", "subscriber_1"]),
+    "publisher": (lambda client, _: probes.publisher(client), ["publisher"]),
 } | {
     function.__name__: (function, [f"{function.__name__}_{number}" for number in range(count)])
     for count, functions in [
@@ -21,6 +22,9 @@ CLIENTS = {
         (1, [crossings.deepener, crossings.spoiler, crossings.roller, crossings.widener, crossings.archiver]),
         (1, [crossings.usurper, crossings.resumer, crossings.lurker, crossings.resinker]),
         (1, [neighbours.upstream_writer, neighbours.follower, neighbours.receiver, neighbours.archivist]),
+        (1, [heavy.hauler, heavy.bulk_subscriber, heavy.bulk_receiver, probes.watcher, probes.pedant, probes.vandal]),
+        (2, [heavy.bulk_reader]),
+        (3, [probes.prober]),
     ]
     for function in functions
 }
@@ -41,9 +45,12 @@ def prepare(client):
     upstream.sql(
         "CREATE TABLE moves (number int PRIMARY KEY)",
         "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint)",
+        "CREATE TABLE heap (id bigint PRIMARY KEY)",
         "INSERT INTO accounts SELECT id, 0 FROM generate_series(0, 7) id",
     )
-    tables = queries.TABLES | {
+    tables = queries.TABLES | queries.BULK_TABLES | {
+        "ballast": "id bigint PRIMARY KEY, word text",
+        "costly": "id int PRIMARY KEY, k int",
         "shifting": "seq bigint, part bigint, PRIMARY KEY (seq, part)",
         "aging": "seq bigint, at timestamp",
         "refusals": "id bigint PRIMARY KEY, is_bad boolean",
@@ -55,7 +62,10 @@ def prepare(client):
         "kinds": "id int PRIMARY KEY, x int",
         "lurked": "id int PRIMARY KEY, n int",
     }
-    standing = {name: queries.VIEWS[name] for name in queries.STANDING} | {
+    standing = {name: queries.VIEWS[name] for name in queries.STANDING} | queries.BULK_VIEWS | {
+        "latest": "SELECT producer, max(seq) AS seq FROM events GROUP BY producer",
+        "recent": probes.RECENT,
+        "heap_size": "SELECT count(*) AS n FROM heap",
         "progress": queries.progress(0),
         "rolled_up": queries.rollup("progress"),
         "extent": changes.EXTENT,
@@ -67,14 +77,16 @@ def prepare(client):
     }
     for statement in [
         *(f"CREATE TABLE IF NOT EXISTS {name} ({columns})" for name, columns in tables.items()),
-        *(f"CREATE TABLE IF NOT EXISTS {name} {upstream.source(name)}" for name in ("moves", "accounts")),
+        *(f"CREATE TABLE IF NOT EXISTS {name} {upstream.source(name)}" for name in ("moves", "accounts", "heap")),
         "INSERT INTO counters SELECT id, 0 FROM generate_series(1, 8) id",
         f"INSERT INTO facts SELECT id, id % 10, id % 7, 1 FROM generate_series(1, {crossings.FACTS}) id",
         "INSERT INTO kinds SELECT id, id FROM generate_series(0, 9) id",
         "INSERT INTO lurked SELECT id, 0 FROM generate_series(1, 1000) id",
+        f"INSERT INTO bulk_groups SELECT g, g % 4 FROM generate_series(0, {queries.BULK_GROUPS - 1}) g",
         "CREATE INDEX IF NOT EXISTS by_v ON events (v)",
         *(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {query}" for name, query in standing.items()),
         f"CREATE SINK out FROM progress {upstream.source('received')}",
+        f"CREATE SINK bulk_out FROM bulk_joined {upstream.source('bulk_received')}",
         f"CREATE SINK all_out FROM events {upstream.source('received_events')[:-1]}, primary_key = 'id')",
     ]:
         call = client.insist("prepare", statement)

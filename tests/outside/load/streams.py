@@ -21,15 +21,16 @@ COLUMNS = {
     "groups": {"g": NUMBER, "weight": NUMBER} | DELETE,
     "shifting": {"seq": NUMBER, "part": NUMBER},
     "aging": {"seq": NUMBER, "at": pa.timestamp("us")},
+    "ballast": {"id": NUMBER, "word": TEXT},
     "refusals": {"id": NUMBER, "is_bad": pa.bool_()},
 }
 
 
 class Stream:
-    def __init__(self, client, table, producer):
+    def __init__(self, client, table, producer, port=None):
         self.schema = pa.schema(COLUMNS[table])
         login = (b"authorization", b"Basic " + base64.b64encode(f"seamline:{PASSWORD}".encode()))
-        self.flight = flight.connect(f"grpc://127.0.0.1:{client.random.choice(client.run.ports) + 1}")
+        self.flight = flight.connect(f"grpc://127.0.0.1:{(port or client.random.choice(client.run.ports)) + 1}")
         path, options = flight.FlightDescriptor.for_path(table, producer), flight.FlightCallOptions(headers=[login])
         self.writer, self.reader = self.flight.do_put(path, self.schema, options)
 
@@ -64,7 +65,7 @@ def batch(random, producer, offset):
 
 
 def producer(client):
-    """Sends without waiting. After any error it resends, on any worker, all that was not acknowledged."""
+    """Sends without waiting. After any error it resends, on another worker, all that was not acknowledged."""
     name, sent, acknowledged = client.name, [], [0]
 
     def listen(stream):
@@ -88,11 +89,14 @@ def producer(client):
         listener.join()
         stream.writer.close()
 
+    port = None
     while True:
-        try:
-            send_until_ended(Stream(client, PRODUCERS[name], name))
-        except pa.ArrowException as error:
-            client.recorder.note("stream_end", producer=name, status=type(error).__name__, message=str(error)[:300])
+        port = client.random.choice([other for other in client.run.ports if other != port])
+        with client.recorder.call("stream", producer=name, port=port):
+            try:
+                send_until_ended(Stream(client, PRODUCERS[name], name, port))
+            except pa.ArrowException as error:
+                client.recorder.note("stream_end", producer=name, status=type(error).__name__, message=str(error)[:300])
         time.sleep(0.1)
 
 
