@@ -5,20 +5,33 @@ who wrote none of the engine, and shares no code with it or with [`seamline chao
 
 ```sh
 cd tests
-SEAMLINE=../target/release/seamline python -m outside --seed 1 --faults 42 --workers 3   # about nine minutes
+SEAMLINE=../target/release/seamline python -m outside --seed 1 --faults 42 --workers 3   # about twenty minutes
+python -m outside --timed --only cut_pair join --without hauler   # missed times fail too; these faults, and no large requests
 python -m outside --bucket --without usurper deepener   # on SeaweedFS and etcd; without two of the clients
-python -m outside --judge HISTORY --doctor              # judge a history again, then falsify it in 29 ways
+python -m outside --judge HISTORY --doctor              # judge a history again, then falsify it in 33 ways
 ```
 
 It exits with 1 if a promise is broken, and leaves the history and the nodes' logs in a temporary folder. A seed fixes the choices, not the timing.
 
-- **Nodes** are processes, and so are their links, which can be silenced or reset.
+- **Nodes** are processes, and so are their links, which can be silenced, reset or impaired.
 - **Faults:** kills of one node, several or all; pauses; wiped and damaged folders; rolling restarts, drains and joins; a node cut off
   from those who dial it, from the store or from the log; outages of either; crashes of the PostgreSQL that is followed and fed.
+- **Partial faults** last for 20 s, so the cluster must get past them: a link that drops large packets or is narrow; connections that die silently; a cut between
+  two workers, or a worker and the leader; a standby that reaches nobody; a slow node; a bucket that refuses one worker's reads or writes, one object, or all writes.
+- **Large requests** come one at a time, first for a round without faults: a large `INSERT`, `DELETE` and `TRUNCATE` under joins, a window, readers, a subscriber and a sink;
+  a large transaction and a `TRUNCATE` upstream; a costly view; long reads; statements that need too much memory; a flood.
+- **Drills** end a run on a folder: all is dropped and the store must empty; a block keeps its epoch; the log is lost and rebuilt; an object is damaged.
 - **Clients** record what they send and get: Flight producers, SQL writes, blocks with DDL, views that are created, replaced and
-  dropped, changes to tables under streams, subscribers, sinks, followed tables, backups, and users.
+  dropped, changes to tables under streams, subscribers, sinks, followed tables, a Kafka topic, backups, and users.
 - **Checks** read only the history. SQLite recomputes each answer from the batches up to that answer's offsets.
-- **Times** are reported, and fail no run, but for the minute that a recovery may take.
+- **Times** are reported, and fail a run only with `--timed`, but for the minute that a recovery may take. Rows 62 to 64 are timed for each producer, and rows 25 to 28 by reading a cheap view.
+
+What no promise rules out is not held against the cluster:
+
+- Commits may be slow while a link is narrow or a node slow, and stop while the store fails all nodes. Nothing is timed during a flood, and no staleness for 10 s after a fault.
+- A producer isn't timed while it is on a paused worker, nor for its first 7 s on a faulty one. A fault is timed only if all nodes were in service when it began.
+- A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
+- Beside a large request, another statement may get `53200`, and a new view may be refused.
 
 ## At c790ffa
 

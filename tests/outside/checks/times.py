@@ -37,7 +37,7 @@ def overlap(call, start, end):
 
 
 def is_overloaded(history, start, end):
-    return any(overlap(it, start - RESUME_S, end) for it in history.all("flood"))
+    return any(overlap(it, start - RESUME_S, end) for it in history.all("flood") if it.sent or not it.ok)
 
 
 def excused_s(fault, streams, start, end):

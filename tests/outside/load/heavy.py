@@ -113,7 +113,7 @@ def flood(client):
     rows, name = [[key, "x" * 100] for key in range(20_000)], f"flood-{epoch(client)}"
     with client.recorder.call("flood", sent=0, acknowledged=0) as call:
         try:
-            stream = Stream(client, "ballast", name)
+            stream = Stream(client, "ballast", name, client.port)
             while time.monotonic() < call.start + 5:
                 stream.send(call.sent + 1, rows)
                 call.sent += 1
