@@ -33,6 +33,31 @@ What no promise rules out is not held against the cluster:
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
 - Beside a large request, another statement may get `53200`, and a new view may be refused.
 
+## At 57b1ac2
+
+A release build. In six runs, with 91 faults and 600,000 calls, no answer was wrong, nothing was lost, no error was undocumented, and no node died or passed its memory. Only times were missed.
+
+| seed | faults | workers, store | machine | rows that held | missed times |
+| --- | --- | --- | --- | --- | --- |
+| 201 | 42, before there were partial faults and large requests | 3, a folder | crowded | 57 | none |
+| 202 | 7 partial ones | 2, a folder | crowded | 68 | 27, 63 |
+| 203 | 14, mostly partial | 3, a bucket | crowded | 65 | 25, 28, 63, 65 |
+| 204 | 9, without large requests | 3, a folder | quiet, `--timed` | 73 | none |
+| 205 | 14 kills, pauses and spoilt folders | 3, a folder | quiet, `--timed` | 76 | none |
+| 206 | 5 of the store and the log, without large requests | 3, a bucket | quiet, `--timed` | 64 | none |
+
+| row | what was missed |
+| --- | --- |
+| 63, 65 | While a worker's link drops large packets, no producer is acknowledged for 16.6 s (to its peers), and one for 19.9 s (to the bucket), where `FLUSH` waits for all 20 s. |
+| 63 | A worker without its store holds a new stream for longer than 6 s: 12 s in seed 203, and 9.1 s in 206. Those producers waited 20 s and 16 s in all, and the others 7 s. |
+| 63 | While the bucket refuses one worker's writes, producers wait 10.3 s; on a quiet machine 8 to 10 s. |
+| 25, 27, 28 | Only on the crowded machine: 11.6 s stale under a large `INSERT`, 7.5 s under one into a table with views, 6.0 s under long reads, and 6.1 s under the usual load. |
+
+- The large requests are not large enough to show the known issues of freshness on a quiet machine (3.6 s at worst), nor those of memory (605 MiB of 768). A pass says little about those.
+- A cut between the only two workers, and a worker without the log, missed no time, though both are known issues. Each was dealt only once or twice.
+- **Not exercised:** 74. Row 71 is tried only by reads while a bucket refuses all writes, row 7 for 12 s, and rows 76 to 78, 80 and 81 by a few requests each. No clock is wrong, and no disk fills or hangs.
+- The four new falsifications were caught; the older 29 were not tried again.
+
 ## At c790ffa
 
 A release build, on a crowded machine, after the fixes for all that broke below. Seed 101 (42 faults, 3 workers, a folder) and seed 102 (30, 5, a bucket) made 232,000 calls, and

@@ -79,6 +79,8 @@ def measure_faults(history, verdict):
 
 def disturbances(history):
     """The spans in which nothing need be fresh."""
+    # The clients take a while to start.
+    yield -math.inf, next((call.end for call in history.ok("watch") if len(call.reached) == 3), math.inf)
     recoveries = [call.end for call in history.all("recovery")]
     for fault in history.all("fault"):
         if fault.kind not in PLANNED:

@@ -137,6 +137,7 @@ def hauler(client, number):
         time.sleep(1)
         return outcome
 
+    time.sleep(10 if number == 1 else 0)  # For the other clients to start.
     version = 1 + number % 2
     load = f"INSERT INTO bulk SELECT {queries.bulk_columns(version)} FROM generate_series(1, {BULK_ROWS}) id"
     if burden("an INSERT under views", 27, change_bulk, load, [version, 1]) and number % 2:
