@@ -198,7 +198,6 @@ def test_the_condition_of_a_delete_that_has_ended_holds_up_no_later_epoch(launch
     pulse.assert_fresh(30, [in_background(cluster.sql, "INSERT INTO t VALUES (-1, 1000000)")])
 
 
-@known_issue("reads of smaller tables run on the epochs' threads, and epochs queue behind them")
 def test_many_readers_cost_no_freshness(launch):
     """250 clients each run one SELECT of half a second."""
     cluster = launch(**USUAL | {"workers": 2, "threads": 1})
@@ -209,7 +208,6 @@ def test_many_readers_cost_no_freshness(launch):
     pulse.assert_fresh(45, [in_background(run_or_be_refused, cluster, query, client) for client in range(250)])
 
 
-@known_issue("a read with a costly filter holds one of the backfills' threads for as long as it lasts")
 def test_slow_reads_keep_no_view_from_catching_up_or_being_built(launch):
     """As many slow SELECTs run as the worker has threads."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2})

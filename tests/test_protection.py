@@ -117,7 +117,6 @@ def test_a_backfill_competes_with_other_programs_that_fill_the_machine(launch):
 
 
 @pytest.mark.timed
-@known_issue("a worker without privileges can't raise its background threads, which then get almost no time", strict=False)
 def test_a_backfill_competes_with_other_programs_without_privileges_too(launch):
     cluster = launch(workers=2, threads=1)
     cluster.stop(worker := cluster.workers[0], signal.SIGKILL)

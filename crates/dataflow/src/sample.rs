@@ -35,8 +35,8 @@ impl SampleRead {
     pub async fn run(self, host: &Host) -> Result<Sample> {
         let manifest = host.store.manifest(self.manifest).await?;
         let Some(trace) = manifest.traces.get(&self.arrangement).cloned() else { return Ok(Sample::default()) };
-        let (store, is_beyond_memory) = (host.store.clone(), trace.bytes_in_bucket() > host.memory_bytes / 2);
-        run_on(&host.foreground, async move {
+        let (store, is_beyond_memory) = (host.store.for_reads(), trace.bytes_in_bucket() > host.memory_bytes / 2);
+        run_on(&host.reading, async move {
             let wanted = self.rows.min(trace.rows_in(MAX_SAMPLE_BYTES));
             // A page ends between partitions if it can, so room for two is sure to give a whole one.
             let partition_rows = trace.stored_rows() as usize / self.partitions.max(1);

@@ -19,15 +19,17 @@ use crate::scalar::{Scalar, truth};
 
 /// With more keys than this, a scan is no worse.
 const MAX_PINNED_KEYS: usize = 100_000;
-/// A read of so few keys is over in microseconds, and doesn't queue behind all the tasks of an epoch.
+/// A read of so few keys is over in microseconds, and doesn't queue behind other reads' pages.
 const FEW_KEYS: usize = 16;
-/// The size of a scan's first page, which doesn't queue either. So no epoch delays a small relation's read, or a `LIMIT`.
+/// The size of a scan's first page, which doesn't queue either. So no other read delays a small relation's read, or a `LIMIT`.
 const FIRST_PAGE_BYTES: usize = 64 << 10;
 /// The rows of keys that have no more bytes than this each are read together, as paging through them costs more.
 const SMALL_KEY_BYTES: usize = 1024;
 /// Scans of more rows than this give way to epochs.
 const LARGE_READ_ROWS: u64 = 1 << 20;
-/// The most work, in the units of a cancellation's checkpoints, that a page's filter does beside the epochs: tens of milliseconds.
+/// The most work, in the units of a cancellation's checkpoints, that a page does without queueing: a few milliseconds.
+const SMALL_PAGE_WORK: usize = 1 << 20;
+/// The most that it does among those of short reads: tens of milliseconds.
 const CHEAP_PAGE_WORK: usize = 1 << 24;
 
 /// A [`Selection`], with its pins turned into keys where they can be.
@@ -211,16 +213,25 @@ impl PageRead {
                 read.selector.page(&host, trace, read.from.clone(), bytes, Some(&read.columns)).await
             }
         };
-        if !is_large {
-            // A page whose filter proves costly starts again in the background, where no epoch waits for it.
-            let cheap = Cancel::after(CHEAP_PAGE_WORK, || SqlState::POSTPONED.error("the page is costly"));
-            let tried = cheap.run(page(host.clone()));
-            match if is_small { tried.await } else { run_on(&host.foreground, tried).await } {
-                Err(error) if error.state == SqlState::POSTPONED => {}
-                page => return page?,
-            }
+        // A page whose filter proves costly starts again, on threads where fewer others wait for it.
+        let within = |work| {
+            let cheap = Cancel::after(work, || SqlState::POSTPONED.error("the page is costly"));
+            cheap.run(page(host.for_reads()))
+        };
+        let is_postponed = |tried: &Result<_>| tried.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED);
+        if is_small
+            && let tried = within(SMALL_PAGE_WORK).await
+            && !is_postponed(&tried)
+        {
+            return tried?;
         }
-        run_on(&host.background, page(host.in_background())).await
+        if !is_large
+            && let tried = run_on(&host.reading, within(CHEAP_PAGE_WORK)).await
+            && !is_postponed(&tried)
+        {
+            return tried?;
+        }
+        run_on(&host.long_reading, page(host.for_long_reads())).await
     }
 }
 

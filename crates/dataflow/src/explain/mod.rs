@@ -83,7 +83,7 @@ pub async fn view(
                 let ready = estimate::time_to_ready(&graph, &profile, workers * lent.threads);
                 Ok(has_rows.then_some(Report { profile, ready: Some(ready) }))
             };
-            run_on(&host.foreground, contain(estimating)).await?
+            run_on(&host.reading, contain(estimating)).await?
         }
         Figures::Measured(id) => Some(Report { profile: measure(caller, commit, id).await?, ready: None }),
     };

@@ -9,13 +9,13 @@ pub mod spending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use seamline_core::Result;
 use seamline_core::cancel::Cancel;
 use seamline_core::expr::Compiler;
 use seamline_core::memory::Account;
-use seamline_store::{Sizes, Store, joined};
+use seamline_store::{Pool, Sizes, Store, joined};
 use tokio::runtime::Handle;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Broadcasts, Pages, Spending};
 
@@ -31,8 +31,12 @@ pub struct Host {
     /// Runs flushes and the merges that can't wait. Among an epoch's hundreds of tasks, they would seldom get a turn.
     pub storing: Handle,
     /// Runs scans and large merges. Its threads should have a lower priority.
-    pub background: Handle,
-    /// How many threads each of the three has.
+    pub background: Pool,
+    /// Runs the pages of clients' reads, so that no epoch queues behind them.
+    pub reading: Handle,
+    /// Runs those of large or costly reads, so that no backfill does. Its threads should have a lower priority.
+    pub long_reading: Pool,
+    /// How many threads each of these has.
     pub threads: usize,
     /// The memory that the worker may use.
     pub memory_bytes: u64,
@@ -52,6 +56,16 @@ impl Host {
     /// The same, for work on its `background`: see [`Store::in_background`].
     pub(crate) fn in_background(&self) -> Self {
         Self { store: self.store.in_background(), broadcasts: self.broadcasts.in_background(), ..self.clone() }
+    }
+
+    /// The same, for work on its `reading`.
+    pub(crate) fn for_reads(&self) -> Self {
+        Self { store: self.store.for_reads(), ..self.in_background() }
+    }
+
+    /// The same, for work on its `long_reading`.
+    pub(crate) fn for_long_reads(&self) -> Self {
+        Self { store: self.store.for_long_reads(), ..self.in_background() }
     }
 }
 
@@ -127,15 +141,15 @@ impl Tuning {
 }
 
 /// Starts `work` on `pool` at once, for the current account. Dropping the future stops it, even within an expression.
-pub(crate) fn run_on<T, F>(pool: &Handle, work: F) -> impl Future<Output = Result<T>> + use<T, F>
+pub(crate) fn run_on<T, F>(pool: impl Into<Pool>, work: F) -> BoxFuture<'static, Result<T>>
 where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
     let (cancel, guard) = Cancel::on_drop();
-    let task = AbortOnDropHandle::new(pool.spawn(Account::current().run(async { cancel.run(work).await? })));
-    async {
+    let task = pool.into().run(Account::current().run(async { cancel.run(work).await? }));
+    Box::pin(async {
         let _guard = guard;
         joined(task.await)
-    }
+    })
 }

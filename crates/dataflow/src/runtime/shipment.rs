@@ -105,7 +105,7 @@ impl Shipper {
         let (host, exchange, writer) = (self.host.clone(), self.exchange.clone(), state.run_writer());
         // Each round waits for all workers, and in the background for their steps too. Only bulk is worth that.
         let is_bulk = outgoing.iter().flatten().map(Piece::bytes).sum::<u64>() > memory_bytes;
-        let pool = if is_bulk { &self.host.background } else { &self.host.storing };
+        let pool = if is_bulk { self.host.background.clone() } else { (&self.host.storing).into() };
         run_on(pool, Transfer { host, exchange, writer, graphs, outgoing, memory_bytes }.run()).boxed()
     }
 }

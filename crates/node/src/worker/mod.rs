@@ -135,7 +135,7 @@ impl Worker {
         shared.environment.runtime.spawn(shared.clone().follow());
         shared.environment.runtime.spawn(shared.clone().probe_store());
         shared.environment.runtime.spawn(shared.clone().listen());
-        shared.host.background.spawn(shared.clone().keep_second_home());
+        shared.host.storing.spawn(shared.host.background.run(shared.clone().keep_second_home()));
         Self(shared)
     }
 

@@ -3,11 +3,14 @@
 //! They run as `SCHED_IDLE`. A core with a merely nice thread would count as busy, and the kernel would crowd the epochs
 //! onto the others. But where other programs fill the machine, such a thread gets next to nothing, and no backfill would
 //! end. So while they starve and the worker's own urgent work is not the cause, they get the usual priority for a while.
+//! Raising a thread takes privileges. Without them its work moves to a *stand-in*, a thread that was never lowered.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// For how many looks they must starve, and for how many they are then raised.
@@ -17,50 +20,93 @@ const RAISED_FOR: u32 = 20;
 const STARVING: f64 = 0.05;
 /// Urgent threads that want a core for more of their time than this need all that there is.
 const BUSY: f64 = 0.5;
+/// Stand-ins that wait for a core for more than this share of the time that they run are among strangers still.
+const CROWDED: f64 = 0.5;
 
-static BACKGROUND: Mutex<Vec<libc::pid_t>> = Mutex::new(Vec::new());
-static URGENT: Mutex<Vec<libc::pid_t>> = Mutex::new(Vec::new());
+static THREADS: Mutex<Vec<(Rank, libc::pid_t)>> = Mutex::new(Vec::new());
+static STAND_INS: Mutex<Vec<StandIn>> = Mutex::new(Vec::new());
 
-/// Makes the calling thread one of the background.
-pub fn give_way() {
-    let thread = this_thread();
-    BACKGROUND.lock().push(thread);
-    set_policy(thread, libc::SCHED_IDLE);
+/// What a thread's work is to the others'.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rank {
+    /// What the background gives way to.
+    Urgent,
+    Usual,
+    Background,
+    /// It does the background's work while that starves and can't be raised.
+    StandIn,
 }
 
-/// Makes the calling thread one that they give way to.
-pub fn take_precedence() {
-    URGENT.lock().push(this_thread());
+/// The threads that can stand in for one pool of the background. They are started when first needed.
+struct StandIn {
+    start: Box<dyn Fn() -> Result<Handle> + Send>,
+    started: Option<Handle>,
+    in_use: watch::Sender<Option<Handle>>,
+}
+
+/// Gives the calling thread its rank.
+pub fn enter(rank: Rank) {
+    let thread = this_thread();
+    THREADS.lock().push((rank, thread));
+    if rank == Rank::Background {
+        set_policy(thread, libc::SCHED_IDLE);
+    }
 }
 
 /// Forgets the calling thread.
 pub fn leave() {
     let thread = this_thread();
-    [&BACKGROUND, &URGENT].iter().for_each(|threads| threads.lock().retain(|it| *it != thread));
+    THREADS.lock().retain(|(_, it)| *it != thread);
+}
+
+/// Names the runtime that `start` makes, whenever that is to do the work of a pool of the background.
+pub fn stand_in(start: impl Fn() -> Result<Handle> + Send + 'static) -> watch::Receiver<Option<Handle>> {
+    let (in_use, named) = watch::channel(None);
+    STAND_INS.lock().push(StandIn { start: Box::new(start), started: None, in_use });
+    named
 }
 
 /// Starts to watch them, in a worker with so many `threads` for epochs.
 pub fn watch(threads: usize) -> Result<()> {
     std::thread::Builder::new().name("priority".into()).spawn(move || {
-        let (mut judge, mut before) = (Judge::default(), (Duration::ZERO, Duration::ZERO));
+        let (mut judge, mut before) = (Judge::default(), [(Duration::ZERO, Duration::ZERO); 3]);
         loop {
             std::thread::sleep(LOOK_EVERY);
-            let (background, urgent) = (BACKGROUND.lock().clone(), URGENT.lock().clone());
-            let got: Duration = background.iter().filter_map(|&it| Some(times(it)?.0)).sum();
-            let wanted: Duration = urgent.iter().filter_map(|&it| times(it)).map(|(ran, waited)| ran + waited).sum();
+            let now = [Rank::Background, Rank::StandIn, Rank::Urgent].map(total_times);
             let share = |now: Duration, before| now.saturating_sub(before).div_duration_f64(LOOK_EVERY);
-            let starves = share(got, before.0) < STARVING && background.iter().any(|&it| is_runnable(it));
-            let busy = share(wanted, before.1) / threads as f64;
-            before = (got, wanted);
-            let policy = judge.look(starves, busy).map(|up| if up { libc::SCHED_BATCH } else { libc::SCHED_IDLE });
-            if policy.is_some_and(|policy| !background.iter().all(|&it| set_policy(it, policy))) && judge.is_raised() {
-                return tracing::warn!(
-                    "other programs starve the backfills; CAP_SYS_NICE or `ulimit -e 20` would let them compete"
-                );
+            let [(got, _), (stood_in, held_up), (ran, waited)] =
+                [0, 1, 2].map(|it| (share(now[it].0, before[it].0), share(now[it].1, before[it].1)));
+            before = now;
+            let background = ranked(Rank::Background);
+            let starves = got < STARVING && background.iter().any(|&it| is_runnable(it));
+            let would_starve = held_up > STARVING.max(CROWDED * stood_in);
+            if let Some(raises) = judge.look(starves || would_starve, (ran + waited) / threads as f64) {
+                let policy = if raises { libc::SCHED_BATCH } else { libc::SCHED_IDLE };
+                let refused = background.iter().filter(|&&it| !set_policy(it, policy)).count();
+                use_stand_ins(raises && refused == background.len());
             }
         }
     })?;
     Ok(())
+}
+
+fn use_stand_ins(are_needed: bool) {
+    for StandIn { start, started, in_use } in &mut *STAND_INS.lock() {
+        if are_needed && started.is_none() {
+            *started = start().inspect_err(|error| tracing::warn!(%error, "other programs starve the background")).ok();
+        }
+        in_use.send_replace(started.clone().filter(|_| are_needed));
+    }
+}
+
+fn ranked(rank: Rank) -> Vec<libc::pid_t> {
+    THREADS.lock().iter().filter(|(its, _)| *its == rank).map(|(_, thread)| *thread).collect()
+}
+
+/// The [`times`] of all threads of a rank together.
+fn total_times(rank: Rank) -> (Duration, Duration) {
+    let all = ranked(rank).into_iter().filter_map(times);
+    all.fold(Default::default(), |(ran, waited), it| (ran + it.0, waited + it.1))
 }
 
 #[derive(Default)]

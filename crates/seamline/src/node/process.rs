@@ -13,7 +13,7 @@ use seamline_store::Store;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
 
-use super::priority;
+use super::priority::{self, Rank};
 
 /// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
@@ -45,6 +45,10 @@ pub enum Pool {
     Queries,
     /// What is left of those that have proved long, at the priority of the background.
     LongReads,
+    /// The pages of stored rows that queries ask for.
+    Pages,
+    /// Those of large or costly reads, at the priority of the background.
+    LongPages,
     /// The work that a barrier waits for.
     Foreground,
     /// The flushes that a commit waits for, and the merges that keep lookups quick.
@@ -56,17 +60,29 @@ pub enum Pool {
 impl Pool {
     /// Starts the pool. It lasts as long as the process, whose end waits for none of its tasks.
     pub fn start(self, threads: usize) -> Result<&'static Runtime> {
+        self.start_with(
+            threads,
+            match self {
+                Self::Background | Self::LongReads | Self::LongPages => Rank::Background,
+                Self::Foreground | Self::Storing => Rank::Urgent,
+                Self::Peers | Self::Clients | Self::Sources | Self::Queries | Self::Pages => Rank::Usual,
+            },
+        )
+    }
+
+    /// Starts a pool of the background, whose work moves to threads of the usual priority if it starves.
+    pub fn start_movable(self, threads: usize) -> Result<seamline_store::Pool> {
+        let stand_in = priority::stand_in(move || Ok(self.start_with(threads, Rank::StandIn)?.handle().clone()));
+        Ok(seamline_store::Pool::movable(self.start(threads)?.handle().clone(), stand_in))
+    }
+
+    fn start_with(self, threads: usize, rank: Rank) -> Result<&'static Runtime> {
         let mut builder = Builder::new_multi_thread();
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
-        if matches!(self, Self::Foreground | Self::Background) {
+        if matches!(self, Self::Foreground | Self::Background | Self::Pages | Self::LongPages) {
             builder.max_blocking_threads(threads + SPARE_READ_THREADS);
         }
-        match self {
-            Self::Background | Self::LongReads => builder.on_thread_start(priority::give_way),
-            Self::Foreground | Self::Storing => builder.on_thread_start(priority::take_precedence),
-            Self::Peers | Self::Clients | Self::Sources | Self::Queries => &mut builder,
-        }
-        .on_thread_stop(priority::leave);
+        builder.on_thread_start(move || priority::enter(rank)).on_thread_stop(priority::leave);
         Ok(Box::leak(Box::new(builder.build()?)))
     }
 
@@ -77,6 +93,8 @@ impl Pool {
             Self::Sources => "sources",
             Self::Queries => "queries",
             Self::LongReads => "long-reads",
+            Self::Pages => "pages",
+            Self::LongPages => "long-pages",
             Self::Foreground => "foreground",
             Self::Storing => "storing",
             Self::Background => "background",

@@ -1,5 +1,6 @@
 //! `seamline worker`: the dataflow, with the gateways in front of it. It ends with success only once it has left.
 
+use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -37,8 +38,14 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     priority::watch(threads)?;
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
-    let long_reads = Pool::LongReads.start(threads + SPARE_QUERY_THREADS)?;
-    seamline_sql::move_long_reads(long_reads.handle().clone(), process::processor_time);
+    let long_reads = Pool::LongReads.start_movable(threads + SPARE_QUERY_THREADS)?;
+    seamline_sql::move_long_reads(
+        move |task| {
+            let running = long_reads.run(task);
+            Box::pin(async { running.await.unwrap_or_else(|stopped| resume_unwind(stopped.into_panic())) })
+        },
+        process::processor_time,
+    );
     let sources = Pool::Sources.start(threads)?;
     let Footing { ports, doors: [sql, flight, http], admin_password, peer_address, bucket, environment } =
         identity.settle(ports::DEFAULT, peers.handle(), clients.handle())?;
@@ -48,7 +55,11 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     seamline_sql::load_pg_catalog();
     let tuning = Tuning::within(resources.memory, threads);
     // Without partitions there is nothing to give way to, and the owners wait for its scans.
-    let scans = if backfill_only { Pool::Foreground } else { Pool::Background };
+    let scans = if backfill_only {
+        Pool::Foreground.start(threads)?.handle().into()
+    } else {
+        Pool::Background.start_movable(threads)?
+    };
     let vault = Vault::new(&[&environment.secret, &identity.access.password_key()?]).for_store(bucket.clone());
     let store = Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?;
     let host = Host {
@@ -56,7 +67,9 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         compiler: Arc::new(SqlCompiler),
         foreground: Pool::Foreground.start(threads)?.handle().clone(),
         storing: Pool::Storing.start(threads)?.handle().clone(),
-        background: scans.start(threads)?.handle().clone(),
+        background: scans,
+        reading: Pool::Pages.start(threads)?.handle().clone(),
+        long_reading: Pool::LongPages.start_movable(threads)?,
         threads,
         memory_bytes: resources.memory,
         processor_time: process::processor_time,

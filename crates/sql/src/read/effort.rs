@@ -6,7 +6,6 @@
 
 use std::any::Any;
 use std::future::poll_fn;
-use std::panic::resume_unwind;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
@@ -17,8 +16,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt};
 use seamline_core::memory::Account;
-use tokio::runtime::Handle;
-use tokio_util::task::AbortOnDropHandle;
 
 const SHORT: Duration = Duration::from_millis(200);
 
@@ -28,13 +25,14 @@ static LONG_READS: OnceLock<LongReads> = OnceLock::new();
 tokio::task_local!(static CURRENT: Effort);
 
 struct LongReads {
-    pool: Handle,
+    elsewhere: Box<dyn Fn(Task) -> Task + Send + Sync>,
     processor_time: fn() -> Duration,
 }
 
-/// Has all long reads in this process go on in `pool`. `processor_time` is that of the calling thread.
-pub fn move_long_reads(pool: Handle, processor_time: fn() -> Duration) {
-    if LONG_READS.set(LongReads { pool, processor_time }).is_ok() {
+/// Has all long reads in this process go on `elsewhere`, which runs a task on other threads until its future is dropped.
+/// `processor_time` is that of the calling thread.
+pub fn move_long_reads(elsewhere: impl Fn(Task) -> Task + Send + Sync + 'static, processor_time: fn() -> Duration) {
+    if LONG_READS.set(LongReads { elsewhere: Box::new(elsewhere), processor_time }).is_ok() {
         set_join_set_tracer(&Inheritance).expect("the only tracer");
     }
 }
@@ -56,7 +54,7 @@ impl Effort {
     /// Does a part of the read. Dropping the future stops it, wherever it is by then.
     pub async fn run<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> T {
         let mut work = Box::pin(CURRENT.scope(self.clone(), self.account.clone().run(work)));
-        let Some(LongReads { pool, processor_time }) = LONG_READS.get() else { return work.await };
+        let Some(LongReads { elsewhere, processor_time }) = LONG_READS.get() else { return work.await };
         let while_short = poll_fn(|context| {
             if Duration::from_nanos(self.nanoseconds.load(Relaxed)) > SHORT {
                 return Poll::Ready(None);
@@ -67,7 +65,7 @@ impl Effort {
         });
         match while_short.await {
             Some(outcome) => outcome,
-            None => AbortOnDropHandle::new(pool.spawn(work)).await.unwrap_or_else(|it| resume_unwind(it.into_panic())),
+            None => *elsewhere(work.map(|it| Box::new(it) as Anything).boxed()).await.downcast().expect("its outcome"),
         }
     }
 
@@ -82,9 +80,10 @@ impl Effort {
 struct Inheritance;
 
 type Anything = Box<dyn Any + Send>;
+type Task = BoxFuture<'static, Anything>;
 
 impl JoinSetTracer for Inheritance {
-    fn trace_future(&self, task: BoxFuture<'static, Anything>) -> BoxFuture<'static, Anything> {
+    fn trace_future(&self, task: Task) -> Task {
         CURRENT.try_with(Effort::clone).unwrap_or_default().run(task).boxed()
     }
 

@@ -35,7 +35,7 @@ use self::flush::{Checkpoint, Flush};
 pub use self::ingest::{Bulk, RunWriter};
 use self::writer::Objects;
 use crate::trace::run::{Layer, Merge, Run};
-use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone, Store, Trace, joined};
+use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone, Pool, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
@@ -162,10 +162,11 @@ impl State {
         (generation, worker): (Generation, WorkerIndex),
         sizes: Sizes,
         prompt: &Handle,
-        background: &Handle,
+        background: impl Into<Pool>,
     ) -> Self {
+        let background: Pool = background.into();
         let shared = Arc::new(Shared {
-            objects: Objects::new(store, generation, worker, sizes, background),
+            objects: Objects::new(store, generation, worker, sizes, background.home()),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
@@ -176,7 +177,7 @@ impl State {
         tasks.spawn_on(flush::run(shared.clone(), queue), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), prompt);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Unfinished), background);
+        tasks.spawn_on(background.run(compaction::run(shared.clone(), Lane::Unfinished)).map(joined), prompt);
         Self {
             shared,
             backlogs: BTreeMap::new(),

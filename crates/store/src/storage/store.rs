@@ -41,6 +41,8 @@ pub struct Store {
     catalogs: Arc<tokio::sync::Mutex<Catalogs>>,
     lane: Arc<Lane>,
     background_lane: Arc<Lane>,
+    read_lane: Arc<Lane>,
+    long_read_lane: Arc<Lane>,
     /// About the most bytes that one lookup or scan reads at a time.
     fetch_bytes: u64,
 }
@@ -83,7 +85,8 @@ impl Store {
 
     fn assemble(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, fetch_bytes: u64) -> Self {
         let lane_bytes = fetch_bytes.saturating_mul(READERS_AT_ONCE);
-        let [lane, background_lane] = [(); 2].map(|()| {
+        let lanes = [lane_bytes, lane_bytes, fetch_bytes, fetch_bytes];
+        let [lane, background_lane, read_lane, long_read_lane] = lanes.map(|lane_bytes| {
             let fetcher = Arc::new(Fetcher::new(bucket.clone(), disk.clone(), memory.clone(), lane_bytes));
             Arc::new(Lane { reads: Budget::new(lane_bytes), fetcher })
         });
@@ -96,6 +99,8 @@ impl Store {
             catalogs: Arc::default(),
             lane,
             background_lane,
+            read_lane,
+            long_read_lane,
             fetch_bytes,
         }
     }
@@ -115,6 +120,16 @@ impl Store {
     /// hundred, and go on only when their threads get time.
     pub fn in_background(&self) -> Self {
         Self { lane: self.background_lane.clone(), ..self.clone() }
+    }
+
+    /// The same, for clients' reads, which come in any number and so take turns only with each other.
+    pub fn for_reads(&self) -> Self {
+        Self { lane: self.read_lane.clone(), ..self.clone() }
+    }
+
+    /// The same, for long reads. One may keep its thread for any time, and with it the turns of that thread's other tasks.
+    pub fn for_long_reads(&self) -> Self {
+        Self { lane: self.long_read_lane.clone(), ..self.clone() }
     }
 
     /// Keeps the data that one lookup or scan has on their way from the disk or the bucket to about `bytes`, and that
