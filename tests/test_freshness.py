@@ -67,7 +67,6 @@ def test_new_views_that_are_each_affordable_are_not_all_let_in(launch):
     assert lag_s() <= PROMISE_S
 
 
-@known_issue("a backfill evicts what the existing views need from the disk cache", strict=False)
 def test_a_backfill_leaves_the_disk_cache_to_the_existing_views(launch):
     """The live table fits in --cache. A view over a larger table of history must not evict what the epochs look up."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "256MiB", "cache": "192MiB"})

@@ -46,7 +46,8 @@ impl RunWriter {
         }
         let tasks = Vec::from_iter(shards.into_iter().map(|shard| {
             let (shared, (indices, parts)): (_, (Vec<_>, _)) = (self.0.clone(), shard.into_iter().unzip());
-            let writing = async move { shared.objects.write_ranges(&shared.objects.store, parts, Errand::Flush).await };
+            let writing =
+                async move { shared.objects.write_ranges(&shared.objects.store.cold(), parts, Errand::Flush).await };
             (indices, AbortOnDropHandle::new(tokio::spawn(writing)))
         }));
         let mut layers = vec![Vec::<Arc<Run>>::new(); sums.len()];

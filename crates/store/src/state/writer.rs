@@ -109,7 +109,7 @@ impl Objects {
     }
 
     pub fn writer(&self, errand: Errand) -> Writer<'_> {
-        Writer { objects: self, errand, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() }
+        Writer { objects: self, errand, heats: false, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() }
     }
 }
 
@@ -117,6 +117,8 @@ impl Objects {
 pub(super) struct Writer<'a> {
     objects: &'a Objects,
     errand: Errand,
+    /// Whether its objects are hot in the disk cache.
+    heats: bool,
     open: Option<(Hold, Vec<u8>)>,
     lengths: BTreeMap<ObjectName, u64>,
     uploads: JoinSet<Result<()>>,
@@ -128,6 +130,7 @@ type Merging = VecDeque<(usize, usize, AbortOnDropHandle<Result<Option<Segment>>
 impl Writer<'_> {
     /// See [`Objects::write_ranges`]. Pages are found in order, and then merged on all the threads of the caller's pool.
     pub async fn write(&mut self, store: &Store, parts: Vec<(Trace, Range<Key>)>) -> Result<Vec<Option<Run>>> {
+        self.heats |= store.heats;
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
         let (threads, block_bytes) = (Handle::current().metrics().num_workers(), self.objects.sizes.packed_block_bytes);
         for (index, (trace, mut range)) in parts.into_iter().enumerate() {
@@ -209,6 +212,7 @@ impl Writer<'_> {
         }
         let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
         let stored = self.objects.stored.clone();
+        store.disk.heat(self.heats.then_some(name));
         self.uploads.spawn(async move {
             let upload = persevere(|| store.bucket().put(name, bytes.clone()));
             let keep = store.disk.write(name, 0, bytes.clone());

@@ -4,6 +4,9 @@
 //! their [`Extent`], so a file that is stale, changed, truncated or deleted, at any moment, is only a cache miss. For the
 //! same reason nothing is recorded about the files, and a restarted worker uses them at once. They are sparse: a part
 //! that was never fetched reads as zeros, and fails its checksum like any other damage.
+//!
+//! An object is *hot* while epochs use it, and else *cold*. Cold objects have the free room, or an eighth of the cache if that is
+//! more, and beyond it evict only each other. So no backfill or query, however much it reads, makes epochs wait for the bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -22,6 +25,10 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// The sweeps that an unneeded object survives, as reads of the last commits may still want it.
 const SWEEPS_OF_GRACE: u32 = 2;
+/// The sweeps for which an object stays hot: about ten minutes' worth, as each commit has one.
+const SWEEPS_HOT: u64 = 600;
+/// Cold objects may always have one part in this many of the capacity.
+const COLD_PART: u64 = 8;
 /// The most files that are kept open between reads.
 const MAX_OPEN_FILES: usize = 128;
 
@@ -40,6 +47,7 @@ struct Index {
     bytes: u64,
     /// The logical clock of the LRU order.
     uses: u64,
+    sweeps: u64,
 }
 
 #[derive(Default)]
@@ -48,6 +56,9 @@ struct Object {
     /// The ranges that this process has written or found, as the end of each by its start: a hint for prefetching.
     noted: BTreeMap<u64, u64>,
     last_use: u64,
+    /// The last use by an epoch, and the sweep with which it turns cold.
+    last_hot_use: u64,
+    hot_until: u64,
     sweeps_unneeded: u32,
     spared: Spared,
 }
@@ -145,13 +156,21 @@ impl DiskCache {
         self.index.lock().bytes > self.capacity_bytes / 8 * 7
     }
 
+    /// Notes that epochs use these objects, whether or not any of their bytes are here yet.
+    pub fn heat(&self, names: impl IntoIterator<Item = ObjectName>) {
+        let mut index = self.index.lock();
+        names.into_iter().for_each(|name| _ = index.heat(name));
+    }
+
+    /// Keeps an object for epochs that may come to use it.
     pub fn spare(&self, name: ObjectName) -> Spared {
-        self.index.lock().touch(name).spared.clone()
+        self.index.lock().heat(name).spared.clone()
     }
 
     /// Drops the objects that have for a while been neither `needed` nor read, and returns their names.
     pub fn sweep(&self, needed: &BTreeSet<ObjectName>) -> BTreeSet<ObjectName> {
         let (mut unneeded, _closed) = (BTreeSet::new(), std::mem::take(&mut *self.open.lock()));
+        self.index.lock().sweeps += 1;
         for (name, object) in &mut self.index.lock().objects {
             let is_needed = needed.contains(name) || Arc::strong_count(&object.spared) > 1;
             object.sweeps_unneeded = if is_needed { 0 } else { object.sweeps_unneeded + 1 };
@@ -176,7 +195,7 @@ impl DiskCache {
         Some(file)
     }
 
-    /// Counts `bytes` more of an object, and evicts the least recently used ones until all fit.
+    /// Counts `bytes` more of an object, and evicts the least recently used of a class until all fit.
     fn make_room(&self, name: ObjectName, bytes: u64) {
         {
             let mut index = self.index.lock();
@@ -190,7 +209,13 @@ impl DiskCache {
 
     fn victim(&self) -> Option<ObjectName> {
         let index = Some(self.index.lock()).filter(|index| index.bytes > self.capacity_bytes)?;
-        index.objects.iter().min_by_key(|(_, object)| object.last_use).map(|(name, _)| *name)
+        let (hot, cold): (Vec<_>, Vec<_>) =
+            index.objects.iter().filter(|(_, it)| it.bytes > 0).partition(|(_, it)| it.hot_until > index.sweeps);
+        let victim = match cold.iter().map(|(_, it)| it.bytes).sum::<u64>() > self.capacity_bytes / COLD_PART {
+            true => cold.into_iter().min_by_key(|(_, it)| it.last_use),
+            false => hot.into_iter().min_by_key(|(_, it)| it.last_hot_use),
+        };
+        victim.map(|(name, _)| *name)
     }
 
     fn evict(&self, name: ObjectName) {
@@ -212,6 +237,13 @@ impl Index {
         let object = self.objects.entry(name).or_default();
         self.uses += 1;
         (object.last_use, object.sweeps_unneeded) = (self.uses, 0);
+        object
+    }
+
+    fn heat(&mut self, name: ObjectName) -> &mut Object {
+        let hot_until = self.sweeps + SWEEPS_HOT;
+        let object = self.touch(name);
+        (object.last_hot_use, object.hot_until) = (object.last_use, hot_until);
         object
     }
 }
@@ -270,4 +302,38 @@ fn read_together(mut reads: Vec<Read>) -> Vec<Read> {
     }
     reads.iter_mut().for_each(|read| _ = read.fill(ReadWriteFlags::empty()));
     reads
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::Generation;
+
+    use super::*;
+
+    fn name(sequence: u64) -> ObjectName {
+        ObjectName { generation: Generation(1), writer: 0, sequence }
+    }
+
+    /// Adds objects of one byte each, and returns all that the cache then has.
+    fn add(cache: &DiskCache, objects: std::ops::Range<u64>, are_hot: bool) -> Vec<u64> {
+        for name in objects.map(name) {
+            cache.heat(are_hot.then_some(name));
+            cache.make_room(name, 1);
+        }
+        cache.index.lock().objects.keys().map(|name| name.sequence).collect()
+    }
+
+    #[test]
+    fn cold_objects_have_the_free_room_or_an_eighth_until_the_others_cool() {
+        let cache = DiskCache::open(None, 8).unwrap();
+        add(&cache, 0..5, true);
+        assert_eq!(add(&cache, 100..200, false), [0, 1, 2, 3, 4, 197, 198, 199]);
+        assert_eq!(add(&cache, 5..9, true), [2, 3, 4, 5, 6, 7, 8, 199]);
+        assert_eq!(add(&cache, 200..300, false), [2, 3, 4, 5, 6, 7, 8, 299]);
+
+        let all = (0..300).map(name).collect();
+        (0..SWEEPS_HOT).for_each(|_| _ = cache.sweep(&all));
+        cache.heat([name(2)]);
+        assert_eq!(add(&cache, 300..400, false), [2, 393, 394, 395, 396, 397, 398, 399]);
+    }
 }

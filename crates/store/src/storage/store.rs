@@ -43,6 +43,8 @@ pub struct Store {
     background_lane: Arc<Lane>,
     read_lane: Arc<Lane>,
     long_read_lane: Arc<Lane>,
+    /// Whether the objects that it reads and writes become [hot](super::disk).
+    pub(crate) heats: bool,
     /// About the most bytes that one lookup or scan reads at a time.
     fetch_bytes: u64,
 }
@@ -101,6 +103,7 @@ impl Store {
             background_lane,
             read_lane,
             long_read_lane,
+            heats: true,
             fetch_bytes,
         }
     }
@@ -119,17 +122,28 @@ impl Store {
     /// The same, for work that no epoch may wait for. Its fetches take turns only with each other: they come by the
     /// hundred, and go on only when their threads get time.
     pub fn in_background(&self) -> Self {
-        Self { lane: self.background_lane.clone(), ..self.clone() }
+        Self { lane: self.background_lane.clone(), ..self.cold() }
     }
 
     /// The same, for clients' reads, which come in any number and so take turns only with each other.
     pub fn for_reads(&self) -> Self {
-        Self { lane: self.read_lane.clone(), ..self.clone() }
+        Self { lane: self.read_lane.clone(), ..self.cold() }
     }
 
     /// The same, for long reads. One may keep its thread for any time, and with it the turns of that thread's other tasks.
     pub fn for_long_reads(&self) -> Self {
-        Self { lane: self.long_read_lane.clone(), ..self.clone() }
+        Self { lane: self.long_read_lane.clone(), ..self.cold() }
+    }
+
+    /// The same, for objects that are to evict none that epochs use from the disk cache.
+    pub(crate) fn cold(&self) -> Self {
+        Self { heats: false, ..self.clone() }
+    }
+
+    fn heat(&self, extents: impl Iterator<Item = Extent>) {
+        if self.heats {
+            self.disk.heat(extents.map(|extent| extent.object));
+        }
     }
 
     /// Keeps the data that one lookup or scan has on their way from the disk or the bucket to about `bytes`, and that
@@ -281,6 +295,7 @@ impl Store {
 
     async fn read_reserved(&self, addresses: &[Address]) -> Result<Vec<Part>> {
         let (mut parts, mut absent) = (vec![None; addresses.len()], BTreeMap::<_, Vec<_>>::new());
+        self.heat(addresses.iter().map(|address| address.extent));
         let on_disk = self.disk.read(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
         {
             let mut reads = self.reads.lock();
@@ -322,6 +337,7 @@ impl Store {
     /// Fetches segments into the disk cache, but for those whose root that has, and so most likely all of them. The memory
     /// cache gets them only if the disk has no room.
     pub(crate) async fn make_local(&self, segments: &[Stored]) -> Result<()> {
+        self.heat(segments.iter().map(|segment| segment.extent));
         let roots = self.disk.read(&Vec::from_iter(segments.iter().map(|segment| segment.root().extent))).await;
         let mut fetches = Vec::new();
         for (&segment, root) in segments.iter().zip(roots) {

@@ -54,9 +54,10 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
         stored.mark_changed();
     }
     while stored.changed().await.is_ok() {
-        let (arrangements, slices): (Vec<_>, Vec<_>) = claim(&shared, lane).into_iter().unzip();
-        let is_idle = slices.is_empty();
-        if !is_idle {
+        let claimed = claim(&shared, lane);
+        let is_idle = claimed.iter().all(Vec::is_empty);
+        for (claimed, store) in claimed.into_iter().zip([store, &store.cold()]).filter(|(it, _)| !it.is_empty()) {
+            let (arrangements, slices): (Vec<_>, Vec<_>) = claimed.into_iter().unzip();
             let traces = Vec::from_iter(arrangements.iter().zip(&slices).map(|(it, slice)| it.trace(slice.runs())));
             prefetch(store, &traces).await;
             let parts =
@@ -78,31 +79,39 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     Ok(())
 }
 
-/// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on.
-fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Slice)> {
+/// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on: first those that
+/// epochs read, and apart from them those of unfinished views, which are to stay cold in the disk cache.
+fn claim(shared: &Shared, lane: Lane) -> [Vec<(Arc<Arrangement>, Slice)>; 2] {
     let (sizes, unfinished) = (&shared.objects.sizes, shared.unfinished.lock().clone());
     let is_ours =
         |id: &ArrangementId| lane == Lane::Small || unfinished.contains(&id.relation) == (lane == Lane::Unfinished);
     let arrangements = shared.arrangements.lock();
-    let ours = Vec::from_iter(arrangements.iter().filter(|(id, _)| is_ours(id)).map(|(_, it)| it.clone()));
+    let ours = Vec::from_iter(
+        arrangements
+            .iter()
+            .filter(|(id, _)| is_ours(id))
+            .map(|(id, it)| (it.clone(), unfinished.contains(&id.relation))),
+    );
     drop(arrangements);
 
     let (is_small, mut census, mut waiting) = (lane == Lane::Small, Census::default(), Vec::new());
-    ours.iter().filter(|_| is_small).for_each(|arrangement| census.count(&arrangement.runs.lock(), sizes));
-    for arrangement in &ours {
+    ours.iter().filter(|_| is_small).for_each(|(arrangement, _)| census.count(&arrangement.runs.lock(), sizes));
+    for (arrangement, is_unfinished) in &ours {
         let runs = &mut *arrangement.runs.lock();
         policy::begin_merges(runs, is_small, &census, sizes);
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
-        waiting.extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id())));
+        waiting.extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id(), *is_unfinished)));
     }
     waiting.sort_by_key(|(rows_left, ..)| *rows_left);
-    let slices = waiting.into_iter().filter_map(|(_, arrangement, id)| {
-        Some((
-            arrangement.clone(),
-            Slice::claim(&mut arrangement.runs.lock(), &arrangement.layout, id, sizes.slice_bytes)?,
-        ))
+    let slices = waiting.into_iter().filter_map(|(_, arrangement, id, is_unfinished)| {
+        let slice = Slice::claim(&mut arrangement.runs.lock(), &arrangement.layout, id, sizes.slice_bytes)?;
+        Some((is_unfinished, (arrangement.clone(), slice)))
     });
-    slices.take(if is_small { usize::MAX } else { 1 }).collect()
+    let mut claimed = [Vec::new(), Vec::new()];
+    for (is_unfinished, slice) in slices.take(if is_small { usize::MAX } else { 1 }) {
+        claimed[usize::from(is_unfinished)].push(slice);
+    }
+    claimed
 }
 
 /// After partitions have moved, thousands of small runs are not in the cache. A merge would fetch them one by one, for
