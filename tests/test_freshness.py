@@ -323,7 +323,6 @@ class Upserts:
             offset += 1
 
 
-@known_issue("a drain that runs out of time gives partitions to workers whose caches are cold", strict=False)
 def test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch):
     """There is no time to warm all who would gain partitions, but the second homes are warm already."""
     bucket = stack.enter_context(Bucket())
@@ -338,7 +337,6 @@ def test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launc
     load.assert_on_time(since, 30)
 
 
-@known_issue("a worker that can't keep its cache up with the commits is taken for warm, and given partitions", strict=False)
 def test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch):
     """Only the newcomer's path to the bucket is slow. It may stay `joining`."""
     bucket = stack.enter_context(Bucket())

@@ -60,8 +60,17 @@ pub enum ToLeader {
     Status(Ticket),
     /// It wants to hand its partitions over.
     Drain,
-    /// It has done what it can about a [`FromLeader::Warm`].
-    Warmed(Ticket),
+    /// It has the partitions of a [`FromLeader::Warm`] in its cache. It says so again each time that it has kept up.
+    Warmed(Ticket, Warmth),
+}
+
+/// How far a worker's cache of the partitions that it is to gain can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Warmth {
+    /// It has their runs as of the commit of this epoch.
+    AsOf(Epoch),
+    /// No merge can make it cold: it could fetch all their runs anew in a second.
+    Lasting,
 }
 
 /// What a worker finds when it dials a peer, and has the peer dial back.
@@ -121,7 +130,7 @@ pub enum FromLeader {
     Outcome(Ticket, Result<Outcome>),
     /// The answer to a request for the status.
     Status(Ticket, Status),
-    /// These partitions are about to come to it.
+    /// These partitions are about to come to it, and no others.
     Warm(Ticket, Vec<Partition>),
     /// It would get these partitions if their owners failed, so it is to keep them in its cache.
     SecondHome(Vec<Partition>),

@@ -112,6 +112,8 @@ pub(crate) struct LiveGeneration {
     /// Whether the cluster was full then, and what new views are told if one has already waited for room in vain.
     is_full: bool,
     refusal: Option<Error>,
+    /// Whether its barriers pause merges, for a handover.
+    pauses_merges: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     /// The objects that the workers had named by the last proposal.
@@ -144,6 +146,7 @@ impl LiveGeneration {
             congested: false,
             is_full: false,
             refusal: None,
+            pauses_merges: false,
             sources_down: BTreeMap::new(),
             objects_named: 0,
         };
@@ -172,6 +175,17 @@ impl LiveGeneration {
     /// Whether a `FLUSH` waits for the commit in flight.
     pub(crate) fn is_flushing(&self) -> bool {
         self.committing.as_ref().is_some_and(|committing| !committing.contents.flushers.is_empty())
+    }
+
+    /// A pause begins with a commit, whose runs the heirs can then fetch.
+    pub(crate) fn pause_merges(&mut self, are_paused: bool) {
+        if !replace(&mut self.pauses_merges, are_paused) && are_paused {
+            self.cadence.force_commit();
+        }
+    }
+
+    pub(crate) fn next_epoch(&self) -> Epoch {
+        self.cadence.next_epoch()
     }
 
     pub(crate) fn holds_commits(&self) -> bool {
@@ -482,8 +496,18 @@ impl LiveGeneration {
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
-        let barrier =
-            Barrier { epoch, at: now.wall, uptime, commit, intake, congested, definitions, rejoining, allowance };
+        let barrier = Barrier {
+            epoch,
+            at: now.wall,
+            uptime,
+            commit,
+            intake,
+            congested,
+            pauses_merges: self.pauses_merges,
+            definitions,
+            rejoining,
+            allowance,
+        };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }
 }

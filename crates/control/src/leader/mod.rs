@@ -25,7 +25,7 @@ use seamline_core::{Catalog, Commit, Error, Generation, Ownership, RelationId, S
 use crate::builds::Builds;
 use crate::leader::balance::{balance, fail_over, is_balanced, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
-use crate::leader::handover::{DRAIN_PATIENCE, Handover, JOIN_PATIENCE};
+use crate::leader::handover::Handover;
 use crate::leader::roster::Roster;
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
@@ -248,14 +248,27 @@ impl Leader {
         if candidates.is_empty() || !leaving.iter().all(is_draining) {
             return live.close();
         }
-        if !self.handover.is_for(candidates) {
-            let before = &live.terms.ownership;
-            let stays = |partition| candidates.iter().position(|link| *link == live.links[before.owner(partition)]);
-            let after = balance((0..).take(before.partition_count()).map(stays).collect(), candidates.len());
-            let patience = if leaving.is_empty() { JOIN_PATIENCE } else { DRAIN_PATIENCE };
-            self.handover.begin((&live.links, before), (candidates, &after), now + patience, out);
+        let (before, successors) = (&live.terms.ownership, self.handover.among(candidates));
+        let places_among =
+            |links: &[LinkId]| Vec::from_iter(live.links.iter().map(|member| links.iter().position(|it| it == member)));
+        if !self.handover.is_for(&successors) {
+            if successors == live.links && is_balanced(before, successors.len()) {
+                // Those who were warm have gone, and have left the newcomers that were passed over.
+                return self.handover.end();
+            }
+            let places = places_among(&successors);
+            let owners = (0..).take(before.partition_count()).map(|partition| places[before.owner(partition)]);
+            let after = balance(owners.collect(), successors.len());
+            self.handover.begin(now, (&live.links, before), (&successors, &after), out);
         }
-        if self.handover.is_due(now) {
+        if self.settings.second_homes && self.handover.is_late(now) {
+            let survivors = Vec::from_iter(live.links.iter().copied().filter(|link| candidates.contains(link)));
+            if let Some(after) = fail_over(before, &places_among(&survivors)) {
+                self.handover.fall_back(now, (&live.links, before), (&survivors, &after), out);
+            }
+        }
+        self.handover.advance(now, live.next_epoch());
+        if self.handover.is_due() {
             live.close();
         }
     }
@@ -302,8 +315,8 @@ impl Leader {
                 self.change_members(now, &self.roster.candidates(now), out);
             }
             ToLeader::Drain => node.draining = true,
-            ToLeader::Warmed(ticket) => {
-                self.handover.warmed(link, ticket);
+            ToLeader::Warmed(ticket, warmth) => {
+                self.handover.warmed(link, ticket, warmth);
                 self.change_members(now, &self.roster.candidates(now), out);
             }
             // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.
@@ -345,7 +358,7 @@ impl Leader {
     ///
     /// After a handover, caches are warm for an even share for each of the `candidates`. After a failure they are warm
     /// only at the second homes, so nobody else gains partitions, and newcomers wait for a handover.
-    fn assign(&self, now: Duration, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
+    fn assign(&self, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
         let Some(Commit { members, ownership, .. }) = &self.commit else {
             let ownership = balance(vec![None; self.settings.partitions], candidates.len());
             return (candidates, ownership);
@@ -354,13 +367,14 @@ impl Leader {
         let places_among = |links: &[LinkId]| {
             Vec::from_iter(members.iter().map(|member| links.binary_search_by_key(&&member.name, name).ok()))
         };
-        let is_handed_over = self.handover.is_for(&candidates) && self.handover.is_due(now);
-        if self.settings.second_homes && !is_handed_over {
+        let successors = self.handover.outcome(&candidates);
+        if self.settings.second_homes && successors.is_none() {
             let survivors = Vec::from_iter(places_among(&candidates).into_iter().flatten().map(|it| candidates[it]));
             if let Some(ownership) = fail_over(ownership, &places_among(&survivors)) {
                 return (survivors, ownership);
             }
         }
+        let candidates = successors.unwrap_or(candidates);
         let places = places_among(&candidates);
         let owners = (0..).take(ownership.partition_count()).map(|partition| places[ownership.owner(partition)]);
         let ownership = balance(owners.collect(), candidates.len());
@@ -373,7 +387,7 @@ impl Leader {
             self.phase = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
             return;
         }
-        let (links, ownership) = self.assign(now, candidates);
+        let (links, ownership) = self.assign(candidates);
         let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
         self.rebalance_at = (!is_balanced(&ownership, links.len())).then(|| now + self.settings.rebalance_after);
@@ -432,6 +446,7 @@ impl Leader {
                 for (_, asker, command) in take(&mut self.commands) {
                     live.command(asker, command, &self.roster, out);
                 }
+                live.pause_merges(self.handover.pauses_merges());
                 out.extend(live.barrier(now, self.clock.read(now.elapsed, now.wall), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
@@ -485,7 +500,7 @@ impl Leader {
             };
             let row = row(&node.introduction, role, state, share.unwrap_or(0));
             let cuts = cut_off.contains(link).then(|| self.roster.describe_cuts(*link));
-            nodes.push(NodeStatus { error: cuts.or(node.trouble.clone()), ..row });
+            nodes.push(NodeStatus { error: cuts.or(node.trouble.clone()).or(self.handover.describe(*link)), ..row });
         }
         for (node, why) in self.refused.values().filter(|(node, _)| self.roster.find(&node.name).is_none()) {
             let role = if node.role == Role::Standby { "coordinator" } else { "worker" };

@@ -240,7 +240,7 @@ fn a_worker_that_comes_without_the_store_joins_only_once_it_has_it() {
     assert!(story.trace.iter().any(|line| line.starts_with("start aaccbb")), "{:?}", story.trace);
 }
 
-const WARMING: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Warmed(_)));
+const WARMING: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Warmed(..)));
 
 #[test]
 fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {
@@ -256,12 +256,69 @@ fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {
     assert!(story.wait(300).generation > second);
 }
 
+/// Workers that say nothing of their caches but what the story has them say.
+const NONE_WARM_AT_ONCE: fn(&Event) -> bool =
+    |event| matches!(event, Event::Heard(_, ToLeader::Warmed(_, Warmth::Lasting)));
+
+/// Has a worker say that it has fetched the last commit.
+fn keep_up<'a>(story: &'a mut Story, name: &str) -> &'a mut Story {
+    story.say(name, ToLeader::Warmed(story.warming, Warmth::AsOf(story.commit.as_ref().unwrap().epoch)))
+}
+
+fn are_merges_paused(story: &mut Story) -> bool {
+    story.skip().wait(250).trace.iter().any(|line| line.contains("paused"))
+}
+
 #[test]
-fn a_worker_that_never_gets_warm_joins_after_five_minutes() {
+fn a_worker_that_never_gets_warm_never_joins_and_says_why() {
     let mut story = Story::running(true);
-    let first = story.generation;
-    assert_eq!(story.stall(WARMING).connect("c").wait(299_000).generation, first);
-    assert!(story.wait(2_000).generation > first);
+    assert_eq!(starts(story.stall(WARMING).connect("c").wait(1_000_000)), "");
+    assert!(!are_merges_paused(&mut story));
+    let nodes = story.say("a", ToLeader::Status(0)).status.take().unwrap().nodes;
+    assert!(nodes[2].state == "joining" && nodes[2].error.as_ref().is_some_and(|why| why.contains("cache")));
+}
+
+#[test]
+fn an_heir_must_be_warm_again_once_merges_are_paused_and_they_resume_if_it_is_not() {
+    let mut story = Story::running(true);
+    let (first, before) = (story.generation, story.commit.as_ref().unwrap().epoch);
+    keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000), "c");
+    story.say("c", ToLeader::Warmed(story.warming, Warmth::AsOf(before)));
+    assert!(are_merges_paused(story.wait(7_000)));
+    assert!(!are_merges_paused(story.wait(1_000)));
+    assert!(!are_merges_paused(keep_up(&mut story, "c").wait(14_000)), "merges have their turn");
+    assert!(are_merges_paused(story.wait(2_000)) && story.generation == first);
+    assert_eq!(starts(keep_up(&mut story, "c")), "aaccbb");
+    assert!(!are_merges_paused(&mut story));
+}
+
+#[test]
+fn merges_resume_if_the_heir_is_lost() {
+    let mut story = Story::running(true);
+    assert!(are_merges_paused(keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000), "c")));
+    assert!(!are_merges_paused(story.lose("c").wait(100)));
+}
+
+#[test]
+fn a_newcomer_that_stays_cold_keeps_no_other_from_joining() {
+    let mut story = Story::running(true);
+    story.stall(NONE_WARM_AT_ONCE).connect("c").connect("d");
+    (0..100).for_each(|_| _ = keep_up(story.wait(1_000), "c"));
+    assert_eq!(starts(&mut story), "aaccbb");
+}
+
+#[test]
+fn a_drain_that_is_late_warms_the_second_homes_and_goes_to_them() {
+    let mut story = Story::running(true);
+    story.connect("c").wait(1_000).connect("d").wait(1_000).skip().warmed.clear();
+    story.stall(NONE_WARM_AT_ONCE).say("b", ToLeader::Drain).wait(5_000);
+    let even = std::mem::take(&mut story.warmed);
+    assert_eq!(starts(story.wait(4_000)), "");
+    assert!(!story.warmed.is_empty() && story.warmed != even && are_merges_paused(&mut story));
+
+    let mut failed = Story::running(true);
+    failed.connect("c").wait(1_000).connect("d").wait(1_000).skip();
+    assert_eq!(starts(story.wait(1_000)), starts(failed.lose("b").wait(1_000)));
 }
 
 #[test]

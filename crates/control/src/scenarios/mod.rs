@@ -20,7 +20,7 @@ use seamline_core::{
     Addresses, Barrier, BuildProgress, EpochReport, ObjectName, Overrun, PeerAddress, RelationId, SqlState, Upload,
 };
 
-use super::message::{Dials, Need, Progress, Role};
+use super::message::{Dials, Need, Progress, Role, Warmth};
 use super::*;
 
 const NOWHERE: Extent =
@@ -55,6 +55,8 @@ struct Story {
     status: Option<Status>,
     /// Who was told to warm its cache, and with which partitions.
     warmed: Vec<(&'static str, Vec<u16>)>,
+    /// The ticket that they were last told it under.
+    warming: u64,
     /// Those of the last barrier.
     share: f64,
     stops_new_views: bool,
@@ -88,6 +90,7 @@ impl Story {
             trace: Vec::new(),
             status: None,
             warmed: Vec::new(),
+            warming: 0,
             share: 1.0,
             stops_new_views: false,
             intakes: Vec::new(),
@@ -294,7 +297,8 @@ impl Story {
             FromLeader::Status(_, status) => self.status = Some(status),
             FromLeader::Warm(ticket, partitions) => {
                 self.warmed.push((self.names[to[0].0 as usize], partitions));
-                return vec![Event::Heard(to[0], ToLeader::Warmed(ticket))];
+                self.warming = ticket;
+                return vec![Event::Heard(to[0], ToLeader::Warmed(ticket, Warmth::Lasting))];
             }
             FromLeader::Check(peers) => {
                 let me = self.names[to[0].0 as usize];
@@ -317,6 +321,7 @@ impl Story {
 
     fn run_epoch(&mut self, workers: &[LinkId], barrier: &Barrier) -> Vec<Event> {
         let mut line = format!("{}{}", barrier.epoch, if barrier.commit { "!" } else { "" });
+        line += if barrier.pauses_merges { " paused" } else { "" };
         for definition in &barrier.definitions {
             let name = |id: &RelationId| &self.catalog.get(*id).unwrap().name;
             line += &match definition {

@@ -100,6 +100,7 @@ struct Shared {
     unflushed_bytes: AtomicU64,
     /// Touched by each flush and each compaction, as either may make a compaction due.
     stored: watch::Sender<()>,
+    are_merges_paused: watch::Sender<bool>,
 }
 
 struct Arrangement {
@@ -171,6 +172,7 @@ impl State {
             unfinished: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
             stored: watch::Sender::new(()),
+            are_merges_paused: watch::Sender::new(false),
         });
         let (flushes, queue) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
@@ -331,6 +333,11 @@ impl State {
     /// The same, of one relation.
     pub fn unflushed_bytes_of(&self, relation: RelationId) -> u64 {
         self.of(relation).iter().map(|arrangement| bytes(&arrangement.runs.lock().memory)).sum()
+    }
+
+    /// While merges are paused, the stored runs stay as they are, and flushes only add to them.
+    pub fn pause_merges(&mut self, are_paused: bool) {
+        self.shared.are_merges_paused.send_if_modified(|were| std::mem::replace(were, are_paused) != are_paused);
     }
 
     /// Says which views are unfinished.

@@ -18,20 +18,28 @@ pub struct Prefetcher {
     spared: BTreeMap<ObjectName, Spared>,
 }
 
+/// The bytes that one fetch was to have in the cache, and those of them that were not there.
+pub struct Fetched {
+    /// All.
+    pub wanted_bytes: u64,
+    /// Those that came from the bucket.
+    pub cold_bytes: u64,
+}
+
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
         Self { store, spared: BTreeMap::new() }
     }
 
-    /// Fetches what some relations have in `partitions` at a commit, and returns how many bytes of that were not at hand.
+    /// Fetches what some relations have in `partitions` at a commit.
     /// It takes half of the cache at most, and prefers small runs, as they serve the most lookups for their size.
     pub async fn fetch(
         &mut self,
         commit: &Commit,
         partitions: &[Partition],
         is_wanted: impl Fn(RelationId) -> bool,
-    ) -> Result<u64> {
+    ) -> Result<Fetched> {
         let store = &self.store;
         let owners = BTreeSet::from_iter(partitions.iter().map(|&partition| commit.ownership.owner(partition)));
         let manifests =
@@ -64,6 +72,7 @@ impl Prefetcher {
         let fetches =
             Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
         stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
-        Ok(cold.iter().map(|segment| segment.extent.len).sum())
+        let cold_bytes = cold.iter().map(|segment| segment.extent.len).sum();
+        Ok(Fetched { wanted_bytes: store.disk.capacity_bytes / 2 - free_bytes, cold_bytes })
     }
 }
