@@ -79,15 +79,15 @@ Bytes remain a bound on memory alone. *Deletes* `BASE_BYTES_PER_THREAD`, `DOUBLI
 number of views in the epoch, if that is more. It is charged its processor time and its own waits for the store. So the overrun is at most 1.5 s for any number of views whose usual costs are small, and a paused process or a crowded machine is nobody's fault.
 A generation's first intake, whose caches may be cold, charges no waits.
 - Edits, and the searches that follow the epochs for them, share that second. Once it is spent, the workers vote to postpone the rest, and the next commit takes no edits.
-- Pages of reads run on a pool of their own. Only a first page and a read of a few keys stay where they are, and long reads still move to the lowest priority.
+- Pages of reads run on a pool of their own, and those of large or costly reads on another, at the lowest priority. Each has its own turns at the store. Only a first page and a read of a few keys stay where they are, for a few milliseconds.
 
-*Deletes* `TIME_PER_CHANGE`, the shrinking allowance, `BLAMELESS` for time, and `CHEAP_PAGE_WORK`.
+*Deletes* `TIME_PER_CHANGE`, the shrinking allowance, and `BLAMELESS` for time.
 
 **5. The governor reaches zero, and covers all background work.** Scans, catch-ups, shipments and the merges of unfinished views draw on one allowance. The share is zero while load is over 0.8, or staleness is over 4.5 s. Otherwise it follows staleness as now, around a set point
 of 4 s, and starts again from a sixteenth. Backpressure on one table (rule 2) shows as load, and no longer as staleness. Ready views that trail come first, and keep a sixteenth as long as staleness allows.
 - **A view that is behind doesn't scan,** and the oldest such view catches up first. So scanning is progress only for a view that keeps up, and the backlog of one that doesn't is bounded by the 50 s after which it is refused.
   A catch-up that leaves it less behind than the last counts as progress too.
-- **The disk cache has two classes.** An object is *hot* once an epoch has read or written it, and a merge's output is hot if an input was. Other objects have the free room, or an eighth of the cache, and evict only each other.
+- **The disk cache has two classes.** An object is *hot* for 600 commits after an epoch has read or written it, or a merge of a ready relation, or a second home. Other objects have the free room, or an eighth of the cache, and evict only each other.
 
 *Deletes* the floor of `MIN_SHARE` for new views, `SCAN_TIME_PER_CATCH_UP`, `scan_time_owed`, and the step that is kept free (`scanned_turn`).
 
@@ -110,8 +110,9 @@ The readers of a view that a user replaces are built anew on the replacement, an
 **8. Large merges are paced.** Fuel still says how much they may do at the epochs' priority, but they take at most an eighth of the threads' time for it. An arrangement with twice the fan-in in one tier is in *debt*: its merges are not paced, and load counts as 1.
 So the argument in `store/state/fuel.rs` that merges keep up still holds, and no view enters a cluster that looks idle only because it has put its merges off. The evidence for this rule is thin: build it last, and keep it only if the control gains.
 
-**9. Partitions go only to a warm worker.** A worker is warm when a pass of prefetching takes under a second. Then the barriers pause merges, whose output would be cold, and it must be warm once more within 5 s; if not, merges go on and it starts over.
-A newcomer stays `joining` until then, with the reason in `seamline.nodes`. A drain that has run out of time goes to the second homes, as a failure does, and their prefetching has precedence over a handover's. *Deletes* `JOIN_PATIENCE`, and the test of halving in `catch_up`.
+**9. Partitions go only to a warm worker.** A worker is warm when a pass of prefetching takes under a second. Then the barriers pause merges, whose output would be cold, and it must be warm once more within 8 s; if not, merges go on for 16 s, and it starts over.
+One that could fetch all its gain in a second needs no pause.
+A newcomer stays `joining` until then, with the reason in `seamline.nodes`, and after a minute others join without it. A drain that isn't warm after 6 of its 10 s warms the second homes instead, and goes to them, as a failure does. *Deletes* `JOIN_PATIENCE`, and the test of halving in `catch_up`.
 
 In all, eleven named constants go, with five special cases, and about fifteen figures come. So the loop gets no smaller. The gain is that its main figures are times, which follow from the bound.
 

@@ -108,6 +108,7 @@ def test_many_lookups_may_miss_the_disk_cache_at_once(launch):
                 assert cluster.sql(f"SELECT * FROM found{view}") == [(250 * first, 250 * first * 64)]
 
 
+@pytest.mark.timed  # Where other programs fill the machine, long reads are rightly given the usual priority.
 @pytest.mark.parametrize(
     "query",
     [
