@@ -14,8 +14,9 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
+from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, outcome, patiently, recover
 from harness import refused, seamline, seconds_until, until
+from harness.bucket import Bucket
 from harness.following import agree, catch_up
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 
@@ -218,7 +219,6 @@ def assert_goes_through(seconds, cluster, statement):
     assert seconds_until(lambda: cluster.sql(statement), seconds) is not None, f"{statement}: {cluster.states()}"
 
 
-@known_issue("any error of the store but a missing object counts as an outage")
 def test_an_object_that_cannot_be_read_stops_only_what_needs_it(launch):
     """It gives an I/O error, as on a bad sector or for an archived object."""
     cluster = launch(workers=1)
@@ -233,7 +233,52 @@ def test_an_object_that_cannot_be_read_stops_only_what_needs_it(launch):
     assert_goes_through(15, cluster, "INSERT INTO other VALUES (2)")
 
 
-@known_issue("the engine's own rows can't be made again once they are lost", strict=False)
+def answer_reads(bucket, status, is_affected):
+    """Has the bucket answer with `status` to the reads of objects whose paths are affected."""
+
+    def answer(connection, data, is_request):
+        if is_request and data.startswith(b"GET /bucket/cluster/objects/") and is_affected(data.split()[1].decode()):
+            connection.client.sendall(f"HTTP/1.1 {status} No\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".encode())
+            return True
+
+    bucket.drops = answer
+
+
+def with_a_cold_view_in(bucket, launch):
+    """A cluster whose view needs stored rows at the next write to `asked`, and the paths of all objects so far."""
+    cluster, paths = launch(**bucket.flags(), workers=1), set()
+    bucket.delay = lambda method, path: method == "PUT" and paths.add(path)
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)", "CREATE TABLE asked (id int)")
+    insert_secrets(cluster, 0)
+    cluster.sql("CREATE MATERIALIZED VIEW told AS SELECT id, word FROM asked JOIN secrets USING (id)")
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.start()
+    return cluster, {path for path in paths if not path.endswith("/probe")}
+
+
+@pytest.mark.parametrize("status", [403, 500])
+def test_objects_that_a_bucket_refuses_fail_only_their_readers_until_it_relents(stack, launch, status):
+    cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
+    answer_reads(bucket, status, old.__contains__)
+    with refused("58030", "is unreadable"):
+        patiently(cluster.sql, "SELECT max(word) FROM secrets")
+    cluster.sql("CREATE TABLE other (id int)", "INSERT INTO other VALUES (1)")
+    answer_reads(bucket, status, lambda _: False)
+    assert cluster.value("SELECT count(word) FROM secrets") == 3000
+
+
+@pytest.mark.parametrize(("status", "are_all_affected"), [(403, True), (503, False)], ids=["all are denied", "some are throttled"])
+def test_an_outage_of_reads_is_not_taken_for_damage(stack, launch, status, are_all_affected):
+    cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
+    answer_reads(bucket, status, lambda path: are_all_affected or path in old)
+    in_background(cluster.sql, "INSERT INTO asked VALUES (7)")
+    time.sleep(15)
+    answer_reads(bucket, status, lambda _: False)
+    patiently(cluster.sql, "FLUSH")
+    assert cluster.logged("the store failed") and not cluster.logged("is unreadable")
+
+
 def test_a_lost_object_does_not_stop_a_cluster_that_has_a_view_on_now(launch):
     """The built-in clock's row shares an object with the latest rows of a table."""
     cluster = launch(workers=1, barrier_interval="250ms", freshness="30s", commit_every=40)
@@ -246,15 +291,15 @@ def test_a_lost_object_does_not_stop_a_cluster_that_has_a_view_on_now(launch):
     assert_goes_through(25, cluster, "INSERT INTO other VALUES (1, now())")
 
 
-@known_issue("the engine's own rows can't be made again once they are lost")
-def test_a_cluster_that_has_lost_its_first_object_can_still_count(launch):
+@pytest.mark.parametrize("folders", ["objects", "*s"], ids=["one copy", "both copies"])
+def test_a_cluster_that_has_lost_its_first_object_can_still_count(launch, folders):
     """That object has the one row from which an aggregate without GROUP BY starts."""
     cluster = launch(workers=1)
     # With rows elsewhere, the first object can't be a manifest that is still in use.
     cluster.sql("CREATE TABLE t (id int)", "CREATE TABLE other (id int)", "INSERT INTO other VALUES (1)")
     cluster.pass_commits(3)
     cluster.kill()
-    for first in (cluster.folder / "store/objects").glob("*-0-0"):
+    for first in (cluster.folder / "store").glob(f"{folders}/*-0-0"):
         first.unlink()
     cluster.wipe_node_folders()
     cluster.start()
@@ -262,7 +307,6 @@ def test_a_cluster_that_has_lost_its_first_object_can_still_count(launch):
     assert cluster.sql("SELECT * FROM counted") == [(0,)]
 
 
-@known_issue("the engine's own rows can't be made again once they are lost")
 def test_dropping_a_harmed_table_leaves_no_damage_behind(launch, tmp_path):
     """Its stream's offsets shared the lost object."""
     cluster = launch(workers=1)
@@ -306,7 +350,41 @@ def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
         assert any("is damaged" in (error or "") for (error,) in cluster.sql("SELECT error FROM seamline.sources"))
 
 
-@known_issue("a recovery can't go on without each manifest of the last commit", strict=False)
+def test_a_followed_table_without_a_key_that_is_damaged_throughout_can_be_dropped(launch):
+    """All its columns are its key, so manifests have the start of its rows too."""
+    with Upstream() as upstream:
+        cluster = launch(workers=1)
+        upstream.sql("CREATE TABLE t (word text, n int)", "ALTER TABLE t REPLICA IDENTITY FULL")
+        upstream.sql("INSERT INTO t SELECT 'MARKER' || n, n FROM generate_series(1, 3000) n")
+        cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE TABLE other (id int)")
+        catch_up(cluster, upstream)
+        harm_marked_rows(cluster, truncate)
+        upstream.sql("DELETE FROM t WHERE n = 7")
+        until(lambda: "is damaged" in str(patiently(cluster.sql, "SELECT error FROM seamline.sources")), "the table is stopped")
+        patiently(cluster.sql, "DROP TABLE t", "INSERT INTO other VALUES (1)")
+        assert recoveries(cluster) <= 3
+
+
+@pytest.mark.parametrize("harm", [flip_bits, Path.unlink])
+def test_damage_to_all_but_the_rows_loses_nothing_and_stops_no_backup(launch, tmp_path, harm):
+    """Catalogs, manifests and offsets are the small objects here."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)")
+    stream = Stream(cluster, "secrets", pa.schema({"id": pa.int32(), "word": pa.utf8()}))
+    stream.send(1, [(n, os.urandom(50).hex()) for n in range(3000)])
+    stream.acknowledgement()
+    cluster.kill()
+    for path in (cluster.folder / "store/objects").iterdir():
+        if path.stat().st_size < 30_000:
+            harm(path)
+    cluster.wipe_node_folders()
+    cluster.start()
+    assert cluster.value("SELECT count(word) FROM secrets") == 3000
+    assert [row[-1] for row in cluster.sql("SELECT * FROM seamline.source_offsets")] == [1]
+    backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path)
+    assert backup.returncode == 0 and any((tmp_path / "spares").iterdir()), backup.stderr
+
+
 def test_a_damaged_manifest_costs_no_more_than_what_it_lists(launch):
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE harmed (id int PRIMARY KEY)", "INSERT INTO harmed VALUES (1)")
@@ -402,7 +480,6 @@ def test_a_drop_gets_through_on_a_full_store_and_makes_room(small_disk, launch, 
         until(lambda: room() > 10 << 20, "the table's room is free too")
 
 
-@known_issue("only a running generation frees a full store's reserve", strict=False)
 @pytest.mark.parametrize("name", ["worker-1", "coordinator-0"])
 def test_a_drop_gets_through_on_a_full_store_after_a_node_has_restarted(small_disk, launch, name):
     """The disk goes on being filled, so room that is freed before it is needed is lost."""
@@ -424,6 +501,20 @@ def test_a_drop_gets_through_on_a_full_store_after_a_node_has_restarted(small_di
         fill(small_disk)
         time.sleep(0.1)
     assert_goes_through(30, cluster, "DROP TABLE IF EXISTS bulk")
+
+
+def test_a_drop_that_was_too_small_to_help_leaves_room_for_another(small_disk, launch):
+    cluster = launch(store=small_disk, workers=1)
+    cluster.sql("CREATE TABLE small (id int)", "CREATE TABLE bulk (word text)")
+    cluster.sql("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 100000) AS numbers (n)")
+    until((small_disk / "reserve").exists, "room is set aside")
+    # For longer than garbage and old copies of the log take to go, as each makes a little room.
+    for table, seconds in ("small", 13), ("bulk", 3):
+        for _ in range(10 * seconds):
+            fill(small_disk)
+            time.sleep(0.1)
+        assert_goes_through(30, cluster, f"DROP TABLE IF EXISTS {table}")
+        cluster.pass_commits(2)
 
 
 def test_a_backup_to_a_full_disk_ends_with_an_error(small_disk, launch):

@@ -235,7 +235,6 @@ def test_a_standby_that_reaches_no_node_leaves_the_leader_alone(launch):
 
 
 @pytest.mark.timed
-@known_issue("a connection that has died silently is used until it times out")
 def test_commits_resume_soon_after_a_silent_outage_of_the_bucket(stack, launch):
     """The connections that were used during the outage are lost without a word, as when a gateway loses power."""
     bucket = stack.enter_context(Bucket())
@@ -252,7 +251,20 @@ def test_commits_resume_soon_after_a_silent_outage_of_the_bucket(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("a connection that has died silently is used until it times out", strict=False)
+def test_large_writes_resume_soon_after_all_connections_to_the_bucket_are_lost(stack, launch):
+    """As when a NAT forgets them, the idle ones too. New ones work at once."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags())
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100))
+    # Requests that overlap leave many connections in the pools.
+    bucket.delay = lambda *_: time.sleep(0.2)
+    cluster.pass_commits(3)
+    bucket.delay, lost_at = lambda *_: None, time.monotonic()
+    bucket.drops = lambda connection, *_: connection.opened < lost_at
+    assert seconds_until(lambda: cluster.sql(upsert(20_000, "repeat(md5(n::text), 30)")), RESUME_S) is not None
+
+
+@pytest.mark.timed
 def test_commits_resume_soon_after_the_connections_to_etcd_are_lost(stack, launch):
     """As when a NAT forgets them. New ones work at once."""
     relay = stack.enter_context(Relay(stack.enter_context(etcd()).port))
@@ -263,7 +275,6 @@ def test_commits_resume_soon_after_the_connections_to_etcd_are_lost(stack, launc
     assert seconds_until(lambda: cluster.sql(upsert(100)), RESUME_S) is not None
 
 
-@known_issue("timeouts are for whole requests, however well those progress", strict=False)
 def test_a_slow_uplink_to_the_bucket_still_commits(stack, launch):
     """The uplink carries 8 Mbit/s, and one INSERT writes 21 MB."""
     bucket = stack.enter_context(Bucket())
@@ -277,7 +288,6 @@ def test_a_slow_uplink_to_the_bucket_still_commits(stack, launch):
     assert seconds_until(lambda: cluster.sql(insert), 80) is not None, f"it never commits: {cluster.states()}"
 
 
-@known_issue("timeouts are for whole requests, however well those progress", strict=False)
 def test_a_large_write_commits_over_a_narrow_link_to_the_bucket():
     """At 32 Mbit/s, 150 MB should take 40 s."""
     with Bucket() as bucket, Relay(bucket.port) as relay:
@@ -292,7 +302,6 @@ def test_a_large_write_commits_over_a_narrow_link_to_the_bucket():
             writing.result()
 
 
-@known_issue("timeouts are for whole requests, however well those progress", strict=False)
 def test_a_backup_over_a_narrow_link_ends(launch):
     """At 32 Mbit/s, 150 MB should take 40 s."""
     with Bucket() as bucket, Relay(bucket.port) as relay:
@@ -307,3 +316,27 @@ def test_a_backup_over_a_narrow_link_ends(launch):
         until(lambda: backup.poll() is not None or link.carried > 320e6, "it has ended, or sent all twice")
         backup.kill()
         assert backup.wait() == 0, f"{link.carried // 10**6} MB were sent, for 154 MB of rows"
+
+
+def test_a_restore_over_a_narrow_link_ends(stack, launch, tmp_path):
+    """At 8 Mbit/s, 48 MB should take 48 s."""
+    bucket, cluster = stack.enter_context(Bucket()), launch(workers=1, memory="1GiB")
+    cluster.sql("CREATE TABLE t (word text)", "INSERT INTO t SELECT repeat(md5(n::text), 1000) FROM generate_series(1, 1500) AS ns (n)")
+    environment = bucket.flags()["environment"]
+    assert cluster.spawn_node([BINARY, "backup", "--dir", cluster.folder, "--to", "s3://bucket/backups"], "backup", environment).wait() == 0
+    bucket.drops = link = Bandwidth(1_000_000, of_requests=False)
+    restore = cluster.spawn_node([BINARY, "restore", "--from", "s3://bucket/backups", "--dir", tmp_path], "restore", environment)
+    until(lambda: restore.poll() is not None or link.carried > 96e6, "it has ended, or fetched all twice")
+    restore.kill()
+    assert restore.wait() == 0, f"{link.carried // 10**6} MB were fetched, for 48 MB of rows"
+
+
+def test_a_backup_to_a_bucket_that_falls_silent_ends_with_an_error(stack, launch):
+    """It does so in the middle of a large object."""
+    bucket, cluster = stack.enter_context(Bucket()), launch(workers=1)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100_000))
+    is_silent = threading.Event()
+    bucket.drops = lambda _, data, is_request: (len(data) > 30_000 and is_silent.set()) or is_silent.is_set()
+    argv = [BINARY, "backup", "--dir", cluster.folder, "--to", "s3://bucket/backups"]
+    assert cluster.spawn_node(argv, "backup", bucket.flags()["environment"]).wait(90) != 0
+    assert cluster.logged("it doesn't answer")

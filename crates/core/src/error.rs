@@ -78,6 +78,8 @@ impl SqlState {
     pub const CANCELLED: Self = Self::new("57014");
     /// This node can't serve now. Nothing happened, so retry.
     pub const UNAVAILABLE: Self = Self::new("57P03");
+    /// The store refuses to read an object, though it reads others.
+    pub const UNREADABLE: Self = Self::new("58030");
     /// A stored object is not there.
     pub const MISSING: Self = Self::new("58P01");
     /// A transaction has outlived the epoch that it reads.
@@ -125,7 +127,7 @@ pub struct Error {
 impl Error {
     /// Whether stored data is lost, which no retry will mend.
     pub fn is_damage(&self) -> bool {
-        [SqlState::CORRUPT, SqlState::MISSING].contains(&self.state)
+        [SqlState::CORRUPT, SqlState::MISSING, SqlState::UNREADABLE].contains(&self.state)
     }
 }
 

@@ -63,7 +63,7 @@ impl Environment {
         let mirror = Mirror::new(self.log.clone(), bucket.clone());
         let proof = mirror.put_proof(entry.timeline, self.credentials.present().incarnation);
         // The second fails if its log is an old copy of the one that the store mirrors.
-        let mut storing = Box::pin(futures::future::try_join(proof, mirror.check_log()));
+        let mut storing = Box::pin(futures::future::try_join(bucket.drawing_on_reserve(proof), mirror.check_log()));
         loop {
             match timeout(PATIENCE, &mut storing).await {
                 Ok(stored) => break stored.map(drop)?,

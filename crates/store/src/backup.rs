@@ -2,6 +2,7 @@
 //!
 //! ```text
 //!   objects/<name>    as in the store, shared by all backups
+//!   spares/<name>     likewise
 //!   backups/<epoch>   the commit's entry of the log
 //!   origin/store      the fingerprint of the store that they are of
 //! ```
@@ -28,8 +29,8 @@ const ORIGIN: (&str, &str) = ("origin", "store");
 const RESTORING: &str = "restoring";
 /// How many objects, of up to 16 MiB each, are in memory at once.
 const COPIES_AT_ONCE: usize = 16;
-/// How long one object may fail to be read or written. Somebody waits for the answer, and can repeat the command.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// How long one step, such as the copying of one object, may go on failing. Somebody waits for the answer, and can repeat the command.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Some parts of objects, by object.
 type Extents = BTreeMap<ObjectName, BTreeSet<Extent>>;
@@ -48,6 +49,14 @@ pub struct Copied {
 /// Adds the commit of `epoch` and `time` to the backups in `to`. It must be a recent one, and the caller must keep it from
 /// being collected.
 pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) -> Result<Copied> {
+    let (entry, known) = persevere_for(PATIENCE, || prepare(store, epoch, time, to)).await?;
+    let copied = copy(store, entry.commit.as_ref().expect("found by its commit"), to, &known).await?;
+    let name = epoch.0.to_string();
+    persevere_for(PATIENCE, || to.put_file(ENTRIES, &name, encode(&entry).into())).await.map(|()| copied)
+}
+
+/// Checks that `to` can take that commit. Returns its entry, and the extents that `to` is known to have.
+async fn prepare(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) -> Result<(Entry, Extents)> {
     let entry = Mirror::copy_of(store, epoch, time).await?;
     let origin = store.fingerprint().await?;
     if !to.has_file(ORIGIN.0, ORIGIN.1).await? {
@@ -71,8 +80,7 @@ pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket
         // If that backup is damaged, nothing is taken on its word.
         known = extents_of(to, &latest).await.unwrap_or_default();
     }
-    let copied = copy(store, commit, to, &known).await?;
-    to.put_file(ENTRIES, &epoch.0.to_string(), encode(&entry).into()).await.map(|()| copied)
+    Ok((entry, known))
 }
 
 /// The epochs that have a whole backup.
@@ -134,29 +142,27 @@ fn of_another_history() -> Error {
 
 /// Copies the objects of `commit` that `to` lacks. Those that it has must be the same, as they are `known` to be, or prove to be.
 async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> Result<Copied> {
-    let (mut needed, present) = (extents_of(from, commit).await?, &BTreeSet::from_iter(to.list().await?));
+    let survey = || async { futures::try_join!(extents_of(from, commit), from.list_vital(), to.list()) };
+    let (mut needed, vital, present) = persevere_for(PATIENCE, survey).await?;
+    let (vital, present) = (&vital, &BTreeSet::from_iter(present));
     let copied = Copied { needed: needed.len(), ..Copied::default() };
     needed.retain(|object, extents| {
         !present.contains(object) || known.get(object).is_none_or(|it| !it.is_superset(extents))
     });
     let copy_one = |(object, extents): (ObjectName, BTreeSet<Extent>)| async move {
-        let is_sound = |bytes: &[u8]| {
-            extents.iter().all(|Extent { offset, len, checksum, .. }| {
-                bytes.get(*offset as usize..(offset + len) as usize).is_some_and(|it| crc32fast::hash(it) == *checksum)
-            })
-        };
+        let extents = Vec::from_iter(extents);
         if present.contains(&object) {
-            return if is_sound(&persevere_for(PATIENCE, || to.get_whole(object)).await?) {
-                Ok(None)
-            } else {
-                Err(of_another_history())
+            return match persevere_for(PATIENCE, || to.get_whole(object, &extents)).await {
+                Err(error) if error.state == SqlState::CORRUPT => Err(of_another_history()),
+                found => found.map(|_| None),
             };
         }
-        let bytes = persevere_for(PATIENCE, || from.get_whole(object)).await?;
-        if !is_sound(&bytes) {
-            return Err(SqlState::CORRUPT.error(format!("object {object} is damaged")));
-        }
-        persevere_for(PATIENCE, || to.put(object, bytes.clone())).await.map(|()| Some(bytes.len() as u64))
+        let bytes = persevere_for(PATIENCE, || from.get_whole(object, &extents)).await?;
+        let put = || async {
+            let bytes = bytes.clone();
+            if vital.contains(&object) { to.put_vital(object, bytes).await } else { to.put(object, bytes).await }
+        };
+        persevere_for(PATIENCE, put).await.map(|()| Some(bytes.len() as u64))
     };
     let copies = stream::iter(needed).map(copy_one).buffer_unordered(COPIES_AT_ONCE);
     copies

@@ -24,6 +24,7 @@ pub struct Layout {
     order: Vec<SortKey>,
     key_len: usize,
     is_replicated: bool,
+    is_vital: bool,
     added: Option<Arc<AddedColumns>>,
 }
 
@@ -56,7 +57,7 @@ impl Layout {
                 order.push(by);
             }
         }
-        Self { types, order, key_len: key.len(), is_replicated: false, added: None }
+        Self { types, order, key_len: key.len(), is_replicated: false, is_vital: false, added: None }
     }
 
     /// With sums of these types after its other columns: `Int64`, `Decimal128`, or `Binary` for terms.
@@ -90,6 +91,15 @@ impl Layout {
     /// The same rows, of which every worker keeps all. They count as partition 0, whoever owns that.
     pub fn replicated(self) -> Self {
         Self { is_replicated: true, ..self }
+    }
+
+    /// The same rows, which no `DROP` could get rid of if they were damaged. They are stored apart from others, and twice.
+    pub fn vital(self) -> Self {
+        Self { is_vital: true, ..self }
+    }
+
+    pub(crate) fn is_vital(&self) -> bool {
+        self.is_vital
     }
 
     /// Whether every worker keeps all rows.

@@ -20,6 +20,7 @@ pub mod log;
 mod batch;
 mod block;
 mod bucket;
+mod budget;
 mod layout;
 mod order;
 mod packed;

@@ -13,7 +13,7 @@ use seamline_core::expr::Selection;
 use seamline_core::inlet::Batch;
 use seamline_core::source::rejects_of;
 use seamline_core::write::Write;
-use seamline_core::{Changes, Error, RelationId, Result};
+use seamline_core::{Changes, Error, RelationId, Result, SqlState};
 use seamline_sql::Target;
 
 use super::log::Misfit;
@@ -60,6 +60,8 @@ impl<'a> Spool<'a> {
                 self.job.inlet.try_write(write).await
             };
             match tried {
+                // Only a new copy undoes a stop, and the store may yet relent.
+                Err(error) if error.state == SqlState::UNREADABLE => return Err(error),
                 Err(error) if error.is_damage() => return self.blame(write.table(), error).await.map(Some),
                 tried => tried?,
             }

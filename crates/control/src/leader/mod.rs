@@ -194,6 +194,12 @@ impl Leader {
             self.has_reserve = false;
             out.push(Action::FreeReserve);
         }
+        // A drop may also wait for a generation, and neither can the last end nor the next begin without an entry in the log.
+        let mut drops = self.commands.iter().filter(|(.., command)| matches!(command.inner(), Command::Drop { .. }));
+        if self.has_reserve && drops.any(|(since, ..)| now >= *since + LOG_PATIENCE) {
+            self.has_reserve = false;
+            out.push(Action::FreeReserve);
+        }
         let candidates = self.roster.candidates(now);
         self.change_members(now, &candidates, out);
         self.roster.begin_checks(now, out);

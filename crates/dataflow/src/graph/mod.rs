@@ -111,6 +111,10 @@ impl Graph {
         &self.layouts[0]
     }
 
+    fn built_in(types: Vec<DataType>, key: &[usize]) -> Self {
+        Self { layouts: vec![Arc::new(Layout::new(types, key, &[]).vital())], ..Self::of_table(Vec::new(), &[]) }
+    }
+
     fn of_table(types: Vec<DataType>, key: &[usize]) -> Self {
         Self {
             layouts: vec![Arc::new(Layout::new(types, key, &[]))],
@@ -170,10 +174,10 @@ impl Graphs {
             return graph.clone();
         }
         let graph = Arc::new(match id {
-            RelationId::UNIT => Graph::of_table(Vec::new(), &[]),
-            RelationId::CLOCK => Graph::of_table(vec![DataType::Timestamp(TimeUnit::Microsecond, None)], &[]),
+            RelationId::UNIT => Graph::built_in(Vec::new(), &[]),
+            RelationId::CLOCK => Graph::built_in(vec![DataType::Timestamp(TimeUnit::Microsecond, None)], &[]),
             RelationId::OFFSETS => {
-                Graph::of_table(vec![DataType::Int64, DataType::Utf8, DataType::Int64, DataType::Binary], &[0, 1])
+                Graph::built_in(vec![DataType::Int64, DataType::Utf8, DataType::Int64, DataType::Binary], &[0, 1])
             }
             _ => {
                 let relation = catalog.get(id).expect("a relation of this catalog");

@@ -1,7 +1,8 @@
 //! A worker's part in a commit, and how the next generation takes that up.
 //!
 //! Rows, backlogs and scan positions go into one manifest, so they are always of one epoch. Each belongs to a partition,
-//! and goes to whichever worker owns that partition next.
+//! and goes to whichever worker owns that partition next. The two built-in rows follow from the commit's record, so they
+//! are made anew instead, and no damage to them outlasts a generation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use seamline_core::{Commit, Partition, RelationId, Result, SqlState, Upload};
 use seamline_store::persevere;
 use serde::{Deserialize, Serialize};
 
-use super::Dataflow;
+use super::{Dataflow, clock_row};
 use crate::backfill::{Backfill, Progress};
 use crate::graph::{ERRORS, Fingerprint};
 
@@ -44,6 +45,10 @@ impl Dataflow {
             self.follow_catalog(id);
         }
 
+        // Every epoch sets the clock while any view reads it.
+        self.seed(RelationId::CLOCK, clock_row(commit.barrier_at));
+        self.seed(RelationId::UNIT, Vec::new());
+
         let mut inherited = BTreeMap::<_, BTreeSet<_>>::new();
         for &partition in &self.partitions {
             inherited.entry(commit.ownership.owner(partition)).or_default().insert(partition);
@@ -60,7 +65,9 @@ impl Dataflow {
             // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
             let misfits =
                 self.views.iter().filter(|(id, view)| theirs.made_by.get(id).is_some_and(|it| *it != view.made_by));
-            self.state.adopt(&manifest.without(&misfits.map(|(id, _)| *id).collect()), kept, &had);
+            let mut manifest = Arc::unwrap_or_clone(manifest).without(&misfits.map(|(id, _)| *id).collect());
+            manifest.traces.retain(|id, _| ![RelationId::CLOCK, RelationId::UNIT].contains(&id.relation));
+            self.state.adopt(&manifest, kept, &had);
             positions.made_by.extend(theirs.made_by);
             for (flow, progress) in theirs.by_flow {
                 positions

@@ -21,9 +21,9 @@ mod view;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use arrow::array::TimestampMicrosecondArray;
+use arrow::array::{ArrayRef, TimestampMicrosecondArray};
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Constant, Kind, Relation};
@@ -128,7 +128,7 @@ impl Dataflow {
         dataflow.create_arrangements(RelationId::CLOCK);
         match commit {
             Some(commit) => dataflow.resume(&commit).await?,
-            None => dataflow.seed_unit(),
+            None => dataflow.seed(RelationId::UNIT, Vec::new()),
         }
         dataflow.host.spending.retain(|view| dataflow.views.contains_key(&view));
         Ok(dataflow)
@@ -350,11 +350,8 @@ impl Dataflow {
     /// The write that sets the clock, if it is this worker's to make and any view reads it.
     fn tick(&self, barrier: &Barrier) -> Option<Write> {
         let mut flows = self.views.values().flat_map(|view| &view.graph.flows);
-        (self.exchange.me == 0 && flows.any(|flow| flow.inputs.contains(&rows_of(RelationId::CLOCK)))).then(|| {
-            let micros = barrier.at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
-            let rows = ipc::batch_of(vec![Arc::new(TimestampMicrosecondArray::from(vec![micros]))], 1);
-            Write::Put(Put::new(RelationId::CLOCK, rows))
-        })
+        (self.exchange.me == 0 && flows.any(|flow| flow.inputs.contains(&rows_of(RelationId::CLOCK))))
+            .then(|| Write::Put(Put::new(RelationId::CLOCK, ipc::batch_of(clock_row(barrier.at), 1))))
     }
 
     /// Has the state keep what subscribers may ask for, at the end of an epoch that is to be committed.
@@ -396,17 +393,21 @@ impl Dataflow {
         self.state.keep_backlogs(&after);
     }
 
-    fn seed_unit(&mut self) {
-        let (unit, ownership) = (self.graphs.get(&self.catalog, RelationId::UNIT), &self.exchange.ownership);
-        let row = Sorted::new(
-            unit.layout(),
-            &Changes { columns: Vec::new(), weights: vec![1].into() },
-            ownership.partition_count(),
-        );
+    /// Gives a built-in table, which must be empty and have no backlog yet, its one row.
+    fn seed(&mut self, table: RelationId, columns: Vec<ArrayRef>) {
+        let (graph, ownership) = (self.graphs.get(&self.catalog, table), &self.exchange.ownership);
+        let row = Changes { columns, weights: vec![1].into() };
+        let row = Sorted::new(graph.layout(), &row, ownership.partition_count());
         if ownership.owner(row.partitions()[0]) == self.exchange.me {
-            self.state.append(rows_of(RelationId::UNIT), Epoch::default(), Block::pack(&row));
+            self.state.append(rows_of(table), Epoch::default(), Block::pack(&row));
         }
     }
+}
+
+/// The columns of the one row of [`RelationId::CLOCK`], at the time of a barrier.
+fn clock_row(at: SystemTime) -> Vec<ArrayRef> {
+    let micros = at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
+    vec![Arc::new(TimestampMicrosecondArray::from(vec![micros]))]
 }
 
 /// The worker that runs the scans that `worker` is not to run itself.

@@ -232,7 +232,7 @@ impl Cluster {
             catalog: Catalogs::default().write(&Bucket::new(self.objects.clone()), name, &catalog).await.unwrap(),
             ownership: self.ownership.clone(),
             members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
-            barrier_at: SystemTime::UNIX_EPOCH,
+            barrier_at: SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * epoch.0 as u32,
             uptime: Default::default(),
             confirmed_time: SystemTime::UNIX_EPOCH,
             scanned: BTreeMap::new(),

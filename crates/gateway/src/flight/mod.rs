@@ -222,7 +222,7 @@ fn status_of(error: Error) -> Status {
         SqlState::FENCED => Code::Aborted,
         SqlState::UNAUTHENTICATED => Code::Unauthenticated,
         SqlState::FORBIDDEN => Code::PermissionDenied,
-        SqlState::INTERNAL | SqlState::CORRUPT | SqlState::MISSING => Code::Internal,
+        SqlState::INTERNAL | SqlState::CORRUPT | SqlState::MISSING | SqlState::UNREADABLE => Code::Internal,
         _ => Code::InvalidArgument,
     };
     Status::new(code, error.message)

@@ -12,7 +12,7 @@ use seamline_store::Catalogs;
 use seamline_store::log::{Entry, Mirror};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
@@ -54,7 +54,7 @@ impl Coordinator {
             () = self.record(entry, catalogs, records, &events, &published) => {}
             () = self.environment.succession(&self.me, SUCCESSION_POLL) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
-            never = self.keep_reserve(&events) => match never {},
+            never = self.keep_reserve(&events, published.subscribe()) => match never {},
             never = self.trim_mirror(timeline) => match never {},
             never = self.keep_pulse(timeline) => match never {},
             never = self.welcome(timeline, &events) => match never {},
@@ -175,10 +175,15 @@ impl Coordinator {
         }
     }
 
-    async fn keep_reserve(&self, events: &mpsc::Sender<Input>) -> Infallible {
-        while let Some(has_reserve) = self.bucket.keep_reserve() {
+    async fn keep_reserve(
+        &self,
+        events: &mpsc::Sender<Input>,
+        mut published: watch::Receiver<Option<Arc<Published>>>,
+    ) -> Infallible {
+        let mut has_committed = false;
+        while let Some(has_reserve) = self.bucket.keep_reserve(has_committed) {
             let _ = events.send((Event::Reserve(has_reserve), None)).await;
-            sleep(RESERVE_EVERY).await;
+            has_committed = timeout(RESERVE_EVERY, published.changed()).await.is_ok();
         }
         std::future::pending().await
     }

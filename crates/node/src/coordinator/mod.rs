@@ -12,7 +12,7 @@ use seamline_control::Settings;
 use seamline_control::message::{Introduction, Role};
 use seamline_core::{Addresses, ClusterId, Error, Generation, Result, SqlState, Timeline};
 use seamline_store::log::{Entry, Incumbent, Mirror};
-use seamline_store::{Bucket, Catalogs};
+use seamline_store::{Bucket, Catalogs, persevere};
 use tokio::time::sleep;
 
 use crate::Environment;
@@ -63,6 +63,10 @@ impl Coordinator {
                     vacancy = self.stand_by(has_led) => vacancy?,
                     never = self.turn_away() => match never {},
                 };
+                // A leader that is only stuck for lack of room can take a drop itself, and then needs the reserve.
+                if self.bucket.may_need_reserve() && !self.has_live_rival(vacancy.as_ref()).await {
+                    return self.bucket.drawing_on_reserve(persevere(|| self.claim(vacancy.clone()))).await;
+                }
                 self.claim(vacancy).await
             };
             match claim.await {
@@ -95,6 +99,16 @@ impl Coordinator {
             }
         }
         Err(unavailable("no worker answers"))
+    }
+
+    /// Whether another coordinator has written the `last` entry, and still answers a dial.
+    async fn has_live_rival(&self, last: Option<&Entry>) -> bool {
+        match last.filter(|last| last.leader != self.me) {
+            Some(Entry { leader, timeline, .. }) => {
+                self.environment.dial(&leader.address, Purpose::Follow(*timeline, self.introduction())).await.is_ok()
+            }
+            None => false,
+        }
     }
 
     fn introduction(&self) -> Introduction {

@@ -44,6 +44,7 @@ impl ObjectStore for Objects {
             world.astray.lock().remove(&path);
             let bytes = Bytes::from(payload.clone());
             match name(&path) {
+                Some(_) if path.as_ref().starts_with("spares/") => {}
                 Some(object) => world.audit().object_put(object, &bytes),
                 None => world.audit().file_put(actor, bytes),
             }
@@ -111,9 +112,10 @@ impl ObjectStore for Objects {
     }
 }
 
-/// The object at `path`, unless that is a probe or a copy of a log entry.
+/// The object that is at `path`, or whose spare is; unless that is a probe or a copy of a log entry.
 fn name(path: &Path) -> Option<ObjectName> {
-    Some(path.as_ref().strip_prefix("objects/")?.parse().expect("an object's name"))
+    let name = ["objects/", "spares/"].iter().find_map(|folder| path.as_ref().strip_prefix(folder))?;
+    Some(name.parse().expect("an object's name"))
 }
 
 /// The number of the log entry whose copy is at `path`, if one is.

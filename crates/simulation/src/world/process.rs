@@ -61,7 +61,8 @@ impl Process {
     }
 
     pub fn bucket(&self) -> Bucket {
-        Bucket::new(Arc::new(super::bucket::Objects(self.node)))
+        let objects = Arc::new(super::bucket::Objects(self.node));
+        Bucket::over_network(objects.clone(), objects)
     }
 
     pub fn environment(&self, hooks: Hooks) -> Environment {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::client::legacy::connect::HttpConnector;
+use parking_lot::Mutex;
 use prost::Message;
 use rustls::ClientConfig;
 use seamline_core::{Result, SqlState};
@@ -22,9 +23,31 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Etcd {
     key: Vec<u8>,
-    members: Vec<Channel>,
+    members: Vec<Member>,
     /// The member that answered last.
     preferred: AtomicUsize,
+}
+
+/// One of etcd's servers.
+struct Member {
+    endpoint: Endpoint,
+    tls: Option<ClientConfig>,
+    /// Made when it is first needed, and forgotten when a call on it goes unanswered: it may have died silently.
+    channel: Mutex<Option<Channel>>,
+}
+
+impl Member {
+    fn channel(&self) -> Channel {
+        let connect = || {
+            let Some(tls) = &self.tls else { return self.endpoint.connect_lazy() };
+            let mut tcp = HttpConnector::new();
+            tcp.enforce_http(false);
+            tcp.set_nodelay(true);
+            let https = HttpsConnectorBuilder::new().with_tls_config(tls.clone()).https_only().enable_http2();
+            self.endpoint.connect_with_connector_lazy(https.wrap_connector(tcp))
+        };
+        self.channel.lock().get_or_insert_with(connect).clone()
+    }
 }
 
 impl Etcd {
@@ -38,13 +61,7 @@ impl Etcd {
             })?;
             // Pings end a connection whose other end has vanished, which TCP would take minutes to do.
             let endpoint = endpoint.http2_keep_alive_interval(5 * TIMEOUT).keep_alive_timeout(TIMEOUT);
-            let endpoint = endpoint.connect_timeout(TIMEOUT);
-            let Some(tls) = tls else { return Ok(endpoint.connect_lazy()) };
-            let mut tcp = HttpConnector::new();
-            tcp.enforce_http(false);
-            tcp.set_nodelay(true);
-            let https = HttpsConnectorBuilder::new().with_tls_config(tls.clone()).https_only().enable_http2();
-            Ok(endpoint.connect_with_connector_lazy(https.wrap_connector(tcp)))
+            Ok(Member { endpoint: endpoint.connect_timeout(TIMEOUT), tls: tls.cloned(), channel: Mutex::default() })
         };
         Ok(Self {
             key: format!("/{}/commit", prefix.trim_matches('/')).into_bytes(),
@@ -60,14 +77,17 @@ impl Etcd {
         ask: Q,
     ) -> Result<A> {
         let member = self.preferred.load(Ordering::Relaxed);
-        let mut client = tonic::client::Grpc::new(self.members[member].clone());
+        let mut client = tonic::client::Grpc::new(self.members[member].channel());
         let call = async {
             client.ready().await.map_err(unavailable)?;
             let (path, codec) = (PathAndQuery::from_static(path), tonic_prost::ProstCodec::default());
             let answer = client.unary(tonic::Request::new(ask), path, codec).await;
             answer.map(tonic::Response::into_inner).map_err(|status| unavailable(format!("etcd: {}", status.message())))
         };
-        let answer = tokio::time::timeout(TIMEOUT, call).await.unwrap_or_else(|_| Err(unavailable("etcd is silent")));
+        let answer = tokio::time::timeout(TIMEOUT, call).await.unwrap_or_else(|_| {
+            self.members[member].channel.lock().take();
+            Err(unavailable("etcd is silent"))
+        });
         if answer.is_err() {
             self.preferred.store((member + 1) % self.members.len(), Ordering::Relaxed);
         }

@@ -82,8 +82,9 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     let (manifest, unheld) = written.manifest(&checkpoint);
     let (extent, documents) = manifests.write(&manifest, || objects.next_name());
     let all = documents.iter().map(|(name, bytes)| (**name, bytes.clone())).chain(checkpoint.chapters);
-    let put =
-        async |(name, bytes): (ObjectName, Bytes)| persevere(|| objects.store.bucket().put(name, bytes.clone())).await;
+    let put = async |(name, bytes): (ObjectName, Bytes)| {
+        persevere(|| objects.store.bucket().put_vital(name, bytes.clone())).await
+    };
     let (mut stored, uploads): (Vec<_>, Vec<_>) = all.map(|document| (document.0, put(document))).unzip();
     try_join(writer.finish(), try_join_all(uploads)).await?;
     written.install(shared);

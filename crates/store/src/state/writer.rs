@@ -1,5 +1,5 @@
 //! Writes runs. Many small ones share an object and a large one spans several, so the number of objects follows the
-//! bytes written and not the number of arrangements.
+//! bytes written and not the number of arrangements. Only [vital](crate::Layout::vital) runs are kept apart from the others.
 //!
 //! All workers get the same shares of the same changes, so their merges fall due in the same second. Lest they fill the
 //! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker.
@@ -109,7 +109,14 @@ impl Objects {
     }
 
     pub fn writer(&self, errand: Errand) -> Writer<'_> {
-        Writer { objects: self, errand, heats: false, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() }
+        Writer {
+            objects: self,
+            errand,
+            heats: false,
+            open: Default::default(),
+            lengths: BTreeMap::new(),
+            uploads: JoinSet::new(),
+        }
     }
 }
 
@@ -119,13 +126,14 @@ pub(super) struct Writer<'a> {
     errand: Errand,
     /// Whether its objects are hot in the disk cache.
     heats: bool,
-    open: Option<(Hold, Vec<u8>)>,
+    /// The objects being filled: one for ordinary runs, and one for vital ones.
+    open: [Option<(Hold, Vec<u8>)>; 2],
     lengths: BTreeMap<ObjectName, u64>,
     uploads: JoinSet<Result<()>>,
 }
 
-/// Pages being merged, in order, each with the index of its run and its size in bytes.
-type Merging = VecDeque<(usize, usize, AbortOnDropHandle<Result<Option<Segment>>>)>;
+/// Pages being merged, in order, each with the index of its run, its size in bytes, and whether it is vital.
+type Merging = VecDeque<(usize, usize, bool, AbortOnDropHandle<Result<Option<Segment>>>)>;
 
 impl Writer<'_> {
     /// See [`Objects::write_ranges`]. Pages are found in order, and then merged on all the threads of the caller's pool.
@@ -134,12 +142,12 @@ impl Writer<'_> {
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
         let (threads, block_bytes) = (Handle::current().metrics().num_workers(), self.objects.sizes.packed_block_bytes);
         for (index, (trace, mut range)) in parts.into_iter().enumerate() {
-            let segment_rows = trace.rows_in(self.objects.sizes.block_bytes);
+            let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
             let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
             if let Some(block) = lone {
                 let segment = Segment::of_block(&trace.layout, block.clone());
-                segment.into_iter().for_each(|segment| self.append(segment, &mut runs[index]));
-                self.close_object_if_full().await?;
+                segment.into_iter().for_each(|segment| self.append(segment, &mut runs[index], is_vital));
+                self.close_object_if_full(is_vital).await?;
                 continue;
             }
             while !range.is_empty() {
@@ -150,7 +158,7 @@ impl Writer<'_> {
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
-                merging.push_back((index, bytes, AbortOnDropHandle::new(tokio::spawn(merge))));
+                merging.push_back((index, bytes, is_vital, AbortOnDropHandle::new(tokio::spawn(merge))));
                 // A page of one row may be far larger than a segment should be. Packing it takes several times as much
                 // again, so the next is not even read meanwhile.
                 let (most, segment_bytes) = (3 * threads, self.objects.sizes.block_bytes);
@@ -176,25 +184,28 @@ impl Writer<'_> {
 
     /// Waits until all that it has written is durable.
     pub async fn finish(mut self) -> Result<()> {
-        self.close_object().await?;
+        self.close_object(false).await?;
+        self.close_object(true).await?;
         self.wait_for_uploads(0).await
     }
 
     async fn append_next(&mut self, merging: &mut Merging, runs: &mut [Run]) -> Result<()> {
-        let (index, _, merged) = merging.pop_front().expect("a page being merged");
+        let (index, _, is_vital, merged) = merging.pop_front().expect("a page being merged");
         if let Some(merged) = joined(merged.await)? {
-            self.append(merged, &mut runs[index]);
+            self.append(merged, &mut runs[index], is_vital);
         }
-        self.close_object_if_full().await
+        self.close_object_if_full(is_vital).await
     }
 
-    async fn close_object_if_full(&mut self) -> Result<()> {
-        let is_full = self.open.as_ref().is_some_and(|(_, bytes)| bytes.len() >= self.objects.sizes.object_bytes);
-        if is_full { self.close_object().await } else { Ok(()) }
+    async fn close_object_if_full(&mut self, is_vital: bool) -> Result<()> {
+        let open = self.open[usize::from(is_vital)].as_ref();
+        let is_full = open.is_some_and(|(_, bytes)| bytes.len() >= self.objects.sizes.object_bytes);
+        if is_full { self.close_object(is_vital).await } else { Ok(()) }
     }
 
-    fn append(&mut self, segment: Segment, run: &mut Run) {
-        let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
+    fn append(&mut self, segment: Segment, run: &mut Run, is_vital: bool) {
+        let open = &mut self.open[usize::from(is_vital)];
+        let (object, bytes) = open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
         let (stored, parts) = segment.append_to(**object, bytes);
         parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
         self.lengths.insert(**object, bytes.len() as u64);
@@ -204,8 +215,8 @@ impl Writer<'_> {
         }
     }
 
-    async fn close_object(&mut self) -> Result<()> {
-        let Some((name, bytes)) = self.open.take() else { return Ok(()) };
+    async fn close_object(&mut self, is_vital: bool) -> Result<()> {
+        let Some((name, bytes)) = self.open[usize::from(is_vital)].take() else { return Ok(()) };
         if self.errand != Errand::Flush {
             self.wait_for_uploads(0).await?;
             let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
@@ -214,7 +225,10 @@ impl Writer<'_> {
         let stored = self.objects.stored.clone();
         store.disk.heat(self.heats.then_some(name));
         self.uploads.spawn(async move {
-            let upload = persevere(|| store.bucket().put(name, bytes.clone()));
+            let upload = persevere(|| async {
+                let (bucket, bytes) = (store.bucket(), bytes.clone());
+                if is_vital { bucket.put_vital(name, bytes).await } else { bucket.put(name, bytes).await }
+            });
             let keep = store.disk.write(name, 0, bytes.clone());
             futures::join!(upload, keep).0.map(|()| stored.lock().push(name))
         });

@@ -18,8 +18,8 @@ use seamline_core::{Extent, ObjectName, Result};
 use tokio::sync::Semaphore;
 
 use crate::Bucket;
+use crate::budget::{Budget, detached};
 use crate::segment::{Part, Stored};
-use crate::storage::budget::{Budget, detached};
 use crate::storage::disk::DiskCache;
 use crate::storage::memory::MemoryCache;
 use crate::trace::run::FETCHES_AT_ONCE;

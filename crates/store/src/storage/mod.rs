@@ -6,6 +6,5 @@ pub mod disk;
 pub mod prefetcher;
 pub mod store;
 
-mod budget;
 mod fetcher;
 mod memory;

@@ -11,8 +11,8 @@ use seamline_core::cluster::CacheStats;
 use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 
+use crate::budget::{Budget, detached};
 use crate::segment::{Address, Part, Stored};
-use crate::storage::budget::{Budget, detached};
 use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::MemoryCache;

@@ -7,8 +7,8 @@
 //! Nor must a commit that changes one view cost what all views do. If few arrangements have changed since the last whole
 //! manifest, only those are written, with a pointer to it.
 //!
-//! A manifest has an object of its own. In that of its commit's rows it would save a request, but losing those rows would
-//! then lose the way to all others.
+//! A manifest has an object of its own, with a spare. In that of its commit's rows it would save a request, but losing those
+//! rows would then lose the way to all others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -127,16 +127,13 @@ impl ManifestWriter {
 
 impl Manifest {
     /// The same without any state of these relations.
-    pub fn without(self: Arc<Self>, relations: &BTreeSet<RelationId>) -> Arc<Self> {
-        if relations.is_empty() {
-            return self;
-        }
-        let (mut rest, stays) = (Arc::unwrap_or_clone(self), |id: &ArrangementId| !relations.contains(&id.relation));
-        rest.traces.retain(|id, _| stays(id));
-        rest.backlogs.retain(|id, _| stays(id));
-        rest.histories.retain(|id, _| stays(id));
-        rest.merges.retain(|(id, _)| stays(id));
-        Arc::new(rest)
+    pub fn without(mut self, relations: &BTreeSet<RelationId>) -> Self {
+        let stays = |id: &ArrangementId| !relations.contains(&id.relation);
+        self.traces.retain(|id, _| stays(id));
+        self.backlogs.retain(|id, _| stays(id));
+        self.histories.retain(|id, _| stays(id));
+        self.merges.retain(|(id, _)| stays(id));
+        self
     }
 
     /// That of a [`Chapter`](crate::Chapter), as it is to be stored. Its runs must be stored already.

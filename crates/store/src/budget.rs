@@ -1,4 +1,4 @@
-//! A bound on the bytes that all reads together have in flight, so that many readers at once stay within `--memory`.
+//! A bound on the bytes that many requests together have in flight, so that they stay within `--memory` and don't swamp a link.
 
 use std::task::Poll;
 
@@ -9,7 +9,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::joined;
 
-/// A number of bytes that readers reserve parts of, first come, first served.
+/// A number of bytes that requests reserve parts of, first come, first served.
+#[derive(Debug)]
 pub(crate) struct Budget {
     permits: Semaphore,
     capacity_bytes: u64,

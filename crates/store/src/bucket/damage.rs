@@ -1,0 +1,261 @@
+//! Verified reads, and how they tell damage from an outage.
+//!
+//! An outage is waited out. Damage is an error for whatever needs the object, and has views built anew. So:
+//!
+//! > A read reports damage only if the store has *answered*, time and again, in a way that singles the object out, and the
+//! > object has no sound spare. Silence, broken connections and throttling are never damage.
+
+use std::collections::BTreeMap;
+use std::error::Error as StdError;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{GetOptions, GetResultPayload, RetryError};
+use parking_lot::Mutex;
+use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
+use tokio::time::{Instant, sleep};
+
+use super::hedge::{Attempt, Direction};
+use super::{Bucket, FORMAT, OBJECTS, PROBE, SPARES, unavailable};
+
+/// How many reads must be wrong in the same way. A small block can be garbled alike a few times by chance.
+const READS_TO_SHOW_DAMAGE: usize = 6;
+/// For how long, and how often at least, the store must refuse to read an object while it reads another.
+const REFUSED_FOR: Duration = Duration::from_secs(5);
+const MIN_REFUSALS: usize = 3;
+/// The pause between two such reads.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// For this long after an object was last found unreadable, one more refusal is proof enough.
+const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+
+/// The files that have been found unreadable, and when they last were.
+#[derive(Debug, Default)]
+pub(super) struct Unreadable(Mutex<BTreeMap<Path, Instant>>);
+
+impl Unreadable {
+    fn contains(&self, path: &Path) -> bool {
+        self.0.lock().get(path).is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
+    }
+
+    fn insert(&self, path: Path) {
+        let mut files = self.0.lock();
+        files.retain(|_, at| at.elapsed() < REMEMBERED_FOR);
+        files.insert(path, Instant::now());
+    }
+}
+
+impl Bucket {
+    /// Reads part of an object, and verifies it.
+    pub async fn get(&self, extent: Extent) -> Result<Bytes> {
+        or_spare(|folder| self.get_from(folder, extent)).await.map_err(|error| self.noted(error))
+    }
+
+    /// The same for some extents of one object, in order, by one request. Any that it doesn't bring whole is got alone.
+    pub(crate) async fn get_together(&self, extents: &[Extent]) -> Result<Vec<Result<Bytes>>> {
+        let (first, end) = (extents[0], extents.iter().map(|it| range_of(it).end).max().unwrap_or(0));
+        if extents.len() == 1 {
+            return Ok(vec![self.get(first).await]);
+        }
+        let all = self.download(&path(OBJECTS, first.object), Some(first.offset..end), end - first.offset).await;
+        let (all, mut parts) = (all.unwrap_or_default(), Vec::new());
+        for &extent in extents {
+            let part = all.get((extent.offset - first.offset) as usize..).and_then(|it| it.get(..extent.len as usize));
+            parts.push(match part.filter(|part| crc32fast::hash(part) == extent.checksum) {
+                Some(part) => Ok(all.slice_ref(part)),
+                None => match self.get(extent).await {
+                    Err(error) if [SqlState::UNAVAILABLE, SqlState::MISSING].contains(&error.state) => {
+                        return Err(error);
+                    }
+                    part => part,
+                },
+            });
+        }
+        Ok(parts)
+    }
+
+    /// The whole of an object, of which these `extents` are verified.
+    pub(crate) async fn get_whole(&self, object: ObjectName, extents: &[Extent]) -> Result<Bytes> {
+        let end = extents.iter().map(|it| range_of(it).end).max().unwrap_or(0);
+        let get_from = |folder| async move {
+            let path = path(folder, object);
+            let bytes = match self.download(&path, None, end).await {
+                Ok(bytes) => bytes,
+                Err(error) => {
+                    return Err(self.diagnose(&path, Extent { len: 0, offset: 0, ..extents[0] }, error).await);
+                }
+            };
+            let is_sound = |extent: &Extent| {
+                let Range { start, end } = range_of(extent);
+                bytes.get(start as usize..end as usize).is_some_and(|it| crc32fast::hash(it) == extent.checksum)
+            };
+            match extents.iter().find(|extent| !is_sound(extent)) {
+                Some(&extent) => Err(damaged(extent)),
+                None => Ok(bytes),
+            }
+        };
+        or_spare(get_from).await
+    }
+
+    /// Reads a `range` of a file, or else all of it, which comes to about so many `bytes`.
+    pub(super) async fn download(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+        bytes: u64,
+    ) -> object_store::Result<Bytes> {
+        let get = |attempt: Attempt| {
+            let options = GetOptions::new().with_range(range.clone());
+            async move {
+                let answer = attempt.objects.get_opts(path, options).await?;
+                if matches!(answer.payload, GetResultPayload::File(..)) {
+                    return answer.bytes().await;
+                }
+                let mut all = Vec::with_capacity(bytes as usize);
+                let mut chunks = answer.into_stream();
+                while let Some(chunk) = chunks.try_next().await? {
+                    attempt.progressed();
+                    all.extend_from_slice(&chunk);
+                }
+                Ok(all.into())
+            }
+        };
+        self.hedged(Direction::Download, bytes, get).await
+    }
+
+    async fn get_from(&self, folder: &str, extent: Extent) -> Result<Bytes> {
+        let (path, mut wrong_checksums) = (path(folder, extent.object), Vec::new());
+        let (mut refusals, mut first_refused_at) = (0, None);
+        loop {
+            match self.download(&path, Some(range_of(&extent)), extent.len).await {
+                Ok(bytes) => match crc32fast::hash(&bytes) {
+                    checksum if checksum == extent.checksum => return Ok(bytes),
+                    checksum => wrong_checksums.push(checksum),
+                },
+                Err(error) => {
+                    let is_refusal = is_refusal(&error);
+                    let error = self.diagnose(&path, extent, error).await;
+                    if error.is_damage() || !is_refusal || !self.reads_other_objects().await {
+                        return Err(error);
+                    }
+                    refusals += 1;
+                    let has_lasted = first_refused_at.get_or_insert_with(Instant::now).elapsed() >= REFUSED_FOR;
+                    if has_lasted && refusals >= MIN_REFUSALS || self.unreadable.contains(&path) {
+                        self.unreadable.insert(path);
+                        let reason = format!("object {} is unreadable: {}", extent.object, error.message);
+                        return Err(SqlState::UNREADABLE.error(reason));
+                    }
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+            // Bytes that were garbled on their way would not be so in the same way each time.
+            let are_alike = wrong_checksums.iter().all(|checksum| *checksum == wrong_checksums[0]);
+            match wrong_checksums.len() {
+                READS_TO_SHOW_DAMAGE if are_alike => return Err(damaged(extent)),
+                3.. if !are_alike => return Err(unavailable(format!("object {} arrives garbled", extent.object))),
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether a read failed because the file is missing or too short. Stores have no one way to say the latter.
+    async fn diagnose(&self, path: &Path, extent: Extent, error: object_store::Error) -> Error {
+        if !is_refusal(&error) && self.folder.is_none() && !matches!(error, object_store::Error::NotFound { .. }) {
+            return unavailable(error);
+        }
+        if let Err(error) = self.check_label().await {
+            return error;
+        }
+        match (error, self.head(path).await) {
+            (object_store::Error::NotFound { .. }, Err(object_store::Error::NotFound { .. })) => {
+                SqlState::MISSING.error(format!("object {} is missing from the store", extent.object))
+            }
+            (_, Ok(found)) if found.size < range_of(&extent).end => damaged(extent),
+            (error, _) => unavailable(error),
+        }
+    }
+
+    /// Whether a file beside the objects can be read. It is written first, as old ones may have been archived.
+    async fn reads_other_objects(&self) -> bool {
+        let _ = self.put_file(OBJECTS, PROBE, FORMAT.as_slice().into()).await;
+        self.get_file(OBJECTS, PROBE).await.is_ok_and(|bytes| *bytes == *FORMAT)
+    }
+}
+
+/// What `get` finds in the folder of objects, or if that is damaged, in that of spares.
+async fn or_spare<F: Future<Output = Result<Bytes>>>(get: impl Fn(&'static str) -> F) -> Result<Bytes> {
+    match get(OBJECTS).await {
+        Err(damage) if damage.is_damage() => match get(SPARES).await {
+            Ok(bytes) => {
+                tracing::warn!("{}, so its spare is read", damage.message);
+                Ok(bytes)
+            }
+            Err(error) => Err(if error.is_damage() { damage } else { error }),
+        },
+        got => got,
+    }
+}
+
+/// Whether the store has answered that it won't do this, rather than that it is busy or out of reach.
+fn is_refusal(error: &object_store::Error) -> bool {
+    let causes = || std::iter::successors(Some(error as &dyn StdError), |error| (*error).source());
+    match causes().find_map(|cause| cause.downcast_ref::<RetryError>()) {
+        Some(error) => {
+            error.status().is_some_and(|it| matches!(it.as_u16(), 400..=500) && !matches!(it.as_u16(), 408 | 429))
+        }
+        None => matches!(error, object_store::Error::Generic { store: "LocalFileSystem", .. }),
+    }
+}
+
+fn range_of(extent: &Extent) -> Range<u64> {
+    extent.offset..extent.offset.saturating_add(extent.len)
+}
+
+fn path(folder: &str, object: ObjectName) -> Path {
+    Path::from(format!("{folder}/{object}"))
+}
+
+fn damaged(Extent { object, offset, .. }: Extent) -> Error {
+    SqlState::CORRUPT.error(format!("object {object} is damaged at byte {offset}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::ObjectStoreExt;
+    use seamline_core::Generation;
+
+    use super::*;
+
+    const OBJECT: ObjectName = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
+
+    #[tokio::test(start_paused = true)]
+    async fn three_reads_that_are_wrong_in_the_same_way_are_not_yet_damage() {
+        let objects = Arc::new(object_store::memory::InMemory::new());
+        let extent = Extent { object: OBJECT, offset: 0, len: 5, checksum: crc32fast::hash(b"right") };
+        let bucket = Bucket::new(objects.clone()).slowed();
+        objects.put(&path(OBJECTS, OBJECT), "wrong".into()).await.unwrap();
+        assert_eq!(bucket.get(extent).await.unwrap_err().state, SqlState::CORRUPT);
+        let mend = async {
+            sleep(Duration::from_millis(350)).await;
+            objects.put(&path(OBJECTS, OBJECT), "right".into()).await.unwrap();
+        };
+        assert_eq!(tokio::join!(bucket.get(extent), mend).0.unwrap(), "right");
+    }
+
+    #[tokio::test]
+    async fn a_document_outlives_either_copy_and_both_are_collected() {
+        for folder in [OBJECTS, SPARES] {
+            let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
+            let extent = bucket.put_document(OBJECT, &7).await.unwrap();
+            bucket.delete_file(folder, &OBJECT.to_string()).await.unwrap();
+            assert_eq!(bucket.get_document(extent).await, Ok(7));
+            assert_eq!(bucket.list().await.unwrap(), [OBJECT]);
+            bucket.delete(OBJECT).await.unwrap();
+            assert_eq!(bucket.get(extent).await.unwrap_err().state, SqlState::MISSING);
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! Hedged requests: how the bucket gets past stragglers and dead connections, without choking a narrow link.
+//!
+//! A connection that has died silently looks just like a slow one, above all during an upload, whose progress is hidden by
+//! buffers. So a request that has been silent for longer than usual is not cancelled. A *hedge* makes it a second time, on a new
+//! connection, and the first answer counts. Objects being immutable, that is always safe.
+//!
+//! > The first attempt is given up only once the store answers nothing, or the slowest usable link would have carried it.
+//!
+//! So a wrong guess wastes bandwidth, and loses no progress. The waste is bounded too. Few bytes are hedged at a time, and only
+//! while the store answers probes and the link isn't full; and each hedge that was in vain makes all requests wait longer, as TCP's timeout backs off.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Bucket, FORMAT, PROBE};
+use crate::budget::Budget;
+
+/// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
+pub(super) const SMALL_BYTES: u64 = 16 << 10;
+/// The most bytes that hedges have in flight in one direction, unless there is only one.
+const MAX_HEDGED_BYTES: u64 = 1 << 20;
+/// The shortest silence after which a request is hedged.
+const MIN_PATIENCE: Duration = Duration::from_millis(300);
+/// The shortest silence after which a hedge is replaced by another.
+const MIN_HEDGE_PATIENCE: Duration = Duration::from_secs(2);
+/// The silence after which a small request fails.
+pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
+/// How often a large request that is silent checks that the store still answers.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// The size of the upload that shows whether the link is full.
+const SAMPLE_BYTES: usize = 256 << 10;
+/// The range of rates that a link is taken to have, in bytes per second.
+const MIN_RATE: f64 = 32e3;
+const MAX_RATE: f64 = 50e6;
+/// The factor by which the expected rate stays below a measured one, and by which it backs off.
+const BACKOFF: u32 = 4;
+
+/// Which way a request's bytes go.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Direction {
+    Upload,
+    Download,
+}
+
+/// What is known of the link to the store, in one direction.
+#[derive(Debug)]
+pub(super) struct Traffic {
+    /// What a small request has taken of late.
+    latency: Mutex<Duration>,
+    /// The rate that is expected of all requests together, in bytes per second.
+    rate: Mutex<f64>,
+    bytes_in_flight: AtomicU64,
+    hedges: Budget,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        let (latency, bytes_in_flight) = Default::default();
+        Self { latency, rate: Mutex::new(MAX_RATE), bytes_in_flight, hedges: Budget::new(MAX_HEDGED_BYTES) }
+    }
+}
+
+impl Traffic {
+    /// How long a request of `bytes` may be silent before it is hedged.
+    fn patience(&self, bytes: u64) -> Duration {
+        let latency = (*self.latency.lock() * 3).max(MIN_PATIENCE);
+        latency + self.time_to_carry(bytes, *self.rate.lock())
+    }
+
+    /// How long a request of `bytes` takes at `rate`, as it shares the link with all others.
+    fn time_to_carry(&self, bytes: u64, rate: f64) -> Duration {
+        let shared = if bytes > SMALL_BYTES { self.bytes_in_flight.load(Ordering::Relaxed) } else { 0 };
+        Duration::from_secs_f64(shared as f64 / rate)
+    }
+
+    /// Learns from an attempt that has carried `bytes`. A large one shows that the link is at least that fast.
+    fn measure(&self, bytes: u64, took: Duration) {
+        if bytes > SMALL_BYTES {
+            let mut rate = self.rate.lock();
+            *rate = (bytes as f64 / (took * BACKOFF).as_secs_f64()).clamp(*rate, MAX_RATE);
+        } else {
+            let mut latency = self.latency.lock();
+            *latency = (*latency * 7 + took) / 8;
+        }
+    }
+
+    /// Learns from a hedge of `bytes` that was in vain.
+    fn back_off(&self, bytes: u64) {
+        if bytes > SMALL_BYTES {
+            let mut rate = self.rate.lock();
+            *rate = (*rate / f64::from(BACKOFF)).max(MIN_RATE);
+        }
+    }
+}
+
+/// One of the times that a request is made.
+#[derive(Clone)]
+pub(super) struct Attempt {
+    /// The client to make it with.
+    pub objects: Arc<dyn ObjectStore>,
+    /// When it began, or last made progress.
+    progress: watch::Sender<Instant>,
+}
+
+impl Attempt {
+    fn new(objects: &Arc<dyn ObjectStore>) -> Self {
+        Self { objects: objects.clone(), progress: watch::Sender::new(Instant::now()) }
+    }
+
+    /// Notes that a part of the answer has arrived.
+    pub fn progressed(&self) {
+        self.progress.send_replace(Instant::now());
+    }
+}
+
+impl Bucket {
+    /// Makes a request that carries about so many `bytes`, as often as it takes to get an answer. An error is an answer too.
+    pub(super) async fn hedged<T, F>(
+        &self,
+        direction: Direction,
+        bytes: u64,
+        request: impl Fn(Attempt) -> F,
+    ) -> object_store::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let traffic = &self.traffic[direction as usize];
+        let _in_flight = InFlight::count(&traffic.bytes_in_flight, bytes);
+        let make = |attempt: &Attempt| {
+            let (began, answer) = (Instant::now(), request(attempt.clone()));
+            async move {
+                if let Some(requests) = &self.slowed {
+                    let is_straggler = requests.fetch_add(1, Ordering::Relaxed) % 100 == 99;
+                    sleep(Duration::from_millis(if is_straggler { 2000 } else { 100 })).await;
+                }
+                answer.await.inspect(|_| traffic.measure(bytes, began.elapsed()))
+            }
+        };
+        let (first, hedge) =
+            (Attempt::new(&self.objects), Attempt::new(self.unpooled.as_ref().unwrap_or(&self.objects)));
+        let (hedge_began, is_large) = (watch::Sender::new(Instant::now()), bytes > SMALL_BYTES);
+        let hedges = async {
+            loop {
+                silence(&[&first.progress], || traffic.patience(bytes)).await;
+                // A folder has no connections to lose, and each attempt that hangs in it keeps a thread.
+                if self.unpooled.is_none() {
+                    return make(&hedge).await;
+                }
+                let mut first_progress = first.progress.subscribe();
+                let hedging = async {
+                    let _reserved = if is_large { Some(traffic.hedges.reserve(bytes).await) } else { None };
+                    while is_large && !self.is_worth_hedging(direction, bytes, &*hedge.objects).await {}
+                    hedge_began.send_replace(Instant::now());
+                    let patience = || (traffic.patience(bytes) * BACKOFF).max(MIN_HEDGE_PATIENCE);
+                    let (signs, in_vain) = ([&hedge_began, &hedge.progress], InVain(traffic, bytes));
+                    tokio::select! {
+                        biased;
+                        answer = make(&hedge) => {
+                            std::mem::forget(in_vain);
+                            Some(answer)
+                        }
+                        () = silence(&signs, patience) => None,
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    _ = first_progress.changed() => {}
+                    answer = hedging => if let Some(answer) = answer { return answer },
+                }
+            }
+        };
+        let signs = [&first.progress, &hedge.progress];
+        tokio::select! {
+            biased;
+            answer = make(&first) => answer,
+            answer = hedges => answer,
+            () = self.time_out(direction, bytes, &signs), if self.unpooled.is_some() => Err(no_answer()),
+        }
+    }
+
+    /// Returns once a request of `bytes`, whose attempts have these `signs` of progress, is to fail.
+    async fn time_out(&self, direction: Direction, bytes: u64, signs: &[&watch::Sender<Instant>]) {
+        let outage = async {
+            loop {
+                sleep(PROBE_EVERY).await;
+                silence(signs, || PROBE_EVERY).await;
+                if !self.is_answering(direction).await && last_of(signs).elapsed() > TIMEOUT {
+                    return;
+                }
+            }
+        };
+        let traffic = &self.traffic[direction as usize];
+        tokio::select! {
+            biased;
+            () = outage, if bytes > SMALL_BYTES => {}
+            () = silence(signs, || TIMEOUT + traffic.time_to_carry(bytes, MIN_RATE)) => {}
+        }
+    }
+
+    /// Whether the store answers, and the link has room for `bytes` once more. It takes its time to say no.
+    async fn is_worth_hedging(&self, direction: Direction, bytes: u64, unpooled: &dyn ObjectStore) -> bool {
+        let is_answering = self.is_answering(direction).await;
+        // A download shows its own progress.
+        if !is_answering || direction == Direction::Download || bytes <= SAMPLE_BYTES as u64 {
+            return is_answering;
+        }
+        let (began, patience) = (Instant::now(), self.traffic[direction as usize].patience(0));
+        let is_stored = unhedged(unpooled.put(&PROBE.into(), vec![0; SAMPLE_BYTES].into())).await.is_ok();
+        let is_prompt = is_stored && began.elapsed() < patience;
+        if !is_prompt {
+            sleep(if is_stored { began.elapsed() * BACKOFF } else { patience }).await;
+        }
+        is_prompt
+    }
+
+    /// Whether a small request gets any answer in time.
+    fn is_answering(&self, direction: Direction) -> BoxFuture<'_, bool> {
+        let probe = move |attempt: Attempt| async move {
+            match direction {
+                Direction::Upload => drop(attempt.objects.put(&PROBE.into(), FORMAT.as_slice().into()).await),
+                Direction::Download => drop(attempt.objects.head(&PROBE.into()).await),
+            }
+            Ok(())
+        };
+        async move { self.hedged(direction, 0, probe).await.is_ok() }.boxed()
+    }
+}
+
+/// Makes a small request that is not worth a hedge.
+pub(super) async fn unhedged<T>(request: impl Future<Output = object_store::Result<T>>) -> object_store::Result<T> {
+    timeout(TIMEOUT, request).await.unwrap_or_else(|_| Err(no_answer()))
+}
+
+fn no_answer() -> object_store::Error {
+    object_store::Error::Generic { store: "timeout", source: "it doesn't answer".into() }
+}
+
+fn last_of(signs: &[&watch::Sender<Instant>]) -> Instant {
+    signs.iter().map(|sign| *sign.borrow()).max().expect("a sign")
+}
+
+/// Returns once the last of the `signs` is older than `patience`, which may change meanwhile.
+async fn silence(signs: &[&watch::Sender<Instant>], patience: impl Fn() -> Duration) {
+    while let Some(left) = patience().checked_sub(last_of(signs).elapsed()).filter(|left| !left.is_zero()) {
+        sleep(left.min(MIN_PATIENCE)).await;
+    }
+}
+
+/// A hedge of so many bytes, which was in vain if this is dropped.
+struct InVain<'a>(&'a Traffic, u64);
+
+impl Drop for InVain<'_> {
+    fn drop(&mut self) {
+        self.0.back_off(self.1);
+    }
+}
+
+/// Some bytes in a count, for as long as it lives.
+struct InFlight<'a>(&'a AtomicU64, u64);
+
+impl<'a> InFlight<'a> {
+    fn count(all: &'a AtomicU64, bytes: u64) -> Self {
+        all.fetch_add(bytes, Ordering::Relaxed);
+        Self(all, bytes)
+    }
+}
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{Generation, ObjectName};
+
+    use super::*;
+
+    const LARGE_BYTES: u64 = 16 << 20;
+
+    fn bucket() -> Bucket {
+        let objects = Arc::new(object_store::memory::InMemory::new());
+        Bucket::over_network(objects.clone(), objects)
+    }
+
+    /// The seconds until a request ends whose nth attempt takes `seconds(n)`, whether it succeeds, and how many attempts it makes.
+    async fn outcome(bucket: &Bucket, bytes: u64, seconds: impl Fn(u64) -> u64) -> (u64, bool, u64) {
+        let (began, attempts) = (Instant::now(), AtomicU64::new(0));
+        let request = |_| sleep(Duration::from_secs(seconds(attempts.fetch_add(1, Ordering::Relaxed)))).map(Ok);
+        let is_ok = bucket.hedged(Direction::Upload, bytes, request).await.is_ok();
+        (began.elapsed().as_secs(), is_ok, attempts.into_inner())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_straggling_request_is_overtaken_by_a_second() {
+        let bucket = bucket().slowed();
+        let mut slowest = Duration::ZERO;
+        for sequence in 0..300 {
+            let began = Instant::now();
+            bucket.put(ObjectName { generation: Generation(1), writer: 0, sequence }, "".into()).await.unwrap();
+            slowest = slowest.max(began.elapsed());
+        }
+        assert!((400..500).contains(&slowest.as_millis()), "{slowest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_request_is_never_cut_short_and_the_next_is_not_hedged() {
+        let bucket = bucket();
+        let (took, is_ok, attempts) = outcome(&bucket, LARGE_BYTES, |_| 200).await;
+        assert!((took, is_ok) == (200, true) && attempts <= 6, "{took} s, {attempts} attempts");
+        assert_eq!(outcome(&bucket, LARGE_BYTES, |_| 200).await, (200, true, 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn dead_connections_cost_seconds_and_only_endless_silence_is_an_error() {
+        assert_eq!(outcome(&bucket(), 0, |attempt| if attempt < 3 { 9999 } else { 0 }).await, (4, true, 4));
+        assert_eq!(outcome(&bucket(), LARGE_BYTES, |attempt| if attempt < 2 { 9999 } else { 0 }).await, (3, true, 3));
+        assert!(matches!(outcome(&bucket(), 0, |_| 9999).await, (20, false, _)));
+        assert!(matches!(outcome(&bucket(), LARGE_BYTES, |_| 9999).await, (544, false, _)));
+    }
+}

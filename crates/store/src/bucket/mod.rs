@@ -1,0 +1,396 @@
+//! The bucket: immutable objects under names that are never used twice.
+//!
+//! Nothing is decided here, so it needs no conditional writes. Whatever is read is checked against the checksum in
+//! the [`Extent`] that led to it, so a damaged object is an error and never wrong rows.
+//!
+//! A folder can be unmounted, which leaves another at its path. So a node [binds](Bucket::bind) its bucket to its cluster,
+//! and from then on a store that lacks the cluster's file is out of reach, rather than empty.
+//!
+//! A few small objects lead to all others, or belong to no relation that could be dropped: manifests, catalogs and the rows of
+//! built-in tables. Each of these *vital* objects has a *spare*, a second copy in another folder, which is read if it is damaged.
+
+mod damage;
+mod hedge;
+mod reserve;
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::future::try_join;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use parking_lot::Mutex;
+use seamline_core::{ClusterId, Error, Extent, ObjectName, Result, SqlState};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use self::damage::Unreadable;
+use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
+use crate::budget::Budget;
+
+/// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
+pub(crate) const FORMAT: &[u8; 8] = b"SEAM0015";
+
+const OBJECTS: &str = "objects";
+const SPARES: &str = "spares";
+/// A path outside those folders, at which there is nothing of use.
+const PROBE: &str = "probe";
+/// A path outside those folders, of an object that is written once. See [`Bucket::fingerprint`].
+const MARKER: &str = "marker";
+/// A folder with one empty file, which is named by the cluster's id.
+const CLUSTER: &str = "cluster";
+const PROBES: u32 = 10;
+/// Once writes have gone unanswered for this long, probes write too.
+const WRITES_IN_DOUBT_AFTER: Duration = Duration::from_secs(1);
+
+/// How long a failure is shown to operators.
+const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// The most bytes of uploads in flight, small ones aside. On a narrow link, more would only make each of them take longer.
+const MAX_UPLOAD_BYTES: u64 = 64 << 20;
+/// The S3 client's own retries, which take a few seconds in all. Its default pauses grow to 15 s, and would outlast an outage.
+const RETRIES: RetryConfig = RetryConfig {
+    backoff: BackoffConfig {
+        init_backoff: Duration::from_millis(50),
+        max_backoff: Duration::from_millis(400),
+        base: 2.0,
+    },
+    max_retries: 10,
+    retry_timeout: TIMEOUT,
+};
+
+/// Where committed data lives.
+#[derive(Clone, Debug)]
+pub struct Bucket {
+    objects: Arc<dyn ObjectStore>,
+    /// If it is across a network: the same store, through a new connection for each request.
+    unpooled: Option<Arc<dyn ObjectStore>>,
+    last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
+    /// When the first write began, of those since the last that succeeded.
+    writing_since: Arc<Mutex<Option<Instant>>>,
+    /// The cluster that it is bound to.
+    cluster: Arc<OnceLock<ClusterId>>,
+    /// Its URL or canonical path, if it was opened by one.
+    location: Arc<str>,
+    /// If that is what it is.
+    folder: Option<Arc<str>>,
+    /// For each [`Direction`].
+    traffic: Arc<[Traffic; 2]>,
+    uploads: Arc<Budget>,
+    unreadable: Arc<Unreadable>,
+    /// If it has been [`Self::slowed`], the requests so far.
+    slowed: Option<Arc<AtomicU64>>,
+}
+
+impl Bucket {
+    /// A bucket in any store whose writes are durable once they return.
+    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            unpooled: None,
+            objects,
+            last_failure: Arc::default(),
+            writing_since: Arc::default(),
+            cluster: Arc::default(),
+            location: Arc::default(),
+            folder: None,
+            traffic: Arc::default(),
+            uploads: Arc::new(Budget::new(MAX_UPLOAD_BYTES)),
+            unreadable: Arc::default(),
+            slowed: None,
+        }
+    }
+
+    /// A bucket across a network, where all the connections in the `pooled` client may die silently. `unpooled` reuses none.
+    pub fn over_network(pooled: Arc<dyn ObjectStore>, unpooled: Arc<dyn ObjectStore>) -> Self {
+        Self { unpooled: Some(unpooled), ..Self::new(pooled) }
+    }
+
+    /// Opens `s3://bucket/prefix`, or a folder, which is made if it is missing.
+    pub fn open(url: &str) -> Result<Self> {
+        if let Some(location) = url.strip_prefix("s3://") {
+            let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+            let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).with_retry(RETRIES);
+            // The client's own timeout is for a whole request, however well that progresses.
+            let s3 = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
+            let pooled = s3.clone().build().map_err(unavailable)?;
+            let unpooled = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost), "0");
+            let unpooled = unpooled.with_credentials(pooled.credentials().clone()).build().map_err(unavailable)?;
+            let [pooled, unpooled] = [pooled, unpooled].map(|s3| Arc::new(PrefixStore::new(s3, prefix)));
+            return Ok(Self { location: url.trim_end_matches('/').into(), ..Self::over_network(pooled, unpooled) });
+        }
+        let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
+        let folder = folder_at(url).ok_or_else(unknown)?;
+        std::fs::create_dir_all(folder).map_err(unavailable)?;
+        let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
+        let location = std::fs::canonicalize(folder).map_err(unavailable)?.to_string_lossy().into();
+        Ok(Self { location, folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
+    }
+
+    /// Writes the file that shows it to be the store of `cluster`.
+    pub async fn label(&self, cluster: ClusterId) -> Result<()> {
+        self.put_file(CLUSTER, &cluster.to_string(), Bytes::new()).await
+    }
+
+    /// Takes it for the store of `cluster` from now on. That is for life, as a process caches objects by their names.
+    pub fn bind(&self, cluster: ClusterId) -> Result<()> {
+        if *self.cluster.get_or_init(|| cluster) != cluster {
+            return Err(SqlState::INVALID_ARGUMENT.error("this process has served another cluster: restart it"));
+        }
+        Ok(())
+    }
+
+    /// Fails unless it is still the store of the cluster that it is bound to, if any.
+    pub(crate) async fn check_label(&self) -> Result<()> {
+        self.find_label().await.map_err(unavailable)
+    }
+
+    async fn find_label(&self) -> object_store::Result<()> {
+        let Some(cluster) = self.cluster.get() else { return Ok(()) };
+        let path = Path::from_iter([CLUSTER, &cluster.to_string()]);
+        let found = if self.folder.is_some() { self.objects.head(&path).await } else { self.head(&path).await };
+        match found {
+            Err(object_store::Error::NotFound { .. }) => {
+                let reason = format!("it has no {path}: mount it again, or restart this node if it has been replaced");
+                Err(object_store::Error::Generic { store: "identity", source: reason.into() })
+            }
+            found => found.map(drop),
+        }
+    }
+
+    /// Makes a request. If the store is a folder, that must be the cluster's both before and after.
+    async fn while_mounted<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> object_store::Result<T> {
+        if self.folder.is_none() {
+            return request.await;
+        }
+        self.find_label().await?;
+        let answer = request.await;
+        self.find_label().await.and(answer)
+    }
+
+    /// For drills: each read and write takes 100 ms longer, and one in a hundred 2 s, as with a distant store.
+    pub fn slowed(self) -> Self {
+        Self { slowed: Some(Arc::default()), ..self }
+    }
+
+    /// Whether a read of it takes much longer than one of the disk cache.
+    pub fn is_remote(&self) -> bool {
+        self.folder.is_none() || self.slowed.is_some()
+    }
+
+    /// Stores one value as a vital object of its own.
+    pub async fn put_document(&self, object: ObjectName, document: &impl Serialize) -> Result<Extent> {
+        let (extent, bytes) = Self::document(object, document);
+        self.put_vital(object, bytes).await.map(|()| extent)
+    }
+
+    /// What [`Self::put_document`] would return, and store.
+    pub(crate) fn document(object: ObjectName, document: &impl Serialize) -> (Extent, Bytes) {
+        let bytes = postcard::to_extend(document, FORMAT.to_vec()).expect("writing to memory");
+        (Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) }, bytes.into())
+    }
+
+    /// Reads what [`Self::put_document`] stored.
+    pub async fn get_document<T: DeserializeOwned>(&self, extent: Extent) -> Result<T> {
+        let bytes = self.get(extent).await?;
+        let unreadable =
+            || SqlState::NOT_SUPPORTED.error(format!("object {} is in another version's format", extent.object));
+        postcard::from_bytes(bytes.strip_prefix(FORMAT).ok_or_else(unreadable)?).map_err(|_| unreadable())
+    }
+
+    /// The last failure of a read or a write, if that was lately. Background work has nobody else to tell.
+    pub fn trouble(&self) -> Option<String> {
+        let (at, error) = self.last_failure.lock().clone()?;
+        (at.elapsed() < TROUBLE_SHOWN_FOR).then_some(error.message)
+    }
+
+    /// Whether the store answers any of several requests, spread over `patience`. One that is merely flaky does.
+    /// They are reads, which cost least, unless it may be one that answers nothing else.
+    pub async fn answers(&self, patience: Duration) -> bool {
+        let must_write = self.writing_since.lock().is_some_and(|since| since.elapsed() > WRITES_IN_DOUBT_AFTER);
+        let probe = async |number| {
+            tokio::time::sleep(patience * number / PROBES).await;
+            let objects = self.unpooled.as_ref().filter(|_| number > 0).unwrap_or(&self.objects);
+            if must_write {
+                self.while_mounted(objects.put(&PROBE.into(), FORMAT.as_slice().into())).await?;
+                *self.writing_since.lock() = None;
+                return Ok(());
+            }
+            match self.while_mounted(objects.head(&PROBE.into())).await {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        let probes = futures::future::select_ok((0..PROBES).map(|number| Box::pin(probe(number))));
+        let error = match tokio::time::timeout(patience, probes).await {
+            Ok(Ok(_)) => return true,
+            Ok(Err(error)) => unavailable(error),
+            Err(_) => unavailable("it doesn't answer"),
+        };
+        self.noted(error);
+        false
+    }
+
+    /// Tells this store from any copy of it: where it is, and when and as which file its marker was made. The contents
+    /// can't tell, as a copy has the same.
+    pub async fn fingerprint(&self) -> Result<String> {
+        let path = MARKER.into();
+        let marker = match self.while_mounted(self.head(&path)).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                let created = self.objects.put_opts(&path, FORMAT.as_slice().into(), PutMode::Create.into());
+                match unhedged(created).await {
+                    Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => self.head(&path).await,
+                    Err(error) => Err(error),
+                }
+            }
+            found => found,
+        };
+        let marker = marker.map_err(unavailable)?;
+        Ok(format!("{} {} {}", self.location, marker.last_modified.timestamp(), marker.e_tag.unwrap_or_default()))
+    }
+
+    /// The names of all objects, of which some may be left only as spares.
+    pub async fn list(&self) -> Result<Vec<ObjectName>> {
+        let (objects, spares) = try_join(self.list_files(OBJECTS), self.list_vital()).await?;
+        let all = BTreeSet::from_iter(objects.iter().filter_map(|name| name.parse().ok()).chain(spares));
+        Ok(all.into_iter().collect())
+    }
+
+    /// The names of the objects that have spares.
+    pub(crate) async fn list_vital(&self) -> Result<BTreeSet<ObjectName>> {
+        Ok(self.list_files(SPARES).await?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Removes an object and its spare, if they are there.
+    pub async fn delete(&self, object: ObjectName) -> Result<()> {
+        let name = object.to_string();
+        try_join(self.delete_file(OBJECTS, &name), self.delete_file(SPARES, &name)).await.map(drop)
+    }
+
+    /// The objects of which a folder has a half-written file: their writers are still at it, or have crashed.
+    pub async fn list_half_written(&self) -> Result<Vec<ObjectName>> {
+        Ok(self.half_written().await?.into_iter().map(|(object, _)| object).collect())
+    }
+
+    /// Removes such files of `objects`. Those must be garbage, as a writer that is still at it may leave anything in their place.
+    pub async fn delete_half_written(&self, objects: &[ObjectName]) -> Result<()> {
+        for (_, file) in self.half_written().await?.into_iter().filter(|(object, _)| objects.contains(object)) {
+            match tokio::fs::remove_file(file).await {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(unavailable(error)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A file is written as `<name>#<number>`, which listings leave out, and then renamed.
+    async fn half_written(&self) -> Result<Vec<(ObjectName, PathBuf)>> {
+        let (Some(root), mut found) = (self.folder.as_deref(), Vec::new()) else { return Ok(Vec::new()) };
+        for folder in [OBJECTS, SPARES] {
+            for name in self.read_folder(root, folder).await? {
+                let object = name.split_once('#').and_then(|(object, _)| object.parse().ok());
+                found.extend(object.map(|object| (object, PathBuf::from_iter([root, folder, &name]))));
+            }
+        }
+        Ok(found)
+    }
+
+    /// The names in one of the folders of a store on a disk. The files are not looked at, as one may be unreadable.
+    async fn read_folder(&self, root: &str, folder: &str) -> Result<Vec<String>> {
+        let path = PathBuf::from_iter([root, folder]);
+        let read = move || match std::fs::read_dir(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            files => files?.map(|file| Ok(file?.file_name().to_string_lossy().into())).collect::<std::io::Result<_>>(),
+        };
+        self.check_label().await?;
+        let names = tokio::task::spawn_blocking(read).await.map_err(unavailable)?.map_err(unavailable)?;
+        self.check_label().await.map(|()| names)
+    }
+
+    /// Stores an object.
+    pub async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
+        self.put_file(OBJECTS, &object.to_string(), bytes).await
+    }
+
+    /// Stores an object, and a spare of it.
+    pub(crate) async fn put_vital(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
+        try_join(self.put(object, bytes.clone()), self.put_file(SPARES, &object.to_string(), bytes)).await.map(drop)
+    }
+
+    /// The names of the files in one of the bucket's folders.
+    pub(crate) async fn list_files(&self, folder: &str) -> Result<Vec<String>> {
+        if let Some(root) = &self.folder {
+            return Ok(self.read_folder(root, folder).await?.into_iter().filter(|name| !name.contains('#')).collect());
+        }
+        let list = |attempt: Attempt| {
+            attempt.objects.list(Some(&folder.into())).inspect_ok(move |_| attempt.progressed()).try_collect()
+        };
+        let files: Vec<_> = self.hedged(Direction::Download, 0, list).await.map_err(unavailable)?;
+        Ok(files.iter().filter_map(|file| Some(file.location.filename()?.to_owned())).collect())
+    }
+
+    pub(crate) async fn delete_file(&self, folder: &str, name: &str) -> Result<()> {
+        match self.while_mounted(unhedged(self.objects.delete(&Path::from_iter([folder, name])))).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    pub(crate) async fn put_file(&self, folder: &str, name: &str, bytes: Bytes) -> Result<()> {
+        let (path, bytes, len) = (&Path::from_iter([folder, name]), &bytes, bytes.len() as u64);
+        self.writing_since.lock().get_or_insert_with(Instant::now);
+        let _reserved = if len > SMALL_BYTES { Some(self.uploads.reserve(len).await) } else { None };
+        let put =
+            |attempt: Attempt| async move { self.while_mounted(attempt.objects.put(path, bytes.clone().into())).await };
+        self.hedged(Direction::Upload, len, put).await.map_err(|error| self.noted(unavailable(error)))?;
+        *self.writing_since.lock() = None;
+        Ok(())
+    }
+
+    pub(crate) async fn has(&self, object: ObjectName) -> Result<bool> {
+        self.has_file(OBJECTS, &object.to_string()).await
+    }
+
+    pub(crate) async fn has_file(&self, folder: &str, name: &str) -> Result<bool> {
+        let path = Path::from_iter([folder, name]);
+        match self.while_mounted(self.head(&path)).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    /// The whole of a small file. The caller must check its contents.
+    pub(crate) async fn get_file(&self, folder: &str, name: &str) -> Result<Bytes> {
+        self.download(&Path::from_iter([folder, name]), None, 0).await.map_err(unavailable)
+    }
+
+    async fn head(&self, path: &Path) -> object_store::Result<ObjectMeta> {
+        self.hedged(Direction::Download, 0, |attempt| async move { attempt.objects.head(path).await }).await
+    }
+
+    fn noted(&self, error: Error) -> Error {
+        *self.last_failure.lock() = Some((Instant::now(), error.clone()));
+        error
+    }
+}
+
+/// The folder that `location` names. Any other kind of URL names none, and nor does one that lacks a slash, as `s3:/backups`.
+pub fn folder_at(location: &str) -> Option<&str> {
+    let has_scheme = location.split_once('/').is_some_and(|(first, _)| first.ends_with(':'));
+    location.strip_prefix("file://").or((!has_scheme).then_some(location))
+}
+
+fn unavailable(error: impl std::fmt::Display) -> Error {
+    SqlState::UNAVAILABLE.error(format!("the store failed: {error}"))
+}
