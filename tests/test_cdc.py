@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, known_issue, patiently, refused, seamline, until
+from harness import Upstream, in_background, patiently, refused, seamline, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -491,7 +491,6 @@ def test_no_other_user_of_the_database_can_have_code_run_as_the_sources_user(clu
         assert guest.execute("SELECT has_table_privilege('salaries', 'SELECT')").fetchall() == [(False,)]
 
 
-@known_issue("what an index's function calls without a schema is found on the user's search path, where others may create functions")
 def test_no_other_user_can_have_code_run_through_the_function_of_an_index(cluster, upstream):
     """PostgreSQL folds the call as it plans any scan of the table. Here another user's error shows that its code has run."""
     function = "CREATE FUNCTION public.{} RETURNS int IMMUTABLE LANGUAGE {} AS $$ {} $$".format
@@ -501,7 +500,11 @@ def test_no_other_user_can_have_code_run_through_the_function_of_an_index(cluste
         guest.execute(function("step(int)", "plpgsql", "BEGIN RAISE 'the guest has run as %', current_user; END"))
     cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t')}")
     [[error]] = until(lambda: cluster.sql("SELECT error FROM seamline.sources WHERE state = 'running' OR error IS NOT NULL"), "it has tried")
-    assert "the guest has run" not in (error or "")
+    assert "the guest has run" not in error and "left off the search path" in error
+    upstream.sql("CREATE OR REPLACE FUNCTION next(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + public.step(1::bigint)'")
+    upstream.sql("INSERT INTO t VALUES (1)")
+    cluster.sql("REFRESH TABLE t")
+    agree(cluster, upstream, "SELECT * FROM t")
 
 
 def test_a_table_with_ssl_ca_is_always_verified_whatever_newer_tables_say(cluster, upstream, tmp_path):

@@ -90,8 +90,9 @@ def test_a_receiver_shows_whole_epochs_through_failures_on_both_sides(cluster, o
 
 
 def test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user(cluster, receiver):
-    """The receiving table's own triggers still find what they name without a schema."""
-    receiver.sql("""CREATE TABLE salaries (n int); CREATE TABLE audit (operation text); CREATE TABLE out (n int);
+    """The receiving table's own triggers still find what they name without a schema, where no stranger may create."""
+    receiver.sql("""CREATE TABLE salaries (n int); CREATE TABLE out (n int); CREATE SCHEMA app; CREATE TABLE app.audit (operation text);
+        ALTER ROLE app SET search_path = public, app;
         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (TG_OP); RETURN NULL; END $$;
         CREATE TRIGGER at_once AFTER INSERT OR DELETE ON out FOR EACH ROW EXECUTE FUNCTION note();
         CREATE CONSTRAINT TRIGGER deferred AFTER INSERT ON out INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()""")
@@ -112,7 +113,25 @@ def test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user(clust
             cluster.sql(statement)
             await_equal(cluster, receiver, "out", "t")
         assert guest.execute("SELECT has_table_privilege('salaries', 'SELECT')").fetchall() == [(False,)]
-    assert sorted(receiver.sql("TABLE audit")) == [("DELETE",)] + [("INSERT",)] * 4
+    assert sorted(receiver.sql("TABLE app.audit")) == [("DELETE",)] + [("INSERT",)] * 4
+
+
+@pytest.mark.parametrize("grantee", ["guest", "PUBLIC", "builders"])
+def test_no_other_user_can_have_code_run_through_a_trigger_of_the_receiving_table(small, receiver, grantee):
+    """Not with a right that comes while the sink is connected, nor with one that takes a SET ROLE."""
+    receiver.sql("""CREATE TABLE salaries (n int); CREATE TABLE out (n int);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM lower('a'::varchar); RETURN NULL; END $$;
+        CREATE TRIGGER note AFTER INSERT ON out FOR EACH ROW EXECUTE FUNCTION note()""")
+    small.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", sink(receiver, "out", "t"))
+    await_equal(small, receiver, "out", "t")
+    with receiver.guest() as guest:
+        receiver.administer("CREATE ROLE builders ROLE guest; ALTER ROLE guest NOINHERIT")
+        receiver.sql(f"REVOKE CREATE ON SCHEMA public FROM guest; GRANT CREATE ON SCHEMA public TO {grantee}")
+        guest.execute(f"""SET ROLE {"builders" if grantee == "builders" else "NONE"};
+            CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE plpgsql AS $$ BEGIN GRANT SELECT ON public.salaries TO guest; RETURN ''; END $$""")
+        small.sql("INSERT INTO t VALUES (2)")
+        await_equal(small, receiver, "out", "t")
+        assert guest.execute("SELECT has_table_privilege('guest', 'salaries', 'SELECT')").fetchall() == [(False,)]
 
 
 @pytest.mark.parametrize("key", ["", "PRIMARY KEY"])

@@ -1,10 +1,7 @@
 //! A connection to PostgreSQL, for simple queries and for replication. `postgres-protocol` writes the messages and
 //! does the cryptography.
 //!
-//! > No statement that Seamline writes is bound to a function, operator or table that another user could have created.
-//!
-//! PostgreSQL prefers the closest overload anywhere on the search path. So every connection leaves the user's path as it
-//! opens, and only [`on_users_path`] returns to it, for statements that name the schema of all that they use.
+//! Each leaves the user's search path as it opens, for the reasons in [`super::path`].
 
 use std::io;
 use std::time::Duration;
@@ -20,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::path::SAFE_PATH;
 use super::settings::{Database, Tls};
 use super::tls;
 use super::wire::{self, Lsn, violation};
@@ -33,8 +31,6 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5)).with_retries(6);
 
-/// It is not among the [`SETTINGS`], which would replace the user's own path as the session's default.
-const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 
 /// They make every value print exactly, and print and parse in the one way that is used here, whatever the server's defaults are.
@@ -174,11 +170,6 @@ impl Connection {
         Ok(rows)
     }
 
-    /// Like [`Self::query`], but [`on_users_path`].
-    pub async fn query_on_users_path(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
-        self.query(&on_users_path(sql)).await
-    }
-
     /// Runs a statement outside a transaction, unless it would wait for a lock for longer than this. Returns whether it has.
     pub async fn run_unless_locked(&mut self, sql: &str, wait: Duration) -> Result<bool> {
         let sql = format!("SET LOCAL lock_timeout = {}; {sql}", wait.as_millis());
@@ -263,13 +254,6 @@ impl Writer {
         self.0.write_all(&message).await.map_err(broken)?;
         self.0.flush().await.map_err(broken)
     }
-}
-
-/// Has `sql` run on the user's search path, so it must name the schema of every function, operator and type. That is needed to
-/// look up a name that the user gave, and for any use of the user's table: the functions of its triggers, defaults, domains and
-/// indexes may name others without a schema, and even planning a `SELECT` looks into those.
-pub fn on_users_path(sql: &str) -> String {
-    format!("SET LOCAL search_path TO DEFAULT; {sql}; SET LOCAL {SAFE_PATH};")
 }
 
 pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -24,10 +24,11 @@ use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_sql::Target;
 use tokio::time::sleep;
 
-use super::connection::{Connection, Purpose, on_users_path};
+use super::connection::{Connection, Purpose};
 use super::difference::Difference;
 use super::link::Link;
 use super::mirror::Mirror;
+use super::path::on_trusted_path;
 use super::position::{Witness, WitnessedLsn};
 use super::rejects::Rejects;
 use super::settings::Database;
@@ -277,7 +278,7 @@ impl TableCopy<'_> {
 }
 
 /// The query for a table's rows behind the last of each member, with their `tableoid` and `ctid` first. It runs
-/// [`on_users_path`], since planning it looks into the functions of the table's indexes.
+/// [`on_trusted_path`], since planning it looks into the functions of the table's indexes.
 fn rows_after(shape: &Shape, last_rows: &BTreeMap<String, String>) -> String {
     let columns = Vec::from_iter(shape.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
     let tid = |ctid: &str| format!("{}::pg_catalog.tid", escape_literal(ctid));
@@ -291,5 +292,5 @@ fn rows_after(shape: &Shape, last_rows: &BTreeMap<String, String>) -> String {
     };
     let behind = last.map(|last| format!("WHERE ctid OPERATOR(pg_catalog.>) {last}")).unwrap_or_default();
     let only = if shape.is_partitioned() { "" } else { "ONLY" };
-    on_users_path(&format!("SELECT tableoid, ctid, {columns} FROM {only} {} {behind}", shape.name))
+    on_trusted_path(&shape.name, &format!("SELECT tableoid, ctid, {columns} FROM {only} {} {behind}", shape.name))
 }

@@ -17,6 +17,7 @@ mod link;
 mod log;
 mod mirror;
 mod names;
+mod path;
 mod position;
 mod rejects;
 mod scratch;
@@ -93,7 +94,7 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
             return Err(invalid("the database must run with wal_level = logical"));
         }
         let named = format!("SELECT pg_catalog.to_regclass({})::pg_catalog.oid", escape_literal(name));
-        let oid = connection.query_on_users_path(&named).await?.concat().concat().parse().unwrap_or(former);
+        let oid = connection.query(&path::on_users_path(&named)).await?.concat().concat().parse().unwrap_or(former);
         slot::shapes(&mut connection, &oid.to_string()).await
     };
     // Upstream's own SQLSTATE would seem to the client to be about its session here.

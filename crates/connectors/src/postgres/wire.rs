@@ -116,7 +116,10 @@ pub fn error(message: &[u8]) -> Error {
     let field = |tag| message.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
     let code = field(b'C').and_then(|code| str::from_utf8(code).ok()).filter(|it| it.len() == 5 && it.is_ascii());
     let text = String::from_utf8_lossy(field(b'M').unwrap_or_default());
-    code.map_or(SqlState::PROTOCOL_VIOLATION, SqlState::new).error(format!("PostgreSQL says: {text}"))
+    // An undefined function, table or type, in the text of a function.
+    let lacks_name = matches!(code, Some("42883" | "42P01" | "42704")) && field(b'q').is_some();
+    let hint = if lacks_name { format!(" ({})", super::path::HINT) } else { String::new() };
+    code.map_or(SqlState::PROTOCOL_VIOLATION, SqlState::new).error(format!("PostgreSQL says: {text}{hint}"))
 }
 
 /// Reads a place as PostgreSQL prints it.

@@ -20,6 +20,7 @@ use super::Settings;
 use super::statements::{self, POSITIONS};
 use crate::options::{Options, invalid};
 use crate::postgres::connection::{Connection, Purpose, within};
+use crate::postgres::path::{on_trusted_path, on_users_path};
 use crate::postgres::settings::Database;
 use crate::postgres::{CONNECTOR, PATIENCE};
 use crate::vault::Vault;
@@ -78,7 +79,7 @@ async fn claim(
     }
     lock(connection, table).await?;
     let columns = Vec::from_iter(sink.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
-    if !connection.query_on_users_path(&format!("SELECT {columns} FROM {table} LIMIT 1")).await?.is_empty() {
+    if !connection.query(&on_trusted_path(table, &format!("SELECT {columns} FROM {table} LIMIT 1"))).await?.is_empty() {
         return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));
     }
     connection.query(&statements::commit_claim(settings)).await.map(drop)
@@ -113,7 +114,7 @@ fn session_prefix(owner: &str) -> String {
 async fn qualified(connection: &mut Connection, name: &str) -> Result<String> {
     let mut parts = connection.column(&format!("SELECT unnest(parse_ident({}))", escape_literal(name))).await?;
     if parts.len() == 1 {
-        let schema = connection.query_on_users_path("SELECT pg_catalog.current_schema()").await?.concat().concat();
+        let schema = connection.query(&on_users_path("SELECT pg_catalog.current_schema()")).await?.concat().concat();
         if schema.is_empty() {
             return Err(invalid(format!("the user's search_path has no schema to create {name} in")));
         }

@@ -22,7 +22,8 @@ use super::statements::{self, POSITIONS, Statements};
 use super::{Settings, claim};
 use crate::job::DOWN;
 use crate::postgres::PATIENCE;
-use crate::postgres::connection::{Connection, Purpose, on_users_path, within};
+use crate::postgres::connection::{Connection, Purpose, within};
+use crate::postgres::path::on_trusted_path;
 use crate::postgres::wire::violation;
 
 /// The pause after an audit, as a multiple of the time that it took.
@@ -123,7 +124,7 @@ impl<'a> Receiver<'a> {
         self.link.query(&statements::record(&self.link.settings, to, checksum)).await?;
 
         let Statements { clear, delete, insert, writes, .. } = &self.statements;
-        let deferred = on_users_path("SET CONSTRAINTS ALL IMMEDIATE");
+        let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
         if from.is_none() {
             self.link.query(&format!("{clear} {insert} {deferred}")).await?;
             if !self.audit(checksum).await? {

@@ -4,7 +4,7 @@
 //! remains is read as the receiver's types, and applied as one `DELETE` and then one `INSERT`. Rows are told apart by their
 //! text, which every type has, and in which `1.0` is not `1.00`. A table's *checksum* is the sum of the hashes of those texts.
 //!
-//! What reads or writes the receiving table, or makes values of its types, runs [`on_users_path`].
+//! What reads or writes the receiving table, or makes values of its types, runs [`on_trusted_path`].
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Position;
@@ -12,7 +12,7 @@ use seamline_core::catalog::{Column, Relation};
 use seamline_sql::Type;
 
 use super::Settings;
-use crate::postgres::connection::on_users_path;
+use crate::postgres::path::on_trusted_path;
 
 /// The receiver's table of the position that each sink has brought it to.
 pub const POSITIONS: &str = "seamline_sinks";
@@ -53,7 +53,7 @@ impl Statements {
         let text = format!("ROW({})::{TEXT}", list(&|index| format!("t.{}", name(index))));
         let checksum_of = |write: String| {
             let sum = sum(&hash("text"));
-            on_users_path(&format!("WITH done AS ({write} RETURNING {text}) SELECT {sum} FROM done d(text)"))
+            on_trusted_path(table, &format!("WITH done AS ({write} RETURNING {text}) SELECT {sum} FROM done d(text)"))
         };
         let key = key.iter().map(|column| sink.position(column)).collect::<Option<Vec<_>>>();
         let removed = match key.filter(|key| !key.is_empty()) {
@@ -79,7 +79,7 @@ impl Statements {
                 CREATE TEMPORARY TABLE seamline_net (weight bigint, record text, typed pg_temp.seamline_typed) ON COMMIT DELETE ROWS",
                 list(&|index| format!("c{index} text"))
             ),
-            net: on_users_path(&format!(
+            net: on_trusted_path(table, &format!(
                 "INSERT INTO pg_temp.seamline_net SELECT pg_catalog.sum(weight), record, record::pg_temp.seamline_typed
                     FROM pg_temp.seamline_changes GROUP BY record HAVING NOT pg_catalog.sum(weight) {EQUALS} 0;
                 ANALYZE pg_temp.seamline_net (weight);
@@ -94,13 +94,13 @@ impl Statements {
                     misfits.join(" UNION ALL ")
                 )
             }),
-            clear: on_users_path(&format!("DELETE FROM {table}")),
+            clear: on_trusted_path(table, &format!("DELETE FROM {table}")),
             delete: checksum_of(format!("DELETE FROM {table} t {removed}")),
             insert: checksum_of(format!(
                 "INSERT INTO {table} AS t ({names}) SELECT (n.typed).*
                 FROM pg_temp.seamline_net n, pg_catalog.generate_series(1, n.weight)"
             )),
-            checksum: on_users_path(&format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
+            checksum: on_trusted_path(table, &format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
             writes: format!(
                 "SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
                     + pg_stat_get_xact_tuples_deleted(oid)) FROM {} parts",
@@ -173,7 +173,7 @@ pub fn primary_key(table: &str) -> String {
 /// Returns a value that changes with the table's columns, key and partitions, and when it is truncated or made again.
 pub fn definition(table: &str) -> String {
     let (oid, parts) = (oid(table), with_descendants(table));
-    let lock = on_users_path(&format!("SELECT FROM {table} LIMIT 0"));
+    let lock = on_trusted_path(table, &format!("SELECT FROM {table} LIMIT 0"));
     format!(
         "{lock} SELECT hashtextextended(concat(
             ARRAY(SELECT (oid, relfilenode) FROM pg_class JOIN {parts} parts USING (oid) ORDER BY oid),
