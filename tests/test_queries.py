@@ -129,8 +129,26 @@ def test_a_key_is_told_from_what_looks_like_it(items, query):
     items.same_as_read_and_view(query)
 
 
-@known_issue("A subtotal can be NULL where PostgreSQL's is not, or the reverse, if one key is a NOT, a + or a SELECT away from another.")
-@pytest.mark.parametrize("shown, key", [("NOT id = 1", "id <> 1"), ("+id", "+id"), ("(SELECT id)", "(SELECT id)")])
+@pytest.mark.parametrize(
+    "shown, key",
+    [
+        ("NOT id = 1", "id <> 1"),
+        ("id <> 1", "NOT id = 1"),
+        ("NOT (id = 1 OR id > 2)", "id <> 1 AND id <= 2"),
+        ("NOT NOT id > 1", "id > 1"),
+        ("NOT id IS NULL", "id IS NOT NULL"),
+        ("NOT id IN (1, 2)", "id NOT IN (1, 2)"),
+        ("NOT id BETWEEN 1 AND 2", "id NOT BETWEEN 1 AND 2"),
+        ("(id = 1) = false", "id <> 1"),
+        ("(id = 1) = true", "id = 1"),
+        ("+id", "+id"),
+        ("id, +id, +id + 1", "+id"),
+        ("coalesce(id)", "coalesce(id)"),
+        ("(SELECT id)", "(SELECT id)"),
+        ("(SELECT id) + 1", "id + 1, (SELECT id) + 1"),
+        ("substr(id::text, 1, 1)", "substring(id::text, 1, 1), substr(id::text, 1, 1)"),
+    ],
+)
 def test_keys_that_are_nearly_one_are_blanked_out_as_in_postgres(items, shown, key):
     items.same_as_read_and_view(f"SELECT {shown}, count(*) FROM items GROUP BY ROLLUP (id, {key})", may_refuse=True)
 
@@ -223,9 +241,6 @@ def test_the_constants_after_in_must_fit_their_common_type(oracle):
     assert oracle.same("SELECT 2::int8 IN (9223372036854775806, 0::oid)").sqlstate == "22003"
 
 
-UNREAD = known_issue("A few rare forms of PostgreSQL's syntax are called syntax errors, and not unsupported.")
-
-
 @pytest.mark.parametrize(
     "query",
     [
@@ -234,10 +249,10 @@ UNREAD = known_issue("A few rare forms of PostgreSQL's syntax are called syntax 
         "SELECT id FROM items GROUP BY DISTINCT id",
         "SELECT id FROM items GROUP BY ALL id",
         "SELECT DISTINCT ~id FROM items",
-        pytest.param("SELECT a.id FROM items a LEFT JOIN items b CROSS JOIN items c ON a.id = b.id", marks=UNREAD),
-        pytest.param("(TABLE items)", marks=UNREAD),
-        pytest.param("SELECT id OPERATOR(pg_catalog.=) ANY (sizes) FROM items", marks=UNREAD),
-        pytest.param('SELECT name::varchar(3) COLLATE "C" FROM items', marks=UNREAD),
+        "SELECT a.id FROM items a LEFT JOIN items b CROSS JOIN items c ON a.id = b.id",
+        "(TABLE items)",
+        "SELECT id OPERATOR(pg_catalog.=) ANY (sizes) FROM items",
+        'SELECT name::varchar(3) COLLATE "C" FROM items',
     ],
 )
 def test_valid_syntax_is_never_called_a_mistake(items, query):

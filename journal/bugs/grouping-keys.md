@@ -8,9 +8,7 @@
   key that is an item of the list is that item. A column that `USING` merges is an expression of its sides, so grouping by those suffices;
   an inner join shows the side that needs no cast.
 - **Also checked.** `HAVING`, windows, `DISTINCT ON`, `ORDER BY`, `GROUPING`, `*`, constants, and two items with one value. `ROLLUP ((a + b)
-  / 2)` was a syntax error, and `GROUPING SETS` can now be nested. **Still open,** as
-  `test_keys_that_are_nearly_one_are_blanked_out_as_in_postgres` shows: a key such as `+a` or `(SELECT a)` beside `a`, and a `NOT` that
-  PostgreSQL 15's planner folds into a comparison before it looks for keys.
+  / 2)` was a syntax error, and `GROUPING SETS` can now be nested.
 - **Cost.** `0A000` for a key with a subquery that is repeated with other qualifiers or parentheses.
   `0A000` where an implicit cast of one key of grouping sets is another key, as the answer depends on where PostgreSQL has casts.
   `0A000` where a key that other keys of grouping sets determine is repeated in other words (`substring` for `substr`).

@@ -69,8 +69,13 @@ impl Spelling {
         self.kind == discriminant(expr) && {
             let other = Self::of(expr);
             let mut qualifiers = self.qualified().zip(other.qualified()).filter_map(|(a, b)| a.0.zip(b.0));
-            self.essentials().eq(other.essentials()) && qualifiers.all(|(a, b)| a == b)
+            self.has_words_of(&other) && qualifiers.all(|(a, b)| a == b)
         }
+    }
+
+    /// Whether both have the same [essentials](Self::essentials).
+    pub fn has_words_of(&self, other: &Self) -> bool {
+        self.essentials().eq(other.essentials())
     }
 
     /// Its tokens without parentheses, `AS`, qualifiers, and the quotes of names.

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 
-/// The tokens of each, and its name. `_` stands for a word, and `...` for any words, commas and periods.
+/// The tokens of each, and its name. `_` stands for a word, `?` for any token, and `...` for any words, commas and periods.
 const CLAUSES: &[(&str, &str)] = &[
     ("preceding exclude", "EXCLUDE in a frame"),
     ("following exclude", "EXCLUDE in a frame"),
@@ -15,6 +15,10 @@ const CLAUSES: &[(&str, &str)] = &[
     ("group by all _", "GROUP BY ALL"),
     ("using ( ... ) as", "an alias after USING"),
     ("( table _ ... )", "TABLE as a query"),
+    ("join _ ... cross join _ ... on", "a CROSS JOIN before the ON of an earlier join"),
+    ("operator ( ... ? ) any", "OPERATOR() before ANY"),
+    ("operator ( ... ? ) all", "OPERATOR() before ALL"),
+    (") collate _", "COLLATE after a type's modifier"),
     ("insert into _ ... table _", "TABLE as a query"),
     ("insert into _ ... ( values (", "INSERT of VALUES in parentheses"),
     ("insert into _ ... ( with _", "INSERT of WITH in parentheses"),
@@ -32,7 +36,9 @@ const MAX_CLAUSE_TOKENS: usize = 64;
 /// The name of the clause that the token `at` this place is part of, if it is one of those.
 pub fn clause_at(parser: &Parser, at: Location) -> Option<&'static str> {
     let mut indices = (0..).take_while(|&index| parser.token_at(index).token != Token::EOF);
-    let blamed = indices.find(|&index| parser.token_at(index).span.start == at)?;
+    // The end of the text has no place, and is laid to the last token.
+    let blamed =
+        if at.line == 0 { indices.last() } else { indices.find(|&index| parser.token_at(index).span.start == at) }?;
     let covers = |pattern: &str| {
         let pattern = Vec::from_iter(pattern.split(' '));
         (blamed.saturating_sub(MAX_CLAUSE_TOKENS)..=blamed).any(|start| end_of(&pattern, parser, start) > Some(blamed))
@@ -50,6 +56,7 @@ fn end_of(pattern: &[&str], parser: &Parser, start: usize) -> Option<usize> {
             .take_while(|&next| next == start || is_listed(next - 1))
             .find_map(|next| end_of(rest, parser, next)),
         ["_", rest @ ..] if matches!(token(start), Token::Word(_)) => end_of(rest, parser, start + 1),
+        ["?", rest @ ..] => end_of(rest, parser, start + 1),
         [first, rest @ ..] if token(start).to_string().eq_ignore_ascii_case(first) => end_of(rest, parser, start + 1),
         _ => None,
     }

@@ -62,6 +62,8 @@ struct Sources<'a> {
     spellings: Vec<Option<Spelling>>,
     /// The expression of each key so far that has one, with the key's index.
     written: Vec<(usize, &'a Expr)>,
+    /// Whether two keys have one value in different words, as `a` and `+a` do. PostgreSQL may take them for one key, or for two.
+    has_synonyms: bool,
 }
 
 impl Scope {
@@ -99,10 +101,13 @@ impl Scope {
     /// Refuses an `expr` that has the `value` of a derived key in other words, such as the `CASE` that a `nullif` is short for.
     /// Whether it is NULL with the key would depend on which words PostgreSQL takes for the same. All ways to cast are.
     pub(in crate::bind) fn check_spelling(&self, expr: &Expr, value: &Scalar) -> Result<()> {
-        let key =
-            self.key_like(value).filter(|key| key.is_derived && !matches!(value.node, Node::Call(Function::Cast, _)));
-        let spelling = key.and_then(|key| key.spelling.as_ref());
-        let differs = spelling.is_some_and(|own| own.essentials().ne(Spelling::of(expr).essentials()));
+        let is_key = value.as_var().is_some_and(|var| self.is_key(var));
+        let mut keys = self.computed_keys().filter(|key| key.is_derived && !is_key);
+        let differs = !matches!(value.node, Node::Call(Function::Cast, _))
+            && keys.any(|key| {
+                push_down_nots(&key.repeated).is_written_like(&push_down_nots(value))
+                    && key.spelling.as_ref().is_some_and(|own| !own.has_words_of(&Spelling::of(expr)))
+            });
         refuse([(differs, "repeating in other words a key of grouping sets that is computed from their other keys")])
     }
 
@@ -117,6 +122,35 @@ impl Scope {
 
     fn is_key(&self, var: Var) -> bool {
         self.group_keys.iter().any(|key| key.var == var)
+    }
+}
+
+/// The same value without its comparisons with `true` and `false`, and with each `NOT` taken into what it negates.
+/// PostgreSQL's planner does so before it looks for keys.
+fn push_down_nots(value: &Scalar) -> Scalar {
+    let Node::Call(function, arguments) = &value.node else { return value.clone() };
+    let arguments = Vec::from_iter(arguments.iter().map(push_down_nots));
+    let truth = |side: &Scalar| [true, false].into_iter().find(|&truth| *side == Scalar::boolean(truth));
+    match (*function, &arguments[..]) {
+        (Function::Not, [test]) => negation(test),
+        (Function::Compare(comparison @ (Comparison::Equal | Comparison::NotEqual)), [a, b])
+            if let Some((test, truth)) = truth(b).map(|it| (a, it)).or(truth(a).map(|it| (b, it))) =>
+        {
+            if truth == (comparison == Comparison::Equal) { test.clone() } else { negation(test) }
+        }
+        _ => Scalar { ty: value.ty, node: Node::Call(*function, arguments) },
+    }
+}
+
+fn negation(test: &Scalar) -> Scalar {
+    match &test.node {
+        Node::Call(Function::Not, operand) => operand[0].clone(),
+        Node::Call(Function::And, tests) => Scalar::test(Function::Or, tests.iter().map(negation).collect()),
+        Node::Call(Function::Or, tests) => Scalar::test(Function::And, tests.iter().map(negation).collect()),
+        Node::Call(Function::Compare(comparison), sides) if *comparison != Comparison::Same => {
+            Scalar::test(Function::Compare(comparison.opposite()), sides.clone())
+        }
+        _ => test.clone().not(),
     }
 }
 
@@ -137,8 +171,13 @@ impl Binder<'_> {
             GroupByExpr::Expressions(items, _) if items.is_empty() => Ok(None),
             GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => {
                 let spellings = list.iter().map(|(_, item)| item.expr().map(Spelling::of)).collect();
-                let mut sources = Sources { input: input.columns(), list, spellings, written: Vec::new() };
+                let mut sources =
+                    Sources { input: input.columns(), list, spellings, written: Vec::new(), has_synonyms: false };
                 let sets = self.within(Clause::Row("GROUP BY"), |binder| binder.sets_of_all(items, &mut sources))?;
+                refuse([(
+                    sources.has_synonyms && sets.len() > 1,
+                    "writing one value in two ways among the keys of grouping sets",
+                )])?;
                 self.find_keys_in_keys(sources.written)?;
                 let keys = &mut self.scope().group_keys;
                 let ids = BTreeSet::from_iter(keys.iter().map(|key| key.var.id));
@@ -199,7 +238,7 @@ impl Binder<'_> {
 
     /// The index of the key that is written as `expr`, which is added to the scope if it is new.
     fn group_key<'e>(&mut self, expr: &'e Expr, sources: &mut Sources<'e>) -> Result<usize> {
-        let &mut Sources { ref input, list, ref spellings, ref mut written } = sources;
+        let &mut Sources { ref input, list, ref spellings, ref mut written, ref mut has_synonyms } = sources;
         // Here, unlike in ORDER BY, an input's column hides the list's.
         let is_input =
             matches!(expr, Expr::Identifier(name) if self.scope().names.iter().any(|own| own.column == fold(name)));
@@ -225,6 +264,12 @@ impl Binder<'_> {
             None => key.value.is_written_like(&value) || spelling.is_some() && key.spelling == spelling,
         };
         let keys = &mut self.scope().group_keys;
+        let is_cast = matches!(unnest(expr), Expr::Cast { .. });
+        let is_synonym = |key: &Key| {
+            let has_other_words = key.spelling.as_ref().zip(spelling.as_ref()).is_some_and(|(a, b)| !a.has_words_of(b));
+            has_other_words && !key.is_constant && push_down_nots(&key.value).is_written_like(&push_down_nots(&value))
+        };
+        *has_synonyms |= !is_cast && keys.iter().any(is_synonym);
         if let Some(index) = keys.iter().position(is_same) {
             keys[index].place = keys[index].place.or(place);
             return Ok(index);
