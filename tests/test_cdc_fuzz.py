@@ -8,11 +8,12 @@ import contextlib
 import os
 import re
 from collections import Counter
-from random import Random, SystemRandom
+from random import Random
 
 import psycopg
 import pytest
 
+from fuzz import seeds
 from fuzz.upstream import SHARED_TYPES, Table
 from harness import Upstream, patiently
 from harness.following import catch_up
@@ -24,15 +25,6 @@ UNREADABLE, REJECTED = "55000", "22000"
 MIXED_COLLATIONS = ["42P21", "42P22"]
 #: The database's default collation. Seeds in a row take each in turn.
 LOCALES = ["LOCALE 'C'", "LOCALE_PROVIDER icu ICU_LOCALE en", "LOCALE 'C.utf8'"]
-
-
-def seeds(wanted):
-    if ".." in wanted:
-        return range(*map(int, wanted.split("..")))
-    # All of pytest's processes must draw the same.
-    run = os.environ.get("PYTEST_XDIST_TESTRUNUID")
-    first = (Random(run) if run else SystemRandom()).randrange(10**9)
-    return range(first, first + int(wanted))
 
 
 def printed(connection, query):
