@@ -74,18 +74,49 @@ def test_dictionaries_on_many_streams_stay_within_memory(launch):
             stream.await_offset(1)
 
 
-@known_issue("one batch of a Kafka producer is decompressed whole, whatever its size, and again after each restart")
-def test_one_kafka_batch_that_unpacks_to_more_than_memory_stays_within_memory(launch):
-    """It takes 400 kB on the broker, and 400 MB once it is unpacked."""
+def one_batch(broker, codec, messages):
+    together = {"batch.size": 10**9, "message.max.bytes": 10**9, "batch.num.messages": len(messages), "linger.ms": 60_000}
+    broker.producer = Producer(broker.settings | together | {"compression.type": codec, "queue.buffering.max.messages": 0})
+    broker.send("t", messages)
+
+
+@pytest.mark.parametrize("codec", ["gzip", "lz4", "zstd"])
+def test_one_kafka_batch_that_unpacks_to_more_than_memory_stays_within_memory(launch, codec):
+    """It takes 2 MB at most on the broker, and 400 MB once it is unpacked."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     with Mock() as broker:
         broker.create("t", 4)
-        one_batch = {"batch.size": 10**9, "message.max.bytes": 10**9, "batch.num.messages": 4000, "linger.ms": 60_000}
-        broker.producer = Producer(broker.settings | one_batch | {"compression.type": "gzip"})
-        broker.send("t", [b'{"n": 1, "ignored": "%s"}' % (b"x" * 100_000)] * 4000)
+        one_batch(broker, codec, [b'{"n": 1, "ignored": "%s"}' % (b"x" * 100_000)] * 4000)
         with within_memory(cluster.workers[0], MEMORY_MIB):
             cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
             until(lambda: cluster.value("SELECT count(*) FROM t") == 4000, "all have arrived")
+
+
+def test_a_kafka_message_that_unpacks_to_more_than_memory_is_rejected_alone(launch):
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    with Mock() as broker, within_memory(cluster.workers[0], MEMORY_MIB):
+        broker.create("t", 4)
+        one_batch(broker, "zstd", [{"n": 1}, b'{"n": 2, "ignored": "%s"}' % (b"x" * 400_000_000), {"n": 3}])
+        cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
+        until(lambda: cluster.sql("SELECT n FROM t ORDER BY n") == [(1,), (3,)], "the others have arrived")
+        [(offset, reason)] = cluster.sql('SELECT source_offset, reason FROM t_rejected')
+        assert offset == 1 and "--memory" in reason
+
+
+def test_a_table_goes_on_from_the_middle_of_a_kafka_batch_that_is_unpacked_in_pieces(launch):
+    """Each message comes once, and its witness is found again."""
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    with Mock() as broker:
+        broker.create("t", 4)
+        one_batch(broker, "zstd", [b'{"n": %d, "ignored": "%s"}' % (n, b"x" * 4000) for n in range(100_000)])
+        cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
+        until(lambda: cluster.value("SELECT count(*) FROM t"), "some have arrived")
+        cluster.kill()
+        cluster.start()
+        broker.producer = Producer(broker.settings)
+        broker.send("t", [{"n": -1}])
+        until(lambda: cluster.value("SELECT min(n) FROM t") == -1, "all have arrived")
+        assert cluster.sql("SELECT count(*), count(DISTINCT n) AS different FROM t") == [(100_001, 100_001)]
 
 
 @pytest.mark.parametrize(
@@ -113,7 +144,6 @@ def test_backfills_on_many_threads_stay_within_memory(launch):
             creating.result()
 
 
-@known_issue("each Kafka table has a consumer on every worker, whose memory isn't counted", strict=False)
 def test_many_kafka_tables_stay_within_memory(launch):
     cluster = launch(**SMALL)
     with Mock() as broker, within_memory(cluster.workers[0], MEMORY_MIB):
@@ -122,4 +152,6 @@ def test_many_kafka_tables_stay_within_memory(launch):
             run_or_be_refused(cluster, f"CREATE TABLE t{table} (n int) {broker.source('t')}")
         for partition in range(4):
             broker.send("t", [{"n": 1, "ignored": "x" * 20_000}] * 2000, partition)
-        until(lambda: cluster.value("SELECT count(*) FROM t0") == 8000, "all have arrived")
+        for [table] in cluster.sql("SELECT name FROM seamline.sources"):
+            until(lambda: cluster.value(f"SELECT count(*) FROM {table}") == 8000, "all have arrived")
+        assert cluster.value("SELECT count(*) FROM seamline.sources") >= 16

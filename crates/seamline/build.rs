@@ -1,6 +1,8 @@
-//! Has the linker put a function of ours in the place of one of librdkafka's: see `connectors/src/kafka/native.rs`.
+//! Has the linker put functions of ours in the place of some of librdkafka's: see `connectors/src/kafka/native.rs`.
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    println!("cargo::rustc-link-arg=-Wl,--wrap=rd_kafka_metadata_update_op");
+    for function in ["kafka_metadata_update_op", "gz_decompress", "kafka_lz4_decompress", "kafka_zstd_decompress"] {
+        println!("cargo::rustc-link-arg=-Wl,--wrap=rd_{function}");
+    }
 }

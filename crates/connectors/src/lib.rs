@@ -32,10 +32,15 @@ pub use self::supervisor::run;
 pub use self::vault::Vault;
 
 /// Gives a table the source that its options describe. It asks upstream questions, and changes nothing there.
-pub async fn define(table: Relation, options: Vec<(String, Secret)>, vault: &Vault) -> Result<Defined> {
+pub async fn define(
+    table: Relation,
+    options: Vec<(String, Secret)>,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<Defined> {
     let mut options = Options::new(options)?;
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
-        Some(kafka::CONNECTOR) => kafka::define(table, options, vault).await,
+        Some(kafka::CONNECTOR) => kafka::define(table, options, catalog, vault).await,
         _ => postgres::define(table, options, vault).await,
     }
 }

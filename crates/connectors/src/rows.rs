@@ -113,8 +113,8 @@ impl Rows {
     }
 
     pub fn clear(&mut self) {
-        self.text.clear();
         self.truncate(0);
+        self.text = Default::default();
     }
 
     /// The columns, with NULL in place of each value that is at fault.

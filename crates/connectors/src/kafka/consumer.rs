@@ -24,15 +24,12 @@ use tokio::sync::mpsc;
 use super::decode::{Decoder, Message};
 use super::native::topic_id;
 use super::omitted::Incomplete;
+use super::packed::{Packed, Unpacked};
 use super::settings::Settings;
+use super::share::{self, Share};
 use super::witness::{self, LastRead, LastReads};
 use crate::job::{DOWN, panicked};
 
-const BATCH_BYTES: usize = 2 << 20;
-/// librdkafka decompresses all of a fetch at once, and messages may compress a thousandfold. So a fetch is this much smaller
-/// than an epoch's writes: an 8,192nd of the memory at most.
-const FETCHES_PER_EPOCH: usize = 128;
-const MIN_FETCH_BYTES: usize = 32 << 10;
 const BATCH_TIME: Duration = Duration::from_millis(50);
 /// Those that come while the brokers are asked for the id share the next question.
 const UNCONFIRMED_BATCHES: usize = 4;
@@ -105,10 +102,8 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    /// `epoch_bytes` is the size of an epoch's writes on this worker, which follows its memory.
-    pub fn new(settings: Settings, epoch_bytes: usize) -> Result<Self> {
-        let fetch_bytes = (epoch_bytes / FETCHES_PER_EPOCH).max(MIN_FETCH_BYTES);
-        Ok(Self { client: connect(&mut settings.client(fetch_bytes))?, settings })
+    pub fn new(settings: Settings) -> Result<Self> {
+        Ok(Self { client: connect(&mut settings.client(share::fetch_bytes()))?, settings })
     }
 
     fn survey(&self) -> Result<Survey> {
@@ -161,7 +156,9 @@ impl Consumer {
         }
         let client = match client {
             Some(client) => client,
-            none => none.insert(connect(self.settings.client(MIN_FETCH_BYTES).set("enable.partition.eof", "true"))?),
+            none => {
+                none.insert(connect(self.settings.client(share::MIN_FETCH_BYTES).set("enable.partition.eof", "true"))?)
+            }
         };
         let other =
             witness::check(client, &self.settings.topic, doubted, PATIENCE).map_err(|error| self.down(error))?;
@@ -272,7 +269,7 @@ impl Consumer {
         news: SyncSender<News>,
         counts: Receiver<Vec<i32>>,
     ) -> Result<()> {
-        let mut assigned = BTreeSet::new();
+        let (mut assigned, mut packed, share) = (BTreeSet::new(), None, Share::take());
         loop {
             let count = match counts.try_recv() {
                 Err(TryRecvError::Disconnected) => return Ok(()),
@@ -288,7 +285,7 @@ impl Consumer {
                 self.find_gaps(&trimmed, &mut offsets, &mut decoder)?;
                 self.client.incremental_assign(&self.list(new, &offsets)).map_err(|error| self.down(error))?;
             }
-            let polled = self.poll(&mut decoder, &mut offsets);
+            let polled = self.poll(&mut decoder, &mut offsets, &mut packed, share.batch_bytes());
             if self.has_lost_broker() {
                 return Ok(());
             }
@@ -308,29 +305,71 @@ impl Consumer {
         self.client.context().has_lost_broker.load(Ordering::Relaxed)
     }
 
-    fn poll(&self, decoder: &mut Decoder, offsets: &mut LastReads) -> Result<(), KafkaError> {
+    /// Fills the decoder. A batch that is still `packed` comes before any other message.
+    fn poll(
+        &self,
+        decoder: &mut Decoder,
+        offsets: &mut LastReads,
+        packed: &mut Option<Packed>,
+        batch_bytes: usize,
+    ) -> Result<(), KafkaError> {
         let deadline = Instant::now() + BATCH_TIME;
-        while decoder.bytes() < BATCH_BYTES
+        while decoder.bytes() < batch_bytes
             && let Some(left) = deadline.checked_duration_since(Instant::now())
         {
+            if let Some(batch) = packed {
+                if !self.unpack_one(batch, decoder, offsets)? {
+                    *packed = None;
+                }
+                continue;
+            }
             match self.client.poll(left.max(Duration::from_millis(1))) {
                 Some(Ok(message)) => {
                     let (partition, offset) = (message.partition(), message.offset() as u64);
                     // A log that was cut back, after an unclean election, has other messages under these offsets.
-                    if offsets
-                        .insert(partition, LastRead { last: offset, digest: None })
-                        .is_some_and(|it| offset <= it.last)
-                    {
+                    if offsets.get(&partition).is_some_and(|it| offset <= it.last) {
                         return Err(KafkaError::MessageConsumption(Code::OffsetOutOfRange));
                     }
-                    let digest = witness::digest(&message);
-                    decoder.take(Message { partition, offset, digest, key: message.key(), value: message.payload() });
+                    *packed = Packed::behind(&message);
+                    if packed.is_none() {
+                        let (key, value) = (message.key(), message.payload());
+                        let digest = witness::digest(message.timestamp(), key, value);
+                        offsets.insert(partition, LastRead { last: offset, digest: None });
+                        decoder.take(Message { partition, offset, digest, key, value });
+                    }
                 }
                 Some(Err(error)) if !mends_itself(&error) => return Err(error),
                 Some(Err(_)) | None => {}
             }
         }
         Ok(())
+    }
+
+    /// Takes the batch's next message that hasn't been read. Returns whether it had one.
+    fn unpack_one(
+        &self,
+        batch: &mut Packed,
+        decoder: &mut Decoder,
+        offsets: &mut LastReads,
+    ) -> Result<bool, KafkaError> {
+        let partition = batch.partition;
+        let next = batch.next(offsets.get(&partition).map_or(0, |it| it.last + 1));
+        let last = match next.map_err(|_| KafkaError::MessageConsumption(Code::BadMessage))? {
+            None => return Ok(false),
+            Some(Unpacked::Message(message @ Message { offset, .. })) => {
+                decoder.take(message);
+                offset
+            }
+            Some(Unpacked::TooLarge { offset, bytes }) => {
+                let reason = format!(
+                    "it unpacks to {bytes} bytes, and this worker's --memory allows {}",
+                    share::max_message_bytes()
+                );
+                decoder.pass_over(partition, offset..offset + 1, reason).last
+            }
+        };
+        offsets.insert(partition, LastRead { last, digest: None });
+        Ok(true)
     }
 
     /// Records what the brokers have deleted unread. Says so if a partition has never had as much as was read of it.

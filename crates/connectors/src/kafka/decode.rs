@@ -103,6 +103,11 @@ impl Decoder {
     /// Takes note of offsets that the broker no longer has. Even if there are none, their end is above 0 and has been reached.
     pub fn miss(&mut self, partition: i32, gone: Range<u64>) -> LastRead {
         let reason = format!("the broker deleted the offsets {} to {} before they were read", gone.start, gone.end - 1);
+        self.pass_over(partition, gone, reason)
+    }
+
+    /// Takes note of offsets whose messages can't be had, with one reject for all.
+    pub fn pass_over(&mut self, partition: i32, gone: Range<u64>, reason: Reason) -> LastRead {
         if !gone.is_empty() {
             self.rejects.push(self.reject(&Origin { partition, offset: gone.start, parts: [None, None] }, reason));
         }
@@ -133,7 +138,7 @@ impl Decoder {
         }
         self.rows.clear();
         self.origins.clear();
-        self.raw.clear();
+        self.raw = Vec::new();
         self.expanded_bytes = 0;
         let rows = if incomplete.is_empty() { Write::Put(replay.put) } else { Write::Replay(replay) };
         let writes = [rows].into_iter().chain(write_rejects(table, &mut self.rejects)).collect();

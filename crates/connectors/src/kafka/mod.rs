@@ -11,7 +11,9 @@ mod decode;
 mod json;
 mod native;
 mod omitted;
+mod packed;
 mod settings;
+mod share;
 #[cfg(test)]
 mod tests;
 mod witness;
@@ -25,7 +27,7 @@ use futures::stream::FuturesOrdered;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::cluster::Snapshot;
 use seamline_core::source::SourceState;
-use seamline_core::{RelationId, Result};
+use seamline_core::{Catalog, RelationId, Result};
 use seamline_sql::Target;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -43,7 +45,7 @@ pub const CONNECTOR: &str = "kafka";
 const STACK_BYTES: usize = 32 << 20;
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
-pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) -> Result<Defined> {
+pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
     let mut settings = Settings::new(&table.name, &mut options)?;
     if table.columns.is_empty() {
         return Err(invalid("a topic has no schema, so the table needs its columns listed"));
@@ -52,7 +54,9 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
     }
-    let probe = with_consumer(settings.clone(), 0, |consumer| Ok(consumer.probe()))?;
+    let sources = catalog.iter().filter_map(|(_, relation)| relation.source.as_ref());
+    share::check_room(sources.filter(|source| source.connector == CONNECTOR).count())?;
+    let probe = with_consumer(settings.clone(), |consumer| Ok(consumer.probe()))?;
     let probed = probe.await.map_err(|_| panicked())?.map_err(|error| invalid(error.message))?;
     let trouble = probed.as_ref().err().cloned();
     settings.starts = probed.unwrap_or_else(|_| BTreeMap::new());
@@ -90,7 +94,7 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
     let key = relation.key().to_vec();
     let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
     let read = move |consumer: &Consumer| consumer.run(own, offsets, decoder, sender, to_tell);
-    let reading = with_consumer(settings, job.inlet.epoch_bytes(), read)?;
+    let reading = with_consumer(settings, read)?;
 
     let mut unacknowledged = FuturesOrdered::new();
     loop {
@@ -131,11 +135,10 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
 /// the consumer is dropped, which can take a while.
 fn with_consumer<T: Send + 'static>(
     settings: Settings,
-    epoch_bytes: usize,
     work: impl FnOnce(&Consumer) -> Result<T> + Send + 'static,
 ) -> Result<oneshot::Receiver<Result<T>>> {
     let (answer, answered) = oneshot::channel();
-    let run = move || match Consumer::new(settings, epoch_bytes) {
+    let run = move || match Consumer::new(settings) {
         Ok(consumer) => drop(answer.send(work(&consumer))),
         Err(error) => drop(answer.send(Err(error))),
     };

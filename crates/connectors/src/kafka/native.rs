@@ -1,7 +1,9 @@
-//! The two places where librdkafka's Rust interface isn't enough.
+//! Where librdkafka's Rust interface isn't enough. The binary's `build.rs` has the linker call each `__wrap_` function here in
+//! place of librdkafka's own, which is then known as `__real_`.
 
 use std::ffi::{CString, c_int, c_void};
 use std::time::Duration;
+use std::{ptr, slice};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -10,15 +12,103 @@ use rdkafka::bindings::*;
 use rdkafka::client::Client;
 use rdkafka::error::RDKafkaErrorCode as Code;
 
-/// Ignores the hints of new leaders that brokers add to the answer to a fetch (KIP-951). The binary's `build.rs` has the
-/// linker call this in place of the function that applies them.
+use super::packed::{Codec, stand_in};
+
+/// Ignores the hints of new leaders that brokers add to the answer to a fetch (KIP-951).
 ///
-/// That one trusts the broker: a hint without a topic id, as Tansu sends for a deleted topic, makes it follow a null
+/// librdkafka trusts the broker: a hint without a topic id, as Tansu sends for a deleted topic, makes it follow a null
 /// pointer. A hint only saves a round trip, as the error that it comes with also has the client ask for the leaders.
 #[unsafe(no_mangle)]
 extern "C" fn __wrap_rd_kafka_metadata_update_op(_client: *mut c_void, _hints: *mut c_void) -> c_int {
     const HANDLED: c_int = 1;
     HANDLED
+}
+
+unsafe extern "C" {
+    fn __real_rd_gz_decompress(packed: *const u8, length: c_int, out_length: *mut u64) -> *mut c_void;
+    fn __real_rd_kafka_lz4_decompress(
+        broker: *mut c_void,
+        is_standard: c_int,
+        offset: i64,
+        packed: *const u8,
+        length: usize,
+        out: *mut *mut c_void,
+        out_length: *mut usize,
+    ) -> c_int;
+    fn __real_rd_kafka_zstd_decompress(
+        broker: *mut c_void,
+        packed: *const u8,
+        length: usize,
+        out: *mut *mut c_void,
+        out_length: *mut usize,
+    ) -> c_int;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_gz_decompress(packed: *const u8, length: c_int, out_length: *mut u64) -> *mut c_void {
+    let mut out = ptr::null_mut();
+    // SAFETY: librdkafka's own arguments, for the same purposes. A null pointer tells it of a failure.
+    unsafe {
+        match stand_in_for(Codec::Gzip, packed, length as usize, &mut out, out_length.cast()) {
+            None => __real_rd_gz_decompress(packed, length, out_length),
+            Some(_) => out,
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_lz4_decompress(
+    broker: *mut c_void,
+    is_standard: c_int,
+    offset: i64,
+    packed: *const u8,
+    length: usize,
+    out: *mut *mut c_void,
+    out_length: *mut usize,
+) -> c_int {
+    // SAFETY: librdkafka's own arguments, for the same purposes. Only it can read the frames of Kafka before 0.10.
+    unsafe {
+        let status = if is_standard != 0 { stand_in_for(Codec::Lz4, packed, length, out, out_length) } else { None };
+        status.unwrap_or_else(|| {
+            __real_rd_kafka_lz4_decompress(broker, is_standard, offset, packed, length, out, out_length)
+        })
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_zstd_decompress(
+    broker: *mut c_void,
+    packed: *const u8,
+    length: usize,
+    out: *mut *mut c_void,
+    out_length: *mut usize,
+) -> c_int {
+    // SAFETY: librdkafka's own arguments, for the same purposes.
+    unsafe {
+        stand_in_for(Codec::Zstd, packed, length, out, out_length)
+            .unwrap_or_else(|| __real_rd_kafka_zstd_decompress(broker, packed, length, out, out_length))
+    }
+}
+
+/// Hands out a batch's [`stand_in`] for librdkafka to free, and returns its code for how that went; or none if it needs none.
+///
+/// # Safety
+/// `packed` must lead to `length` bytes, and the other pointers must be writable.
+unsafe fn stand_in_for(
+    codec: Codec,
+    packed: *const u8,
+    length: usize,
+    out: *mut *mut c_void,
+    out_length: *mut usize,
+) -> Option<c_int> {
+    // SAFETY: as the caller promises. librdkafka's allocator aborts if it fails.
+    unsafe {
+        let packed = if length == 0 { &[] } else { slice::from_raw_parts(packed, length) };
+        let Ok(record) = stand_in(codec, packed).transpose()? else { return Some(Code::BadCompression as c_int) };
+        (*out, *out_length) = (rd_kafka_mem_malloc(ptr::null_mut(), record.len()), record.len());
+        ptr::copy_nonoverlapping(record.as_ptr(), (*out).cast(), record.len());
+        Some(Code::NoError as c_int)
+    }
 }
 
 /// What tells a topic from an earlier one of the same name, as Kafka's tools print it. Before Kafka 2.8 there is none.

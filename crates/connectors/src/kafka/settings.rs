@@ -82,7 +82,7 @@ impl Settings {
 
     /// For a consumer that asks a broker for `fetch_bytes` at a time. It always gets one of the producers' batches at least.
     pub fn client(&self, fetch_bytes: usize) -> ClientConfig {
-        let fetch_bytes = fetch_bytes.to_string();
+        let (queued_kib, fetch_bytes) = ((4 * fetch_bytes / 1024).to_string(), fetch_bytes.to_string());
         let fixed = [
             ("client.id", "seamline"),
             ("enable.auto.commit", "false"),
@@ -91,7 +91,7 @@ impl Settings {
             ("isolation.level", "read_committed"),
             // Any other way would pass over messages without a word.
             ("auto.offset.reset", "error"),
-            ("queued.max.messages.kbytes", "16384"),
+            ("queued.max.messages.kbytes", &queued_kib),
             ("fetch.max.bytes", &fetch_bytes),
             ("max.partition.fetch.bytes", &fetch_bytes),
             // It bounds only requests, but librdkafka wants no fetch to be smaller.

@@ -12,8 +12,10 @@ use std::time::{Duration, Instant};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::message::BorrowedMessage;
-use rdkafka::{Message, TopicPartitionList};
+use rdkafka::{Message, Timestamp, TopicPartitionList};
 use seamline_core::inlet::Offset;
+
+use super::packed::{Packed, Unpacked};
 
 /// The last offset taken of a partition, and the digest of the message there, unless that was deleted unread.
 #[derive(Clone, Copy)]
@@ -37,11 +39,23 @@ impl From<LastRead> for Offset {
     }
 }
 
-pub fn digest(message: &BorrowedMessage) -> u32 {
+pub fn digest(time: Timestamp, key: Option<&[u8]>, value: Option<&[u8]>) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&message.timestamp().to_millis().unwrap_or_default().to_be_bytes());
-    message.key().into_iter().chain(message.payload()).for_each(|part| hasher.update(part));
+    hasher.update(&time.to_millis().unwrap_or_default().to_be_bytes());
+    key.into_iter().chain(value).for_each(|part| hasher.update(part));
     hasher.finalize()
+}
+
+/// The digest of the message at this offset, if that is the one that was fetched, or is packed in it.
+fn digest_at(offset: u64, fetched: &BorrowedMessage) -> Option<u32> {
+    let Some(mut packed) = Packed::behind(fetched) else {
+        let is_there = fetched.offset() as u64 == offset;
+        return is_there.then(|| digest(fetched.timestamp(), fetched.key(), fetched.payload()));
+    };
+    match packed.next(offset) {
+        Ok(Some(Unpacked::Message(message))) if message.offset == offset => Some(message.digest),
+        _ => None,
+    }
 }
 
 /// Takes out of `doubted` the partitions that pass within this time, and returns one that has another history, if there is
@@ -65,8 +79,8 @@ pub fn check(
             Some(Ok(message)) => {
                 let partition = message.partition();
                 let Some(position) = doubted.remove(&partition) else { continue };
-                if message.offset() as u64 == position.last && position.digest.is_some_and(|it| it != digest(&message))
-                {
+                let found = digest_at(position.last, &message);
+                if position.digest.zip(found).is_some_and(|(read, found)| read != found) {
                     return Ok(Some((partition, position)));
                 }
                 let mut passed = TopicPartitionList::new();

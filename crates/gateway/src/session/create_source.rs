@@ -28,12 +28,13 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<()> {
         let name = relation.name.clone();
-        if if_not_exists && self.cluster.snapshot().await?.catalog().find(&name).is_some() {
+        let catalog = self.cluster.snapshot().await?.catalog().clone();
+        if if_not_exists && catalog.find(&name).is_some() {
             self.notice(format!("relation \"{name}\" already exists, skipping"));
             return Ok(());
         }
         let Defined { relation, slot, notices } =
-            interrupt.guard(seamline_connectors::define(relation, options, &self.vault)).await?;
+            interrupt.guard(seamline_connectors::define(relation, options, &catalog, &self.vault)).await?;
         let is_ready = relation.is_ready();
         let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists }.bound(binding);
         // This can't be interrupted: until it returns, there is no id to drop.

@@ -1,0 +1,66 @@
+//! How much of a worker's memory a Kafka table gets.
+//!
+//! > All consumers together hold about a quarter of the memory at most.
+//!
+//! Each table has a consumer on every worker. They share that quarter equally, by the size of their batches. But each holds a
+//! few threads and a producer's batch whatever its share, so the number of tables has a limit.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use seamline_core::{Result, SqlState, memory};
+
+const MIN_SHARE_BYTES: usize = 4 << 20;
+const MAX_BATCH_BYTES: usize = 2 << 20;
+/// The batches of one consumer that can be on their way to the inbox, and the forms of the one that is being decoded.
+const BATCHES_PER_SHARE: usize = 16;
+/// librdkafka holds a few fetches, and unpacks each [to many times its size](super::packed).
+const FETCHES_PER_MEMORY: usize = 8192;
+pub const MIN_FETCH_BYTES: usize = 32 << 10;
+const MAX_FETCH_BYTES: usize = 1 << 20;
+
+static CONSUMERS: AtomicUsize = AtomicUsize::new(0);
+
+fn total_bytes() -> usize {
+    memory::limit() / 4
+}
+
+/// Fails if there is no room for one more than so many tables.
+pub fn check_room(tables: usize) -> Result<()> {
+    if tables < total_bytes() / MIN_SHARE_BYTES {
+        return Ok(());
+    }
+    Err(SqlState::REFUSED.error(format!(
+        "{tables} tables follow Kafka topics already, and each needs {} MiB of every worker's --memory",
+        (MIN_SHARE_BYTES * 4) >> 20
+    )))
+}
+
+/// How much to ask a broker for at a time.
+pub fn fetch_bytes() -> usize {
+    (memory::limit() / FETCHES_PER_MEMORY).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES)
+}
+
+/// The most that one compressed message may unpack to.
+pub fn max_message_bytes() -> usize {
+    memory::limit() / 16
+}
+
+/// One consumer's share, for as long as it reads.
+pub struct Share(());
+
+impl Share {
+    pub fn take() -> Self {
+        CONSUMERS.fetch_add(1, Relaxed);
+        Self(())
+    }
+
+    pub fn batch_bytes(&self) -> usize {
+        (total_bytes() / CONSUMERS.load(Relaxed) / BATCHES_PER_SHARE).min(MAX_BATCH_BYTES)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        CONSUMERS.fetch_sub(1, Relaxed);
+    }
+}
