@@ -233,8 +233,8 @@ def test_a_message_that_cannot_be_held_holds_nothing_up(cluster, mock):
 
 
 def test_every_kafka_table_is_read_or_refused_however_many_there_are(launch, mock):
-    """There are more than a pool has blocking threads."""
-    cluster = launch(workers=1)
+    """There are more than a pool has blocking threads, on a worker whose memory allows them all."""
+    cluster = launch(workers=1, memory="9GiB")
     mock.create("t", 4)
     mock.send("t", [{"n": 1}])
 

@@ -152,6 +152,6 @@ def test_many_kafka_tables_stay_within_memory(launch):
             run_or_be_refused(cluster, f"CREATE TABLE t{table} (n int) {broker.source('t')}")
         for partition in range(4):
             broker.send("t", [{"n": 1, "ignored": "x" * 20_000}] * 2000, partition)
-        for [table] in cluster.sql("SELECT name FROM seamline.sources"):
+        for [table] in cluster.sql("SELECT table_name FROM seamline.sources"):
             until(lambda: cluster.value(f"SELECT count(*) FROM {table}") == 8000, "all have arrived")
         assert cluster.value("SELECT count(*) FROM seamline.sources") >= 16
