@@ -110,7 +110,7 @@ impl Packed {
         let codec = [Codec::Gzip, Codec::Lz4, Codec::Zstd][usize::from(codec)];
         Some(Self {
             partition: message.partition(),
-            records: Records::new(codec, packed.to_vec()).expect("it has been unpacked before"),
+            records: Records::new(codec, Box::<[u8]>::from(packed)).expect("it has been unpacked before"),
             base_offset: (message.offset() as u64).wrapping_sub(u32::from_be_bytes(*last).into()),
             base_time: message.timestamp(),
             body: Vec::new(),
