@@ -21,7 +21,8 @@ use seamline_core::inlet::Batch;
 use seamline_core::{Error, Result};
 use tokio::sync::mpsc;
 
-use super::decode::{Decoder, Message};
+use super::decode::Decoder;
+use super::message::{Message, digest};
 use super::native::topic_id;
 use super::omitted::Incomplete;
 use super::packed::{Packed, Unpacked};
@@ -333,7 +334,7 @@ impl Consumer {
                     *packed = Packed::behind(&message);
                     if packed.is_none() {
                         let (key, value) = (message.key(), message.payload());
-                        let digest = witness::digest(message.timestamp(), key, value);
+                        let digest = digest(message.timestamp(), key, value);
                         offsets.insert(partition, LastRead { last: offset, digest: None });
                         decoder.take(Message { partition, offset, digest, key, value });
                     }

@@ -16,6 +16,7 @@ use seamline_core::write::{RowSizes, Write};
 use seamline_sql::{Target, Type};
 
 use super::json::{self, Reason};
+use super::message::Message;
 use super::omitted::Incomplete;
 use super::settings::{Format, Settings};
 use super::witness::{LastRead, LastReads};
@@ -23,14 +24,6 @@ use crate::rows::{Reject, Rows, write_rejects};
 
 /// What Debezium sends in place of a large value that an update left alone, and so is not in PostgreSQL's log.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
-
-pub struct Message<'a> {
-    pub partition: i32,
-    pub offset: u64,
-    pub digest: u32,
-    pub key: Option<&'a [u8]>,
-    pub value: Option<&'a [u8]>,
-}
 
 /// The message that a row came from, in case it is rejected after all. A change of key makes two rows of one.
 #[derive(Clone, PartialEq)]

@@ -9,6 +9,7 @@
 mod consumer;
 mod decode;
 mod json;
+mod message;
 mod native;
 mod omitted;
 mod packed;

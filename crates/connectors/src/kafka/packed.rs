@@ -14,9 +14,8 @@ use flate2::bufread::{GzDecoder, ZlibDecoder};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message as _, Timestamp};
 
-use super::decode::Message;
+use super::message::{Message, digest};
 use super::share::max_message_bytes;
-use super::witness::digest;
 
 const MAX_RATIO: usize = 32;
 const MAX_WHOLE_BYTES: usize = 1 << 20;

@@ -4,8 +4,9 @@ use seamline_core::source::Secret;
 use seamline_core::write::Write;
 use serde::de::IgnoredAny;
 
-use super::decode::{Decoder, Message};
+use super::decode::Decoder;
 use super::json;
+use super::message::Message;
 use super::settings::Settings;
 use crate::options::Options;
 use crate::tests::{mutants, table};

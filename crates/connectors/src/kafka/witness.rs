@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::message::BorrowedMessage;
-use rdkafka::{Message, Timestamp, TopicPartitionList};
+use rdkafka::{Message, TopicPartitionList};
 use seamline_core::inlet::Offset;
 
+use super::message::digest;
 use super::packed::{Packed, Unpacked};
 
 /// The last offset taken of a partition, and the digest of the message there, unless that was deleted unread.
@@ -37,13 +38,6 @@ impl From<LastRead> for Offset {
     fn from(LastRead { last, digest }: LastRead) -> Self {
         Self { last, witness: digest.into_iter().flat_map(u32::to_be_bytes).collect() }
     }
-}
-
-pub fn digest(time: Timestamp, key: Option<&[u8]>, value: Option<&[u8]>) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&time.to_millis().unwrap_or_default().to_be_bytes());
-    key.into_iter().chain(value).for_each(|part| hasher.update(part));
-    hasher.finalize()
 }
 
 /// The digest of the message at this offset, if that is the one that was fetched, or is packed in it.
