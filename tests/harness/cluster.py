@@ -17,6 +17,7 @@ import pytest
 from psycopg.rows import namedtuple_row
 from pyarrow import flight
 
+from .memory import MemoryWatch
 from .processes import is_running, spawn
 from .relay import Relay
 from .waiting import PATIENCE_S, in_background, until
@@ -87,7 +88,8 @@ def seconds_until(attempt, limit_s):
 
 
 class Cluster:
-    """Runs with `--no-restart` unless told to `restart`, so that a node that crashes can't go unnoticed."""
+    """Runs with `--no-restart` unless told to `restart`, so that a node that crashes can't go unnoticed.
+    Its test also fails if any node panics, or takes more memory than it may."""
 
     running = []
 
@@ -97,7 +99,7 @@ class Cluster:
         self.switches = [] if restart else ["--no-restart"]
         self.flags = DEFAULT_FLAGS | flags
         self.environment = os.environ | {"RUST_BACKTRACE": "1"} | (environment or {})
-        self.nodes = []
+        self.nodes, self.spawned = [], []
         #: Closed once the nodes are gone, when closing can no longer wait for them.
         self.clients = contextlib.ExitStack()
 
@@ -107,6 +109,7 @@ class Cluster:
         # A statement that hangs can't be interrupted, but it does fail once its server is gone.
         self.watchdog = threading.Timer(3 * PATIENCE_S, self.kill)
         self.watchdog.start()
+        self.memory_watch = MemoryWatch(self.folder, self.flags["memory"], self._pids)
         try:
             self.start()
         except BaseException:
@@ -120,14 +123,23 @@ class Cluster:
         panics = self.logged("panicked at")
         self._remove()
         assert not panics
+        assert not self.memory_watch.excesses()
         assert not dead, "these nodes crashed, or were killed because the test hung"
 
     def _remove(self):
         self.watchdog.cancel()
+        self.memory_watch.stop.set()
         self.kill()
         self.clients.close()
         Cluster.running.remove(self)
         shutil.rmtree(self.folder)
+
+    def _pids(self):
+        """Of all nodes, including those that `up` has restarted and those that have yet to join."""
+        pids = {process.pid for process in self.spawned if process.returncode is None}
+        with contextlib.suppress(OSError, ValueError):
+            pids |= {node.pid for node in self.listed()}
+        return pids
 
     def _logs(self):
         # Unlike `rglob`, this doesn't mind a folder of the store that is removed meanwhile.
@@ -202,6 +214,7 @@ class Cluster:
     def spawn_node(self, argv, log, environment=None):
         """Starts a process that ends with the cluster, and logs to the file `log`.log in its folder."""
         process = spawn(argv, self.folder / f"{log}.log", signal.SIGKILL, env=self.environment | (environment or {}))
+        self.spawned.append(process)
         self.clients.callback(process.wait)
         self.clients.callback(process.kill)
         return process

@@ -6,8 +6,12 @@ import re
 import signal
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 from .waiting import in_background
+
+#: How much of its `--memory` a node may be seen to hold. This never rises: a node that takes more has a bug.
+TOLERANCE = 1.25
 
 
 def resident_mib(node):
@@ -15,6 +19,42 @@ def resident_mib(node):
     with contextlib.suppress(OSError, TypeError):
         return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) >> 10
     return 0
+
+
+def mib_of(size):
+    """A size as a flag takes it, such as `512MiB`."""
+    number, unit = re.fullmatch(r"([\d.]+) *([KMGT]?)i?B?", str(size), re.IGNORECASE).groups()
+    return float(number) * 1024 ** (" KMGT".index(unit.upper() or " ") - 2)
+
+
+class MemoryWatch:
+    """Notes the most that each node of a cluster holds. A coordinator has no `--memory`, and is allowed `memory`."""
+
+    def __init__(self, folder, memory, pids):
+        self.folder, self.memory, self.pids = folder, memory, pids
+        self.peaks, self.stop = {}, threading.Event()
+        self.watching = in_background(self._watch)
+
+    def _watch(self):
+        while not self.stop.wait(0.02):
+            for pid in self.pids():
+                if (mib := resident_mib(SimpleNamespace(pid=pid))) > self.peaks.get(pid, [0])[0]:
+                    self._note(pid, mib)
+
+    def _note(self, pid, mib):
+        with contextlib.suppress(OSError):
+            argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+            flags = dict(zip(argv, argv[1:]))
+            # The id may have passed to a stranger.
+            if str(self.folder) in " ".join(argv):
+                self.peaks[pid] = mib, mib_of(flags.get("--memory", self.memory)), flags.get("--name", argv[1])
+
+    def excesses(self):
+        """Stops watching, and says which nodes took too much."""
+        self.stop.set()
+        self.watching.result()
+        peaks = self.peaks.values()
+        return [f"{name} has {memory:.0f} MiB, and took {mib}" for mib, memory, name in peaks if mib > memory * TOLERANCE]
 
 
 @contextlib.contextmanager
@@ -48,5 +88,5 @@ def within_memory(node, memory_mib):
             yield
     finally:
         print(f"at most {peak[0]} MiB")
-        assert peak[0] <= memory_mib * 1.25, f"{node.name} has {memory_mib} MiB, and took {peak[0]}"
+        assert peak[0] <= memory_mib * TOLERANCE, f"{node.name} has {memory_mib} MiB, and took {peak[0]}"
     assert resident_mib(node), f"{node.name} has died"
