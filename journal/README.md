@@ -37,6 +37,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [state-store](state-store.md) | weighted columnar runs |
 | [compaction](compaction.md) | merges that writes pay for, in slices; why epochs grew dearer; objects for a commit |
 | [dead-rows](dead-rows.md) | `min` and top N under retention |
+| [ledger](ledger.md) | one ledger of memory for each node, kept by the allocator, and who gives way when it is full |
 | [paged-storage](paged-storage.md) | small checksummed blocks and a cache of our own, instead of mapped files |
 | [commit-log](commit-log.md) | where commits are decided |
 | [identity](identity.md) | telling a cluster from its copies, and a process from its namesakes: every link and stored position |

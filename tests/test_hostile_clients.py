@@ -10,9 +10,11 @@ import time
 import urllib.request
 
 import psycopg
+import pyarrow as pa
 import pytest
+from pyarrow import flight
 
-from harness import in_background, outcome, until
+from harness import Stream, in_background, outcome, refused, until
 from harness.bucket import Bucket
 from harness.memory import within_memory
 from test_hostile_reads import QUADRATIC, await_idle
@@ -115,6 +117,107 @@ def test_the_buffers_of_many_connections_stay_within_memory(cluster, way):
 def test_a_read_of_one_large_partition_of_a_series_stays_within_memory(cluster, query):
     with survived(cluster):
         cluster.sql("SET statement_timeout = '60s'", query)
+
+
+WINDOWS = {
+    "small_partitions": "count(*) OVER (PARTITION BY g)",
+    "frames": "sum(g) OVER (ORDER BY g ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+    "peers": "count(*) OVER (ORDER BY g / 100000000)",
+}
+
+
+@pytest.mark.parametrize("name", WINDOWS)
+def test_a_read_of_other_windows_stays_within_memory(launch, name):
+    cluster = launch(workers=1, memory="256MiB")
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '20s'")
+        query = f"SELECT max(n) FROM (SELECT {WINDOWS[name]} AS n FROM generate_series(1, {{}}) g) x"
+        assert outcome(connection, query.format(100_000)).sqlstate is None
+        assert outcome(connection, query.format(8_000_000)).sqlstate in {None, "53200", "57014"}
+
+
+def test_the_largest_statement_gives_way_and_its_session_and_all_others_go_on(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    stop = threading.Event()
+
+    def work():
+        with cluster.connect() as connection:
+            while not stop.is_set():
+                connection.execute("INSERT INTO t SELECT g FROM generate_series(1, 100) g ON CONFLICT DO NOTHING")
+                assert connection.execute("SELECT count(DISTINCT md5(g::text)) FROM generate_series(1, 20000) g").fetchone() == (20000,)
+
+    def hog():
+        with cluster.connect() as connection:
+            with refused("53200", "--memory"):
+                connection.execute("SELECT max(n) FROM (SELECT sum(g) OVER () AS n FROM generate_series(1, 100000000) g) x")
+            assert connection.execute("SELECT 1").fetchone() == (1,)
+
+    working = in_background(work)
+    try:
+        for hogging in [in_background(hog) for _ in range(6)]:
+            hogging.result()
+    finally:
+        stop.set()
+    working.result()
+
+
+KEPT = {
+    "settings": "".join(f"SET app.v{number} = '{'x' * 1000}';" for number in range(50)) + "BEGIN;" + "SAVEPOINT s; SET app.v0 = 0;" * 50,
+    "cursors": "BEGIN; DECLARE c CURSOR FOR SELECT g, sum(g) OVER () FROM generate_series(1, 1500000) g; FETCH 1 FROM c",
+}
+
+
+@pytest.mark.parametrize(("name", "sessions"), [("settings", 100), ("cursors", 16)])
+def test_what_many_idle_sessions_keep_stays_within_memory(launch, name, sessions):
+    """Each is within every limit of its own. The largest are ended, and a small one isn't."""
+    cluster = launch(workers=1, memory="256MiB")
+    with contextlib.ExitStack() as stack:
+        small = stack.enter_context(cluster.connect())
+        for _ in range(sessions):
+            connection = stack.enter_context(contextlib.closing(cluster.connect()))
+            assert outcome(connection, KEPT[name]).sqlstate in {None, "53200"}
+        assert small.execute("SELECT count(*) FROM generate_series(1, 1000)").fetchone() == (1000,)
+
+
+def test_a_copy_that_has_stalled_keeps_no_other_out(cluster):
+    cluster.sql("CREATE TABLE t (note text)")
+    stalled = cluster.clients.enter_context(contextlib.closing(cluster.connect()))
+    bare = cluster.clients.enter_context(bare_socket(stalled))
+    bare.sendall(message(b"Q", b"COPY t FROM STDIN\0") + 50 * message(b"d", (b"x" * 999 + b"\n") * 1000))
+    cluster.sql("SET statement_timeout = '45s'", "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
+    assert cluster.value("SELECT count(*) FROM t") == 50000
+
+
+@pytest.mark.parametrize("way", ["unread_answers", "unfinished_requests"])
+def test_the_buffers_of_many_http_clients_stay_within_memory(launch, way):
+    cluster = launch(workers=1, memory="256MiB")
+    port = int(cluster.workers[0].http.rpartition(":")[2])
+    query = json.dumps({"sql": "SELECT repeat(chr(1), 10000) FROM generate_series(1, 400)"}).encode()
+    clients, body, length = (24, query, len(query)) if way == "unread_answers" else (400, bytes(1_000_000), 1_000_001)
+    head = f"POST /api/sql HTTP/1.1\r\nhost: 127.0.0.1\r\ncontent-type: application/json\r\ncontent-length: {length}\r\n\r\n"
+    with contextlib.ExitStack() as stack:
+        for _ in range(clients):
+            client = stack.enter_context(socket.create_connection(("127.0.0.1", port), timeout=60))
+            with contextlib.suppress(ConnectionError):
+                client.sendall(head.encode() + body)
+                assert way != "unread_answers" or client.recv(12) == b"HTTP/1.1 200"
+        assert cluster.value("SELECT 1") == 1
+
+
+def test_the_dictionaries_that_many_streams_keep_stay_within_memory(launch):
+    """Each has 20 MB of words, of which its one row takes one."""
+    cluster = launch(workers=1, memory="256MiB")
+    cluster.sql("CREATE TABLE t (text text)")
+    batch = pa.record_batch({"text": pa.DictionaryArray.from_arrays([0], pa.repeat("x" * 1000, 20000))})
+
+    def send(producer):
+        with contextlib.suppress(flight.FlightUnavailableError):
+            stream = Stream(cluster, "t", batch.schema, producer)
+            stream.send_raw(batch, '{"offset": 1}')
+            return stream.await_offset(1)
+
+    acknowledged = [sending.result() for sending in [in_background(send, f"p{number}") for number in range(20)]]
+    assert cluster.value("SELECT count(*) FROM t") >= len(list(filter(None, acknowledged))) >= 3
 
 
 def test_statements_that_time_out_in_an_outage_of_the_bucket_stay_within_memory(stack, launch):

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::time::Duration;
 
 use seamline_core::cancel::Cancel;
-use seamline_core::memory::{Account, metered};
+use seamline_core::memory::{Account, Kind, metered};
 use seamline_core::{Error, Result, SqlState};
 use tokio::task::JoinError;
 use tokio::time::{sleep, timeout};
@@ -27,6 +27,16 @@ pub async fn keeps_too_much(account: &Account) -> Error {
         if timeout(2 * RELEASE_TIME, settled(account)).await.is_err() {
             return error;
         }
+    }
+}
+
+/// Serves a client on an account of its own, and stops if it [keeps too much](keeps_too_much).
+pub async fn on_own_account<T>(serving: impl Future<Output = T>) -> Result<T> {
+    let account = Account::open(Kind::Client);
+    tokio::select! {
+        biased;
+        served = account.clone().run(serving) => Ok(served),
+        error = keeps_too_much(&account) => Err(error),
     }
 }
 

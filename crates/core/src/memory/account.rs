@@ -10,8 +10,11 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Weak};
 use tokio::sync::Notify;
 
 use super::allocator::{Balance, charging, live_bytes};
-use super::rule::{self, Kind, SMALL_BYTES};
+use super::rule::{self, Kind};
 use crate::{Error, Result, SqlState};
+
+/// The bytes that work may take without reserving them or waiting for them.
+pub(super) const SMALL_BYTES: usize = 256 << 10;
 
 /// The node's `--memory`. Until it is set, nothing is limited.
 static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -22,6 +25,8 @@ static CACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The open accounts, and some that have been closed.
 static ACCOUNTS: Mutex<Vec<Weak<Entry>>> = Mutex::new(Vec::new());
+/// The length of that list.
+static LISTED: AtomicUsize = AtomicUsize::new(0);
 static NODE: LazyLock<Account> = LazyLock::new(|| Account(Arc::default()));
 
 thread_local!(static CURRENT: RefCell<Option<Account>> = const { RefCell::new(None) });
@@ -72,7 +77,7 @@ fn giving_way(excess: usize, asker: Option<&Account>, more: usize) -> Vec<Accoun
     }
     let open = Vec::from_iter(accounts().iter().filter_map(Weak::upgrade).map(Account));
     let charge = |it: &Account| it.bytes().saturating_add(if Some(it) == asker { more } else { 0 });
-    let charges = Vec::from_iter(open.iter().map(|it| (it.0.owner.as_ref().expect("it is listed").0, charge(it))));
+    let charges = Vec::from_iter(open.iter().map(|it| (it.kind().expect("it is listed"), charge(it))));
     rule::largest(&charges, excess, limit()).into_iter().map(|place| open[place].clone()).collect()
 }
 
@@ -112,6 +117,7 @@ impl Account {
                 accounts.reserve(open);
             }
             accounts.push(Arc::downgrade(&entry));
+            LISTED.store(accounts.len(), Relaxed);
             Self(entry)
         })
     }
@@ -126,8 +132,9 @@ impl Account {
         CURRENT.with_borrow(Option::clone).unwrap_or_else(Self::node)
     }
 
-    pub(super) fn is_node(&self) -> bool {
-        self.0.owner.is_none()
+    /// None for the node's own.
+    pub(super) fn kind(&self) -> Option<Kind> {
+        self.0.owner.as_ref().map(|(kind, _)| *kind)
     }
 
     /// What it is charged.
@@ -171,29 +178,39 @@ impl Account {
     }
 
     /// Fails with `53200` unless it may go on growing, by `more` bytes for now. It may pass again later.
-    ///
-    /// The largest accounts may be slow to give way. So far beyond the limit, it fails for all but small ones.
     pub fn check(&self, more: usize) -> Result<()> {
-        self.judge(if excess(0) > limit() / 16 { usize::MAX } else { excess(more) }, more)
+        self.check_rank(more)?;
+        // The largest may be slow to give way. Far beyond the limit, their memory no longer counts as good as freed.
+        if excess(0) > limit() / 16 && self.bytes().saturating_add(more) > SMALL_BYTES && !self.is_modest(more) {
+            let is_alike = |other: &Self| other.kind() == self.kind();
+            if giving_way(usize::MAX, Some(self), more).iter().any(is_alike) {
+                return Err(exceeded("other work has yet to give back its part"));
+            }
+        }
+        Ok(())
     }
 
     /// Whether it must give way.
     pub fn is_overdrawn(&self) -> bool {
-        self.judge(excess(0), 0).is_err()
+        self.check_rank(0).is_err()
     }
 
-    fn judge(&self, excess: usize, more: usize) -> Result<()> {
+    /// Whether its kind would be within their share if all were of its size.
+    fn is_modest(&self, more: usize) -> bool {
+        let even_share = |kind: Kind| kind.share(limit()) / LISTED.load(Relaxed).max(1);
+        self.kind().is_none_or(|kind| self.bytes().saturating_add(more) <= even_share(kind))
+    }
+
+    /// Fails if it would have to give way after taking `more` bytes.
+    fn check_rank(&self, more: usize) -> Result<()> {
         let bytes = self.bytes().saturating_add(more);
-        match self.0.owner {
-            _ if bytes <= SMALL_BYTES => Ok(()),
+        match self.kind() {
             None if bytes > limit() / 4 => Err(exceeded("the values that scans compute for statements may take 1/4")),
-            None => Ok(()),
             Some(_) if self.is_too_large(more) => Err(exceeded("one client or view may hold 5/8")),
-            Some(_) if giving_way(excess, Some(self), more).contains(self) => Err(exceeded(format!(
-                "this is among the largest work, at {} MiB, when there is nothing left",
-                bytes >> 20
-            ))),
-            Some(_) => Ok(()),
+            _ if !self.is_modest(more) && giving_way(excess(more), Some(self), more).contains(self) => {
+                Err(exceeded(format!("this is among the largest work, at {} KiB, and nothing is left", bytes >> 10)))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -201,7 +218,7 @@ impl Account {
     pub async fn overdrawn(&self) -> Error {
         loop {
             let woken = self.0.woken.notified();
-            match self.judge(excess(0), 0) {
+            match self.check_rank(0) {
                 Err(error) => return error,
                 Ok(()) => woken.await,
             }

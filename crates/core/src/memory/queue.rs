@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::rule::SMALL_BYTES;
+use super::account::SMALL_BYTES;
 
 const KIB: usize = 1 << 10;
 

@@ -9,18 +9,23 @@ pub enum Kind {
     View,
 }
 
-/// An account with up to this many bytes never gives way, so that small statements work on a node that is full.
-pub const SMALL_BYTES: usize = 256 << 10;
+impl Kind {
+    /// The bytes of the `memory` that accounts of this kind keep together, whatever the rest of the node holds. An excess that
+    /// they haven't caused is not theirs to make up for.
+    pub(super) fn share(self, memory: usize) -> usize {
+        match self {
+            Self::Client => memory / 8 * 3,
+            Self::View => memory / 4,
+        }
+    }
+}
 
 /// The accounts that must give way for the node to get `excess` bytes back, by their places in `accounts`.
-///
-/// They are the largest, and as few as will do. Those of a kind keep a share of the `memory` together, whatever the rest
-/// of the node holds: an excess that they haven't caused is not theirs to make up for.
+/// They are the largest, and as few as will do. So small statements work on a node that is full.
 pub fn largest(accounts: &[(Kind, usize)], mut excess: usize, memory: usize) -> Vec<usize> {
     let total = |kind| accounts.iter().filter(|it| it.0 == kind).map(|it| it.1).fold(0, usize::saturating_add);
-    let mut beyond_share = [(Kind::Client, memory / 8 * 3), (Kind::View, memory / 4)]
-        .map(|(kind, share)| total(kind).saturating_sub(share));
-    let mut places = Vec::from_iter((0..accounts.len()).filter(|&place| accounts[place].1 > SMALL_BYTES));
+    let mut beyond_share = [Kind::Client, Kind::View].map(|kind| total(kind).saturating_sub(kind.share(memory)));
+    let mut places = Vec::from_iter((0..accounts.len()).filter(|&place| beyond_share[accounts[place].0 as usize] > 0));
     places.sort_by_key(|&place| std::cmp::Reverse(accounts[place].1));
     places.retain(|&place| {
         let (kind, bytes) = accounts[place];

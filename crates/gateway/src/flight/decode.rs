@@ -61,7 +61,9 @@ impl Decoder {
         let Some((offset, sent)) = self.attempt(cluster, |this| this.read(&message)).await? else { return Ok(None) };
         let size = |this: &mut Self| this.mapping(sent.schema()).map(|mapping| mapping.expanded_bytes(&sent));
         let bytes = self.attempt(cluster, |this| size(this).map_err(|error| at_offset(offset, error))).await?;
-        messages.reserve(bytes).await;
+        if bytes <= MAX_BATCH_BYTES {
+            messages.reserve(bytes).await?;
+        }
         let put = self.attempt(cluster, |this| this.put(&sent).map_err(|error| at_offset(offset, error))).await?;
         Ok(Some(Batch { offset, sent, put }))
     }

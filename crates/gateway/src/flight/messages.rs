@@ -13,8 +13,8 @@ use bytes::{Buf, Bytes};
 use futures::{FutureExt, StreamExt};
 use prost::Message;
 use seamline_core::Result;
-use seamline_core::memory::{Queue, Turn};
-use tokio::time::timeout;
+use seamline_core::memory::{self, Account, Queue, Turn};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{MAX_BATCH_BYTES, invalid, too_large};
 
@@ -71,7 +71,7 @@ impl Messages {
         } else if len > MAX_MESSAGE_BYTES {
             return Err(too_large());
         }
-        self.reserve(len).await;
+        self.reserve(len).await?;
         let mut message = Vec::with_capacity(len);
         match timeout(TURN, self.fill(&mut message, len)).await {
             Ok(filled) => filled?,
@@ -81,15 +81,25 @@ impl Messages {
             }
         }
         let message = FlightData::decode(Bytes::from(message)).map_err(unreadable)?;
-        self.reserve(buffer_bytes(&message).saturating_sub(len)).await;
+        self.reserve(buffer_bytes(&message).min(MAX_BATCH_BYTES).saturating_sub(len)).await?;
         Ok(Some(message))
     }
 
     /// Waits until there is memory for the last message to take so many bytes more, as it is unpacked and expanded.
-    pub async fn reserve(&mut self, bytes: usize) {
+    pub async fn reserve(&mut self, bytes: usize) -> Result<()> {
         let (turn, total) = &mut self.turn;
         *total = total.saturating_add(bytes);
         self.budget.queue.grow(turn, *total).await;
+        // Its earlier batches are charged to the stream until an epoch has taken them.
+        let (account, began) = (Account::current(), Instant::now());
+        while let Err(error) = account.check(bytes) {
+            if began.elapsed() > TURN {
+                // A batch that others keep out may be sent again. One that the worker is too small for would never fit.
+                return Err(if *total > memory::limit() / 2 { invalid(error.message) } else { error });
+            }
+            sleep(TURN / 250).await;
+        }
+        Ok(())
     }
 
     /// The next message, if it is small and all of it has arrived, and the last one holds none of the budget.

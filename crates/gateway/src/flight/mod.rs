@@ -21,8 +21,8 @@ use arrow_flight::{
     PollInfo, PutResult, SchemaResult, Ticket,
 };
 use axum::body::Body;
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
@@ -45,7 +45,7 @@ use self::messages::{Budget, Messages};
 use self::turnstile::Turnstile;
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
-use crate::guard::joined;
+use crate::guard::{joined, on_own_account};
 use crate::lobby::{Lobby, Visit};
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 
@@ -66,7 +66,10 @@ const PING_EVERY: Duration = Duration::from_secs(300);
 /// Takes producers' streams until dropped.
 pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
     let (budget, lobby) = (Budget::within(gateway.memory_bytes), Lobby::within(gateway.memory_bytes));
-    port.serve("h2", lobby, move |socket, tls, visit| serve(socket, tls, visit, gateway.clone(), budget.clone())).await
+    port.serve("h2", lobby, move |socket, tls, visit| {
+        on_own_account(serve(socket, tls, visit, gateway.clone(), budget.clone()))
+    })
+    .await
 }
 
 /// Every call passes the gate before any of its messages is read.
@@ -198,12 +201,13 @@ async fn revoked(cluster: &dyn Cluster, login: &Login) -> Result<()> {
 /// The answers to a stream. Dropping them ends it.
 fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, messages: Messages) -> Answers<PutResult> {
     let (sender, queue) = mpsc::channel(MAX_UNACKNOWLEDGED);
-    let receiving = AbortOnDropHandle::new(tokio::spawn(async move {
+    let receiving = on_own_account(async move {
         tokio::select! {
             ended = receive(&*cluster, &login, messages, sender) => ended,
             ended = revoked(&*cluster, &login) => ended,
         }
-    }));
+    });
+    let receiving = AbortOnDropHandle::new(tokio::spawn(receiving.map(Result::flatten)));
     let answers = stream::try_unfold((queue, receiving), |(mut queue, receiving)| async move {
         let Some((offset, acknowledgement)) = queue.recv().await else {
             return joined(receiving.await).map(|()| None);
@@ -219,6 +223,8 @@ fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, messages: Messages) -> A
 fn status_of(error: Error) -> Status {
     let code = match error.state {
         SqlState::UNAVAILABLE | SqlState::OUTCOME_UNKNOWN => Code::Unavailable,
+        // Its batches are valid, and fit once others have gone.
+        SqlState::OUT_OF_MEMORY => Code::Unavailable,
         SqlState::FENCED => Code::Aborted,
         SqlState::UNAUTHENTICATED => Code::Unauthenticated,
         SqlState::FORBIDDEN => Code::PermissionDenied,

@@ -32,6 +32,7 @@ use seamline_core::{Error, Result, SqlState};
 use tokio::time::timeout;
 
 use crate::gateway::Gateway;
+use crate::guard::on_own_account;
 use crate::lobby::{Lobby, Visit};
 use crate::port::Port;
 
@@ -93,11 +94,11 @@ async fn serve(port: Port, lobby: Lobby, routes: Router) -> Infallible {
             request.extensions_mut().insert(visit.clone());
             service.call(request)
         });
-        async move {
+        on_own_account(async move {
             let socket = TokioIo::new(tls.secure(socket).await.ok()?);
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new()).max_buf_size(MAX_HEAD_BYTES).serve_connection(socket, service).await.ok()
-        }
+        })
     })
     .await
 }

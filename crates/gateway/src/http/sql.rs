@@ -1,15 +1,17 @@
 //! `POST /api/sql`: statements in a session that lasts for one request, with their results as text in JSON.
 
+use std::io;
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use seamline_core::login::Login;
-use seamline_core::memory::{Account, Kind};
-use seamline_core::{Result, SqlState};
+use futures::FutureExt;
+use seamline_core::cancel::checkpoint;
+use seamline_core::memory::metered;
+use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -58,16 +60,14 @@ pub(super) async fn run(
     State(site): State<Arc<Site>>,
     Admitted(login): Admitted,
     headers: HeaderMap,
-    body: Bytes,
+    request: Request,
 ) -> Result<impl IntoResponse, Refusal> {
+    let body = Interrupt::default().guard(Bytes::from_request(request, &()).map(Ok)).await.map_err(refusal)?;
+    let body = body.map_err(|rejection| (rejection.status(), rejection.body_text()))?;
     // A form can't send this type, and a script from elsewhere would have to ask first.
     let question = serde_json::from_slice(&body).ok().filter(|_| text(&headers, CONTENT_TYPE).starts_with(JSON));
     let question = question
         .ok_or_else(|| refusal(SqlState::INVALID_ARGUMENT.error(r#"send {"sql": "..."} as application/json"#)))?;
-    Account::open(Kind::Client).run(answer(&site, login, question)).await
-}
-
-async fn answer(site: &Site, login: Login, question: Question) -> Result<impl IntoResponse + use<>, Refusal> {
     // A request can't report progress, and the console shows it anyway.
     let settings = Settings::initial(login.name(), [("background_ddl", "on")]);
     let (sender, mut notices) = mpsc::unbounded_channel();
@@ -81,13 +81,46 @@ async fn answer(site: &Site, login: Login, question: Question) -> Result<impl In
     answer.notices.extend(std::iter::from_fn(|| notices.try_recv().ok()).map(|notice| notice.content.message));
     if let Err(error) = outcome {
         answer.notices.extend(session.fail(&error));
-        let sqlstate = error.state.as_str().into();
-        answer.error = Some(Failure { sqlstate, message: error.message, position: error.position });
+        answer.error = Some(error.into());
     }
-    Ok(([(CONTENT_TYPE, JSON)], serde_json::to_vec(&answer).expect("writing to memory")))
+    // Its statements have run, so a client that can't have their rows must still learn which succeeded.
+    let json = metered(|| answer.to_json()).unwrap_or_else(|error| {
+        for outcome in answer.results.iter_mut().filter(|outcome| !outcome.rows.is_empty()) {
+            (outcome.rows, outcome.truncated) = (Vec::new(), true);
+        }
+        answer.notices.push(format!("the rows are left out: {}", error.message));
+        answer.to_json()
+    });
+    Ok(([(CONTENT_TYPE, JSON)], json))
+}
+
+impl From<Error> for Failure {
+    fn from(Error { state, message, position, .. }: Error) -> Self {
+        Self { sqlstate: state.as_str().into(), message, position }
+    }
+}
+
+/// A buffer whose growth can be stopped. Escapes can make a value six times as long.
+struct Announcing(Vec<u8>);
+
+impl io::Write for Announcing {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        checkpoint(bytes.len());
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl Answer {
+    fn to_json(&self) -> Vec<u8> {
+        let mut json = Announcing(Vec::new());
+        serde_json::to_writer(&mut json, self).expect("writing to memory");
+        json.0
+    }
+
     async fn fill(&mut self, session: &mut Session, Question { sql, limit }: Question) -> Result<()> {
         let start = |session: &Session| Interrupt::new(session.start_request(), session.settings().statement_timeout());
         for statement in start(session).guard(compute(move || seamline_sql::parse(&sql))).await? {
