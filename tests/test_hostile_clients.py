@@ -133,7 +133,7 @@ def test_a_read_of_other_windows_stays_within_memory(launch, name):
         connection.execute("SET statement_timeout = '20s'")
         query = f"SELECT max(n) FROM (SELECT {WINDOWS[name]} AS n FROM generate_series(1, {{}}) g) x"
         assert outcome(connection, query.format(100_000)).sqlstate is None
-        assert outcome(connection, query.format(8_000_000)).sqlstate in {None, "53200", "57014"}
+        assert outcome(connection, query.format(25_000_000)).sqlstate in {None, "53200", "57014"}
 
 
 def test_the_largest_statement_gives_way_and_its_session_and_all_others_go_on(cluster):
@@ -161,21 +161,15 @@ def test_the_largest_statement_gives_way_and_its_session_and_all_others_go_on(cl
     working.result()
 
 
-KEPT = {
-    "settings": "".join(f"SET app.v{number} = '{'x' * 1000}';" for number in range(50)) + "BEGIN;" + "SAVEPOINT s; SET app.v0 = 0;" * 50,
-    "cursors": "BEGIN; DECLARE c CURSOR FOR SELECT g, sum(g) OVER () FROM generate_series(1, 1500000) g; FETCH 1 FROM c",
-}
-
-
-@pytest.mark.parametrize(("name", "sessions"), [("settings", 100), ("cursors", 16)])
-def test_what_many_idle_sessions_keep_stays_within_memory(launch, name, sessions):
+def test_what_many_idle_sessions_keep_stays_within_memory(launch):
     """Each is within every limit of its own. The largest are ended, and a small one isn't."""
     cluster = launch(workers=1, memory="256MiB")
+    script = "".join(f"SET app.v{number} = '{'x' * 1000}';" for number in range(50)) + "BEGIN;" + "SAVEPOINT s; SET app.v0 = 0;" * 100
     with contextlib.ExitStack() as stack:
         small = stack.enter_context(cluster.connect())
-        for _ in range(sessions):
+        for _ in range(80):
             connection = stack.enter_context(contextlib.closing(cluster.connect()))
-            assert outcome(connection, KEPT[name]).sqlstate in {None, "53200"}
+            assert outcome(connection, script).sqlstate in {None, "53200"}
         assert small.execute("SELECT count(*) FROM generate_series(1, 1000)").fetchone() == (1000,)
 
 

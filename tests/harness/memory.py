@@ -48,6 +48,9 @@ class MemoryWatch:
             # The id may have passed to a stranger.
             if str(self.folder) in " ".join(argv):
                 self.peaks[pid] = mib, mib_of(flags.get("--memory", self.memory)), flags.get("--name", argv[1])
+                # Its test has failed, and the machine is to be spared.
+                if mib > 2 * self.peaks[pid][1] + 1024:
+                    os.kill(pid, signal.SIGKILL)
 
     def excesses(self):
         """Stops watching, and says which nodes took too much."""

@@ -45,7 +45,11 @@ pub fn metered<T>(work: impl FnOnce() -> T) -> Result<T> {
             return Err(account::exceeded("a statement's syntax, its plan or a value may take 1/4"));
         }
         // The node's own account is charged only what it reserves.
-        reservation.lock().expect("no panic while resizing").resize(if account.kind().is_none() { bytes } else { next })?;
+        reservation.lock().expect("no panic while resizing").resize(if account.kind().is_none() {
+            bytes
+        } else {
+            next
+        })?;
         account.check(0)
     };
     Cancel::when(reserve).call(work)
