@@ -42,6 +42,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [commit-log](commit-log.md) | where commits are decided |
 | [identity](identity.md) | telling a cluster from its copies, and a process from its namesakes: every link and stored position |
 | [recovery](recovery.md) | generations, and how long a failure takes |
+| [health](health.md) | leaving out a worker that answers but can't work, and nobody who is merely slow |
 | [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |
 | [clocks](clocks.md) | which clock may decide what |
 | [rebalancing](rebalancing.md) | workers that join and leave |

@@ -76,7 +76,10 @@ overrun, sweeping or rejoining. For each it counts the generations that ended th
 of those twelve counts is zero. Half of the seeds from 3,000,000 also pick a phase, and crash a node, reset its connections, or have a worker
 join or drain just as it is reached. Lower seeds keep their stories.
 
-Another quarter of those seeds mostly join a relation with itself by two broadcasts. The suite's 900 seeds had not caught `broadcast_changes_meet_twice`, in which
+Seeds from 4,000,000 also deal [partial faults](health.md): a path that passes only small messages, a node that crawls, objects that one worker can't read or write. Each ends with
+one that lasts, in spite of which commits must go on, with nobody else left out. A disk that hangs is not simulated, as the cache's calls block the only thread.
+
+Another quarter of the seeds from 3,000,000 mostly join a relation with itself by two broadcasts. The suite's 900 seeds had not caught `broadcast_changes_meet_twice`, in which
 changes to two broadcast inputs are each joined with the other; now one such seed in five does. `plant` first requires the seeds to pass with no mistake: a real
 bug had once "caught" two.
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import RESUME_S, Stream, in_background, known_issue, patiently, seconds_until, until
+from harness import RESUME_S, Stream, in_background, patiently, seconds_until, until
 from harness.cluster import with_flags
 
 TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, v text)"
@@ -105,7 +105,6 @@ def test_nothing_is_acknowledged_that_a_worker_has_written_to_a_copy_of_the_stor
     assert rows_in_the_store(cluster) == 100
 
 
-@known_issue("a worker whose proof reaches the store, but whose objects don't, is admitted again and again, and nothing commits")
 def test_a_worker_whose_objects_alone_go_to_a_copy_is_left_out(launch, tmp_path):
     cluster = launch_with_a_replica(launch, tmp_path, "objects")
     assert_commits(cluster)

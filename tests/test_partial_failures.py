@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import re
+import subprocess
 import threading
 import time
 import urllib.error
@@ -80,7 +82,6 @@ def two_workers_behind_relays(launch):
 
 
 @pytest.mark.timed
-@known_issue("health is judged by probes, and not by real work")
 def test_a_worker_whose_path_drops_large_packets_is_left_out(launch):
     """Small messages reach one worker and large ones don't, as with a wrong MTU."""
     cluster = launch()
@@ -93,7 +94,6 @@ def test_a_worker_whose_path_drops_large_packets_is_left_out(launch):
 
 
 @pytest.mark.timed
-@known_issue("health is judged by probes, and not by real work")
 def test_a_worker_whose_cache_disk_hangs_is_left_out(launch):
     """Each new file of one worker's cache is a FIFO, whose `open` blocks."""
     cluster = launch()
@@ -110,7 +110,6 @@ def test_a_worker_whose_cache_disk_hangs_is_left_out(launch):
 
 
 @pytest.mark.timed
-@known_issue("health is judged by probes, and not by real work")
 def test_a_worker_that_can_store_only_tiny_objects_is_left_out(stack, launch):
     """One worker's path to the bucket drops large packets, and lets its probes through."""
     bucket = stack.enter_context(Bucket())
@@ -125,7 +124,38 @@ def test_a_worker_that_can_store_only_tiny_objects_is_left_out(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("health is judged by probes, and not by real work")
+@pytest.mark.parametrize("most_bytes", [0, 200_000])
+def test_a_worker_whose_objects_are_refused_says_so_and_is_back_only_once_they_are_not(stack, launch, most_bytes):
+    """A proxy refuses all its objects, or the large ones, and lets every other request through."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags())
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    relay = stack.enter_context(Relay(bucket.port))
+    cluster.restart("worker-2", environment={"AWS_ENDPOINT": relay.endpoint})
+    until(lambda: len(cluster.shares()) == 3, "all have partitions")
+
+    def refuse(connection, data, _):
+        length = data.startswith(b"PUT /bucket/cluster/objects/") and re.search(rb"content-length: (\d+)", data, re.I)
+        if length and int(length[1]) > most_bytes:
+            connection.client.sendall(b"HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            return True
+
+    relay.drops = refuse
+    assert seconds_until(lambda: cluster.sql(upsert(50_000)), RESUME_S) is not None, f"nothing commits: {cluster.states()}"
+    [(state, _, error)] = [row[1:] for row in cluster.states() if row[0] == "worker-2"]
+    assert state == "unreachable" and "413" in error
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        urllib.request.urlopen(cluster.node("worker-2").http + "/ready", timeout=10)
+    assert b"left out" in refusal.value.read()
+    generations = cluster.logged("starts from epoch")
+    time.sleep(6)
+    assert cluster.logged("starts from epoch") == generations
+    if not most_bytes:
+        relay.drops = lambda *_: False
+        until(lambda: len(cluster.shares()) == 3, "it is back")
+
+
+@pytest.mark.timed
 def test_a_worker_that_is_cut_off_from_etcd_stops_no_producer(stack, launch):
     """It has lost nothing else, and is the home of some of the producers."""
     port = stack.enter_context(etcd()).port
@@ -145,7 +175,6 @@ def test_a_worker_that_is_cut_off_from_etcd_stops_no_producer(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("a scanner that is cut off from the bucket is still given steps")
 def test_a_scanner_that_has_lost_the_store_fails_no_view(stack, launch):
     bucket = stack.enter_context(Bucket())
     cluster = launch(**bucket.flags(), workers=2)
@@ -162,7 +191,6 @@ def test_a_scanner_that_has_lost_the_store_fails_no_view(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("health is judged by probes, and not by real work")
 def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
     """It may HEAD and PUT, but its GETs are denied, as without the right to decrypt."""
     bucket = stack.enter_context(Bucket())
@@ -183,7 +211,6 @@ def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("a worker that is left out holds a new stream for 6 s", strict=False)
 def test_streams_resume_within_ten_seconds_of_a_cut_between_the_only_two_workers(launch):
     """Producers try the other worker at once after each error."""
     cluster, relays = two_workers_behind_relays(launch)
@@ -199,7 +226,6 @@ def test_streams_resume_within_ten_seconds_of_a_cut_between_the_only_two_workers
 
 
 @pytest.mark.timed
-@known_issue("a worker that is left out holds a new stream for 6 s", strict=False)
 def test_a_worker_that_was_left_out_holds_no_stream_for_longer_than_the_five_seconds(launch):
     """Its cut has healed. Until it is back, it must say so at `/ready`, or refuse a stream promptly."""
     cluster, relays = two_workers_behind_relays(launch)
@@ -218,7 +244,6 @@ def test_a_worker_that_was_left_out_holds_no_stream_for_longer_than_the_five_sec
 
 
 @pytest.mark.timed
-@known_issue("a standby takes the lead without knowing that any worker could follow it", strict=False)
 def test_a_standby_that_reaches_no_node_leaves_the_leader_alone(launch):
     """It reaches the log and the store, but has another secret. Commits are 3.5 s apart."""
     cluster = launch(barrier_interval="250ms", commit_every=14, early_commit="off")
@@ -229,6 +254,49 @@ def test_a_standby_that_reaches_no_node_leaves_the_leader_alone(launch):
     producer = Producer(cluster, "p", 0)
     time.sleep(30)
     assert len(cluster.logged("leading, from")) == 1 and producer.longest_wait() <= 5
+
+
+@pytest.mark.timed
+def test_a_store_that_is_slow_for_all_costs_no_recovery(stack, launch):
+    """Each request for an object takes up to 3 s, and only one worker has rows to store."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags())
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    generations = cluster.logged("starts from epoch")
+    bucket.delay = lambda _, path: time.sleep(("/objects/" in path) * (0.5 + int.from_bytes(os.urandom(1)) / 100))
+    until_then = time.monotonic() + 15
+    while time.monotonic() < until_then:
+        cluster.sql(upsert(1, "repeat(md5(random()::text), 30000)"))
+    assert cluster.logged("starts from epoch") == generations
+
+
+# What a stall is laid to
+
+
+def status(cluster):
+    done = subprocess.run([BINARY, "status", "--connect", cluster.workers[0].sql], capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("held", ["objects", "commits", "etcd"])
+def test_the_status_and_the_leaders_log_say_what_stalled_commits_wait_for(stack, launch, held):
+    bucket = stack.enter_context(Bucket())
+    relay, released = stack.enter_context(Relay(bucket.etcd_port)), threading.Event()
+    cluster = launch(**bucket.flags() | {"meta": f"etcd://{relay.address}/cluster"}, workers=2)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    stack.callback(released.set)
+    bucket.delay = lambda method, path: method == "PUT" and f"/{held}/" in path and released.wait()
+    relay.drops = lambda *_: held == "etcd" and not released.wait()
+    culprit = {
+        "objects": r"waiting for worker-. \(.*the store.*\), worker-. \(.*the store.*\) to write",
+        "commits": r"waiting for the leader's requests .*: .*the store",
+        "etcd": r"the commit log (has taken|failed|doesn't answer)",
+    }[held]
+    until(lambda: any(re.search(culprit, line) for line in cluster.logged("no commit for")), "the leader's log says why")
+    until(lambda: re.search(culprit, status(cluster)), "the status says why")
+    released.set()
+    patiently(cluster.sql, "FLUSH")
+    assert "no commit for" not in status(cluster)
 
 
 # Connections that die silently, and narrow links

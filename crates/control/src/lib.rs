@@ -108,6 +108,8 @@ pub enum Event {
     Silent(LinkId),
     /// Whether the store is so short of room that it keeps a reserve.
     Reserve(bool),
+    /// What is amiss in the leader's own requests to the store and the log, if anything.
+    Symptom(Option<String>),
     /// The log has taken an [`Action::Raise`].
     Raised,
     /// The log has taken an [`Action::Publish`].
@@ -123,6 +125,8 @@ pub enum Action {
     Close(LinkId),
     /// Tells the operator of something that should never happen.
     Alarm(String),
+    /// Tells the operator of a fault.
+    Warn(String),
     /// Gives up the room that the store has kept in reserve.
     FreeReserve,
     /// Records in the log that no earlier generation may commit.

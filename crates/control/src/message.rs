@@ -1,11 +1,12 @@
 //! What a leader and the other nodes say to each other.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
-    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Ownership, Partition, PeerAddress, RelationId,
-    Result, Upload,
+    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, Ownership, Partition, PeerAddress,
+    RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,8 +49,12 @@ pub enum ToLeader {
     Reads(Reads),
     /// What has lately gone wrong in its use of the store, if anything.
     Trouble(Option<String>),
-    /// Whether the store has answered its last probe.
-    Probed(bool),
+    /// All that is amiss in its real requests at present.
+    Doubts(Vec<Doubt>),
+    /// The answer to a [`FromLeader::Probe`]: how long that took to pass, or why it has failed.
+    Probed(Probe, Result<Duration, String>),
+    /// A link between it and this process has fallen silent.
+    Silence(Incarnation),
     /// The answer to a [`FromLeader::Check`], for each of those peers.
     Checked(Vec<Dials>),
     /// News of its part in a generation. That of any other than the present one is ignored, but for `Unreachable`.
@@ -73,7 +78,41 @@ pub enum Warmth {
     Lasting,
 }
 
-/// What a worker finds when it dials a peer, and has the peer dial back.
+/// A request by which a worker shows that it can use something. It is the same for all, however much each has to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Probe {
+    /// To get any answer from the store.
+    Ping,
+    /// To store an object of so many bytes, and read it back.
+    Object(usize),
+    /// To read the commit log.
+    Log,
+    /// To use the disk of its cache.
+    Disk,
+}
+
+impl Probe {
+    /// More than the largest packet has.
+    const MIN_OBJECT_BYTES: usize = 16 << 10;
+    const MAX_OBJECT_BYTES: usize = 32 << 20;
+    pub(crate) const ONE_OF_EACH: [Self; 4] = [Self::Ping, Self::Object(Self::MIN_OBJECT_BYTES), Self::Log, Self::Disk];
+
+    /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that doubts are shared.
+    pub fn object(bytes: u64) -> Self {
+        Self::Object((bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two())
+    }
+}
+
+/// A real request that has failed or is overdue.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The probe that is most like it.
+    pub probe: Probe,
+    /// What has happened, for operators.
+    pub why: String,
+}
+
+/// What a worker finds when it dials a peer, and has the peer dial back. A dial fails unless it carries large messages.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Dials {
     /// Each can dial the other.
@@ -136,6 +175,10 @@ pub enum FromLeader {
     SecondHome(Vec<Partition>),
     /// Dial the workers at these addresses, and have them dial back.
     Check(Vec<PeerAddress>),
+    /// Make this probe, and give it so much time.
+    Probe(Probe, Duration),
+    /// Why it is left out, or that it no longer is.
+    LeftOut(Option<String>),
     /// The addresses of the workers that are worth dialling. Nothing should wait for any other.
     LivePeers(BTreeSet<PeerAddress>),
     /// A draining worker is no longer needed.

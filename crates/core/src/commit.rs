@@ -29,6 +29,11 @@ impl ObjectName {
     pub const COORDINATOR: u32 = u32::MAX;
     /// The writer of what connectors set aside. No worker accounts for it, so it is garbage only in a later generation.
     pub const CONNECTOR: u32 = u32::MAX - 1;
+
+    /// The name of an object that only shows that a node can store one. It is garbage from the start.
+    pub fn of_probe(sequence: u64) -> Self {
+        Self { generation: Generation(0), writer: u32::MAX - 2, sequence }
+    }
 }
 
 impl fmt::Display for ObjectName {

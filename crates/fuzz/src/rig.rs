@@ -89,6 +89,7 @@ impl Rig {
                 runtime: runtime.clone(),
                 secret: Vec::new(),
                 credentials: Default::default(),
+                silences: Default::default(),
                 hooks: Default::default(),
             }
         };

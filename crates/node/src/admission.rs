@@ -4,12 +4,14 @@
 //!
 //! A copy of a store has all that its original had, and its log names the original's leader. But the proof is named by both
 //! the leader's term and the node's process, so it is younger than any copy that either could have been started on.
-//! It holds for the whole term: what a worker stores after that is looked for at each commit.
+//! It holds for the whole term: what a worker stores after that is looked for at each commit. Once some
+//! of that has been missing, a proof is not enough, and each node must also store an object, as it would for a commit.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use seamline_control::message::Introduction;
-use seamline_core::{Incarnation, Result, Timeline};
+use seamline_core::{Incarnation, ObjectName, Result, Timeline};
 use seamline_store::Bucket;
 use seamline_store::log::{Entry, Mirror};
 use serde::{Deserialize, Serialize};
@@ -26,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// What a node says first on its link to a leader.
 #[derive(Serialize, Deserialize)]
 enum Plea {
-    /// It has stored its proof. Answered with a `Result<()>`.
+    /// It has stored its proof. Answered with a `Result<Option<ObjectName>>`: what else it must store and plead with.
     Proof,
     /// It can't yet, for this reason.
     Trouble(String),
@@ -38,6 +40,9 @@ impl Environment {
     /// Opens a link to the leader that has written `entry`, and tries for as long as that lasts to be admitted with `bucket`.
     pub(crate) async fn join(&self, entry: &Entry, me: Introduction, bucket: &Bucket) -> Result<Link> {
         let mut link = self.dial(&entry.leader.address, Purpose::Follow(entry.timeline, me)).await?;
+        link.swap_large_messages()
+            .await
+            .map_err(|_| unavailable("the leader has gone, or large messages don't reach it"))?;
         let (sender, mut last_refusal) = (link.sender.clone(), None);
         while self.credentials.present().timeline != Some(entry.timeline) {
             let verdict = tokio::select! {
@@ -70,27 +75,45 @@ impl Environment {
                 Err(_) => link.sender.post(&Plea::Trouble("the store failed: it doesn't answer".into())),
             }
         }
-        link.sender.post(&Plea::Proof);
-        link.receiver.recv().await?
+        loop {
+            link.sender.post(&Plea::Proof);
+            let Some(object) = link.receiver.recv::<Result<_>>().await?? else { return Ok(()) };
+            bucket.put(object, Default::default()).await?;
+        }
     }
 }
 
-/// The leader's end of [`Environment::join`]. Returns whether the `node` is admitted, or else why not so far.
-pub(crate) async fn examine(
-    mirror: &Mirror,
-    timeline: Timeline,
-    node: Incarnation,
-    link: &mut Link,
-) -> Result<Result<(), String>> {
-    loop {
-        match link.receiver.recv().await? {
-            Plea::Admitted => return Ok(Ok(())),
-            Plea::Trouble(why) => return Ok(Err(why)),
-            Plea::Proof => {
-                let foreign = || unavailable("its store is not this cluster's: check --store");
-                let found = mirror.has_proof(timeline, node).await;
-                link.sender.post(&found.and_then(|found| found.then_some(()).ok_or_else(foreign)));
+/// The leader's end of [`Environment::join`].
+#[derive(Clone)]
+pub(crate) struct Examiner {
+    pub(crate) mirror: Mirror,
+    pub(crate) bucket: Bucket,
+    pub(crate) timeline: Timeline,
+    /// Whether nodes must also store an object.
+    pub(crate) wants_object: bool,
+}
+
+impl Examiner {
+    /// Returns whether the `node` is admitted, or else why not so far.
+    pub(crate) async fn examine(&self, node: Incarnation, link: &mut Link) -> Result<Result<(), String>> {
+        let mut has_asked = false;
+        loop {
+            match link.receiver.recv().await? {
+                Plea::Admitted => return Ok(Ok(())),
+                Plea::Trouble(why) => return Ok(Err(why)),
+                Plea::Proof => link.sender.post(&self.look_for_proof(node, replace(&mut has_asked, true)).await),
             }
         }
+    }
+
+    /// Returns the object that the `node` has yet to store, if it is the first time that it is asked to.
+    async fn look_for_proof(&self, node: Incarnation, has_asked: bool) -> Result<Option<ObjectName>> {
+        let object = ObjectName::of_probe(self.timeline.0 ^ node.0);
+        let is_found = match (self.wants_object, has_asked) {
+            (false, _) => self.mirror.has_proof(self.timeline, node).await?,
+            (true, false) => return Ok(Some(object)),
+            (true, true) => self.mirror.has_proof(self.timeline, node).await? && self.bucket.has(object).await?,
+        };
+        if is_found { Ok(None) } else { Err(unavailable("its store is not this cluster's: check --store")) }
     }
 }

@@ -17,7 +17,7 @@ use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
 
 pub use coordinator::Coordinator;
-pub use network::{Connection, Credentials, Network, Tcp, Tls};
+pub use network::{Connection, Credentials, Network, Silences, Tcp, Tls};
 pub use seamline_control::Settings;
 pub use worker::Worker;
 
@@ -39,6 +39,8 @@ pub struct Environment {
     pub secret: Vec<u8>,
     /// Who it is to them. No two nodes may share these.
     pub credentials: Arc<Credentials>,
+    /// Starts at its default.
+    pub silences: Silences,
     /// Left at its default, except by a simulation.
     pub hooks: Hooks,
 }

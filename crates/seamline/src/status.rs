@@ -11,7 +11,10 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::up::listing::Listing;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+/// For one worker. It is longer than the worker waits for the log or the leader, so that its reason is heard.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// For each section after the nodes. Those need the store, and must not hide why that stalls commits.
+const SECTION_PATIENCE: Duration = Duration::from_secs(2);
 
 const SECTIONS: [(&str, &str); 4] = [
     (
@@ -67,7 +70,13 @@ pub async fn run(Options { dir, connect }: Options) -> Result<()> {
 async fn report(worker: &Target) -> Result<String> {
     let (client, mut out) = (worker.sql().await?, String::new());
     for (title, sql) in SECTIONS {
-        let rows = query(&client, sql).await?;
+        let rows = if out.is_empty() {
+            query(&client, sql).await?
+        } else {
+            let answer = tokio::time::timeout(SECTION_PATIENCE, query(&client, sql)).await;
+            let rows = answer.unwrap_or_else(|_| Err(anyhow!("it takes too long")));
+            rows.unwrap_or_else(|error| vec![vec![format!("not available: {error:#}")]])
+        };
         writeln!(out, "{title}")?;
         let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
         let widths: Vec<_> = (0..rows.first().map_or(0, Vec::len)).map(width).collect();

@@ -13,6 +13,7 @@
 //! Those from [`EXTENDED`] on may have eight workers or more, dialling cuts, misconfigured newcomers and a commit log
 //! that is restored from a backup; every other one of them is governed. Half of those from [`AIMED`] on also have faults
 //! that are timed to a step of a commit, a shipment or a trailing view, and another quarter have mostly joins of three relations.
+//! Those from [`PARTIAL`] on also have nodes that still answer but can't do all their work, and end with one that never can again.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -41,6 +42,7 @@ use tracing_subscriber::prelude::*;
 const GOVERNED: u64 = 1_000_000;
 const EXTENDED: u64 = 2_000_000;
 const AIMED: u64 = 3_000_000;
+const PARTIAL: u64 = 4_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -96,6 +98,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
         seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),
         seed >= EXTENDED,
         seed >= AIMED && seed % 4 < 2,
+        seed >= PARTIAL,
     );
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
     ExitCode::SUCCESS

@@ -38,6 +38,8 @@ marks! {
 
     DiallingCut CommonNodeBlamed MisfitCame WentAstray LogRestored LogRebuilt
 
+    LargePacketDropped ObjectRefused Crawled HalfSoundWorkerLeftOut
+
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionSwept RowSwept ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 

@@ -41,6 +41,10 @@ enum Fault {
     Misfit,
     /// A worker's store is swapped for a copy, under it.
     Astray,
+    /// A worker still answers, but can't do all its work.
+    Partial,
+    /// A node is slow, but alive.
+    Crawl,
 }
 
 /// These cost time, but give no cause for a recovery, with the exceptions in [`crate::causes`].
@@ -124,6 +128,12 @@ impl Nemesis {
     /// Has it also strike just as a worker ends an epoch in some phase.
     pub fn aimed(self) -> Self {
         Self { aim: Some((dice::pick(&Phase::ALL), 0)), ..self }
+    }
+
+    /// Has it also deal partial faults.
+    pub fn partial(mut self) -> Self {
+        self.faults.extend([Fault::Partial, Fault::Partial, Fault::Partial, Fault::Crawl]);
+        self
     }
 
     pub fn is_gentle(&self) -> bool {
@@ -229,11 +239,28 @@ impl Nemesis {
             Fault::Misfit if world.audit().latest().is_none() => {}
             Fault::Misfit => cluster.join(dice::pick(&MISFITS)),
             Fault::Astray => afflict(Trouble::Ailing(Service::Bucket, Some(dice::pick(&WORKERS)), Ailment::Astray)),
+            Fault::Partial => afflict(partial_fault(dice::pick(&WORKERS))),
+            Fault::Crawl => {
+                Mark::Crawled.hit();
+                afflict(Trouble::Crawling(name));
+            }
             Fault::Lag => afflict(Trouble::Lagging(name)),
             Fault::Starvation => afflict(Trouble::Starved(dice::pick(&WORKERS))),
             Fault::Skew => afflict(Trouble::Skewed(name, dice::pick(&[-1, 1]))),
         }
     }
+}
+
+/// Something that leaves a worker its heartbeats and its pings.
+pub fn partial_fault(worker: Name) -> Trouble {
+    dice::pick(&[
+        Trouble::SmallPackets(worker, false),
+        Trouble::SmallPackets(worker, true),
+        Trouble::Ailing(Service::Bucket, Some(worker), Ailment::Unreadable),
+        Trouble::Ailing(Service::Bucket, Some(worker), Ailment::Unwritable),
+        Trouble::Ailing(Service::Bucket, Some(worker), Ailment::Astray),
+        Trouble::Ailing(Service::Log, Some(worker), Ailment::Down),
+    ])
 }
 
 /// Keeps a node from dialling workers, and breaks some of the connections that it has.

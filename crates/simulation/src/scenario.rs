@@ -49,9 +49,10 @@ struct Scenario {
     causes: Option<Causes>,
 }
 
-pub fn run(is_governed: bool, is_extended: bool, is_aimed: bool) {
+pub fn run(is_governed: bool, is_extended: bool, is_aimed: bool, is_partial: bool) {
     let cluster = Cluster::random(is_governed, is_extended && dice::chance(0.3));
     let nemesis = Nemesis::random(is_extended);
+    let nemesis = if is_partial { nemesis.partial() } else { nemesis };
     let mut nemesis = if is_aimed { nemesis.aimed() } else { nemesis };
     let mut scenario = Scenario { cluster, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };
     scenario.storm(&mut nemesis);
@@ -62,7 +63,9 @@ pub fn run(is_governed: bool, is_extended: bool, is_aimed: bool) {
     if is_extended && dice::chance(0.4) {
         scenario.restore_old_log();
     }
-    if is_extended && dice::chance(0.5) && scenario.cluster.workers().len() > 1 {
+    if is_partial && scenario.cluster.workers().len() > 1 {
+        scenario.impair_for_good();
+    } else if is_extended && dice::chance(0.5) && scenario.cluster.workers().len() > 1 {
         scenario.cut_dials_for_good();
     } else {
         scenario.bereave();
@@ -174,11 +177,25 @@ impl Scenario {
         self.calm();
     }
 
-    /// One worker can never again dial the others. Under load, commits go on, and nobody else is left out for it.
+    /// One worker can never again dial the others.
     fn cut_dials_for_good(&mut self) {
-        let (world, workers) = (self.cluster.world, self.cluster.workers());
+        let workers = self.cluster.workers();
         let victim = dice::pick(&workers);
         nemesis::cut_dials(&self.cluster, victim, Duration::from_secs(3_600));
+        let is_left_out = self.work_in_spite_of(victim);
+        Mark::CommonNodeBlamed.hit_if(workers.len() >= 8 && is_left_out);
+    }
+
+    /// One worker has a partial fault for ever.
+    fn impair_for_good(&mut self) {
+        let victim = dice::pick(&self.cluster.workers());
+        self.cluster.world.afflict(nemesis::partial_fault(victim), Duration::from_secs(3_600));
+        Mark::HalfSoundWorkerLeftOut.hit_if(self.work_in_spite_of(victim));
+    }
+
+    /// Under load, commits go on, and nobody else is left out for what ails the `victim`. Returns whether that one is.
+    fn work_in_spite_of(&mut self, victim: Name) -> bool {
+        let (world, workers) = (self.cluster.world, self.cluster.workers());
         self.work_for(4 * FAILOVER, |_| {
             assert!(clock::now() < world.audit().latest().expect("a commit").at + FAILOVER, "commits have stopped");
         });
@@ -187,10 +204,10 @@ impl Scenario {
             Vec::from_iter(workers.iter().copied().filter(|name| members.iter().all(|member| member.name != *name)))
         };
         // Of two, either will do.
-        self.run_until("only the cut worker is left out", FAILOVER, |_| {
+        self.run_until("only the faulty worker is left out", FAILOVER, |_| {
             out().iter().all(|name| *name == victim) || workers.len() == 2
         });
-        Mark::CommonNodeBlamed.hit_if(workers.len() >= 8 && out() == [victim]);
+        out() == [victim]
     }
 
     fn bereave(&mut self) {

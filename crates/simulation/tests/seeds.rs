@@ -29,6 +29,10 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let aimed = String::from_utf8(simulate(&["3000000..3000100"]).stdout).unwrap();
     let is_aimed = |line: &&str| line.ends_with("AimedFault");
     let lines = counts.lines().filter(|line| !is_only_there(line) && !is_only_extended(line) && !is_aimed(line));
+    let partial = String::from_utf8(simulate(&["4000000..4000050"]).stdout).unwrap();
+    let only_partial = ["LargePacketDropped", "ObjectRefused", "Crawled", "HalfSoundWorkerLeftOut"];
+    let is_only_partial = |line: &&str| only_partial.iter().any(|mark| line.ends_with(mark));
+    let lines = lines.filter(|line| !is_only_partial(line)).chain(partial.lines().filter(is_only_partial));
     let lines = lines.chain(aimed.lines().filter(is_aimed));
     let lines = lines.chain(governed.lines().filter(is_only_there)).chain(extended.lines().filter(is_only_extended));
     let untested: Vec<_> = lines.filter(|line| line.trim().starts_with("0 ")).collect();

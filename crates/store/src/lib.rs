@@ -31,6 +31,7 @@ mod state;
 mod storage;
 mod task;
 mod trace;
+mod watch;
 mod wide;
 
 pub use batch::combiner::Combiner;
@@ -56,3 +57,4 @@ pub use task::{joined, persevere};
 pub use trace::Trace;
 pub use trace::history::{Chapter, History, Milestone};
 pub use trace::manifest::{ArrangementId, Manifest};
+pub use watch::Symptom;

@@ -118,6 +118,11 @@ impl Cadence {
         self.finished_at.is_none()
     }
 
+    /// The epoch that is running, if one is, and when its barrier was sent.
+    pub(crate) fn running(&self) -> Option<(Epoch, Duration)> {
+        self.is_epoch_running().then_some((self.last.epoch, self.last.at))
+    }
+
     /// Asks that `epoch` or a later one meet a need. Nothing more is sent if one already has.
     pub(crate) fn ask(&mut self, need: Need, epoch: Epoch) {
         self.asked[need as usize] = self.asked[need as usize].max(epoch);

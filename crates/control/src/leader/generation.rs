@@ -20,6 +20,7 @@ use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, seeds, size, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
+use crate::leader::stall::Awaited;
 use crate::message::{FromLeader, Need, Start, Ticket};
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
 
@@ -170,6 +171,24 @@ impl LiveGeneration {
     /// Since when the log has had a commit to decide.
     pub(crate) fn proposed_at(&self) -> Option<Duration> {
         self.committing.as_ref()?.proposed_at
+    }
+
+    /// What the next commit waits for, and since when, unless that is only its time.
+    pub(crate) fn awaited(&self) -> Option<(Duration, Awaited)> {
+        let all_but = |is_done: &dyn Fn(&WorkerIndex) -> bool| {
+            self.links.iter().enumerate().filter(|(worker, _)| !is_done(worker)).map(|(_, link)| *link).collect()
+        };
+        let running = self.cadence.running();
+        match (&self.committing, running) {
+            (Some(Committing { proposed_at: Some(at), .. }), _) => Some((*at, Awaited::Log)),
+            (Some(it), _) if running.is_none_or(|(epoch, _)| epoch > it.epoch) => {
+                Some((it.barrier_at.elapsed, Awaited::Uploads(all_but(&|worker| it.uploads.contains_key(worker)))))
+            }
+            (None, _) if self.cadence.open_transactions > 0 => Some((self.last_uptime.0, Awaited::Transaction)),
+            (_, running) => {
+                running.map(|(_, at)| (at, Awaited::Epoch(all_but(&|worker| self.reports.contains_key(worker)))))
+            }
+        }
     }
 
     /// Whether a `FLUSH` waits for the commit in flight.

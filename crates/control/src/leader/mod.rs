@@ -11,8 +11,10 @@ mod balance;
 mod cadence;
 mod generation;
 mod handover;
+mod health;
 mod reachability;
 mod roster;
+mod stall;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
@@ -27,6 +29,7 @@ use crate::leader::balance::{balance, fail_over, is_balanced, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
 use crate::leader::roster::Roster;
+use crate::leader::stall::{Awaited, Stall};
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
@@ -89,6 +92,7 @@ pub struct Leader {
     /// Those that generations have mended since the last commit. A recovery undoes that, so each new one does it again.
     mended: BTreeMap<RelationId, Error>,
     has_reserve: bool,
+    stall: Stall,
     clock: SteadyClock,
     next_tick: Duration,
 }
@@ -123,6 +127,7 @@ impl Leader {
             stuck: BTreeMap::new(),
             mended: BTreeMap::new(),
             has_reserve: false,
+            stall: Stall::default(),
             clock: SteadyClock::default(),
             next_tick: Duration::ZERO,
         }
@@ -158,9 +163,10 @@ impl Leader {
                 let silent = self.roster.nodes.get(&link).filter(|_| matches!(event, Event::Silent(_)));
                 self.silent.extend(silent.map(|node| node.introduction.name.clone()));
                 self.lost(now.elapsed, link);
-                self.announce_live_peers(now.elapsed, &mut out);
+                self.announce_live_peers(&mut out);
             }
             Event::Reserve(has_reserve) => self.has_reserve = has_reserve,
+            Event::Symptom(symptom) => self.stall.own_symptom = symptom,
             Event::Raised => self.raised(now.elapsed, &mut out),
             Event::Published(commit) => self.published(now, commit, &mut out),
         }
@@ -176,11 +182,11 @@ impl Leader {
 
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
-        // No generation can start while the log has a commit to decide, and by then the worker may have the store again.
+        // No generation can start while the log has a commit to decide, and by then the worker may be well again.
         let is_deciding = self.live().is_some_and(|live| live.proposed_at().is_some());
-        let stranded = if is_deciding { Vec::new() } else { self.roster.exclude_stranded(now) };
+        let unfit = if is_deciding { Vec::new() } else { self.roster.exclude_unfit(now) };
         if let Phase::Running(live) = &mut self.phase
-            && stranded.iter().any(|link| live.links.contains(link))
+            && unfit.iter().any(|link| live.links.contains(link))
         {
             live.abandon();
         }
@@ -200,10 +206,16 @@ impl Leader {
             self.has_reserve = false;
             out.push(Action::FreeReserve);
         }
-        let candidates = self.roster.candidates(now);
+        let candidates = self.roster.candidates();
         self.change_members(now, &candidates, out);
         self.roster.begin_checks(now, out);
-        self.announce_live_peers(now, out);
+        self.announce_live_peers(out);
+        self.roster.announce_left_out(out);
+        if self.live().is_some_and(LiveGeneration::holds_commits) {
+            self.stall.end(now);
+        } else if self.stall.is_due(now) {
+            out.extend(self.describe_stall(now).map(|stall| self.stall.tell(stall, now)));
+        }
 
         // Reads go to the last commit's members, so a worker stays until a commit names its successors.
         for (link, node) in self.roster.nodes.iter().filter(|(_, node)| node.draining) {
@@ -229,10 +241,19 @@ impl Leader {
         }
     }
 
+    fn describe_stall(&self, now: Duration) -> Option<String> {
+        let awaited = match &self.phase {
+            Phase::Gathering { since, .. } => (since.unwrap_or_default(), Awaited::Workers),
+            Phase::Raising { since } => (*since, Awaited::Log),
+            Phase::Running(live) => live.awaited()?,
+        };
+        self.stall.describe(awaited, &self.roster, now)
+    }
+
     /// Says nothing before its first generation, as most workers may have yet to find it.
-    fn announce_live_peers(&mut self, now: Duration, out: &mut Vec<Action>) {
+    fn announce_live_peers(&mut self, out: &mut Vec<Action>) {
         if self.attempts > 0 || !self.recent_commits.is_empty() {
-            self.roster.announce_live_peers(now, out);
+            self.roster.announce_live_peers(out);
         }
     }
 
@@ -240,7 +261,7 @@ impl Leader {
     fn change_members(&mut self, now: Duration, candidates: &[LinkId], out: &mut Vec<Action>) {
         let Phase::Running(live) = &mut self.phase else { return };
         if live.links == candidates {
-            // If all lack the store, all are kept, and must not be left out one by one as they get it back.
+            // If none is fit, all are kept, and must not be left out one by one as they get well.
             self.roster.enlist(candidates, live.terms.generation);
             if self.rebalance_at.is_none_or(|at| now < at) {
                 return self.handover.end();
@@ -248,7 +269,7 @@ impl Leader {
         }
         let leaving = Vec::from_iter(live.links.iter().filter(|link| !candidates.contains(link)));
         let is_draining = |link: &&LinkId| self.roster.nodes.get(link).is_some_and(|node| node.draining);
-        if self.roster.cut_off(now).iter().any(|link| live.links.contains(link)) {
+        if self.roster.cut_off().iter().any(|link| live.links.contains(link)) {
             return live.abandon();
         }
         if candidates.is_empty() || !leaving.iter().all(is_draining) {
@@ -291,9 +312,8 @@ impl Leader {
         }
         let is_member = |commit: &Commit| commit.members.iter().any(|member| member.name == introduction.name);
         let is_expected = self.commit.as_ref().is_none_or(is_member);
-        let is_newcomer = !is_expected && introduction.role == Role::Worker;
         self.roster.add(link, introduction, is_expected);
-        if is_newcomer {
+        if !is_expected {
             self.roster.begin_checks(now, out);
         }
     }
@@ -315,15 +335,17 @@ impl Leader {
         match message {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
-            ToLeader::Probed(answered) => node.probed(answered, now),
+            ToLeader::Doubts(doubts) => self.roster.health.doubted(link, doubts, now),
+            ToLeader::Probed(probe, outcome) => self.roster.health.probed(link, probe, outcome, now),
+            ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),
             ToLeader::Checked(outcomes) => {
                 self.roster.checked(link, &outcomes, now);
-                self.change_members(now, &self.roster.candidates(now), out);
+                self.change_members(now, &self.roster.candidates(), out);
             }
             ToLeader::Drain => node.draining = true,
             ToLeader::Warmed(ticket, warmth) => {
                 self.handover.warmed(link, ticket, warmth);
-                self.change_members(now, &self.roster.candidates(now), out);
+                self.change_members(now, &self.roster.candidates(), out);
             }
             // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.
             ToLeader::Command(ticket, _, heard_of) if heard_of < node.missed_flush => {
@@ -354,9 +376,22 @@ impl Leader {
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),
-                    Progress::Unreachable(_) | Progress::Impasse(..) | Progress::Failed(_) => live.abandon(),
+                    Progress::Unreachable(peer) => self.failed(link, &format!("it can't dial {peer}")),
+                    Progress::Impasse(_, error) => self.failed(link, &error.message),
+                    Progress::Failed(why) => {
+                        self.roster.failed_first(link, now);
+                        self.failed(link, &why);
+                    }
                 }
             }
+        }
+    }
+
+    /// Abandons the generation, as a member can't go on with it.
+    fn failed(&mut self, member: LinkId, why: &str) {
+        self.stall.failure = Some(format!("{} reported: {why}", self.roster.nodes[&member].introduction.name));
+        if let Phase::Running(live) = &mut self.phase {
+            live.abandon();
         }
     }
 
@@ -388,7 +423,7 @@ impl Leader {
     }
 
     fn raised(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let candidates = self.roster.candidates(now);
+        let candidates = self.roster.candidates();
         if candidates.is_empty() {
             self.phase = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
             return;
@@ -432,6 +467,7 @@ impl Leader {
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
         self.skipped_epochs = 0;
         self.silent.clear();
+        self.stall.end(now.elapsed);
         self.mended.clear();
         if self.recent_commits.len() == RECENT_COMMITS {
             self.recent_commits.pop_front();
@@ -457,7 +493,7 @@ impl Leader {
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
             Phase::Gathering { since, wait } => {
-                let candidates = self.roster.candidates(now.elapsed).len();
+                let candidates = self.roster.candidates().len();
                 *since = (candidates > 0).then(|| since.unwrap_or(now.elapsed));
                 let Some(waited) = since.map(|since| now.elapsed - since) else { return };
                 let is_back = |name| self.roster.find(name).is_some();
@@ -487,8 +523,12 @@ impl Leader {
             addresses: node.addresses.clone(),
             error: None,
         };
-        let mut nodes = vec![NodeStatus { is_leader: true, ..row(&self.me, "coordinator", "active", 0) }];
-        let cut_off = self.roster.cut_off(now);
+        let mut nodes = vec![NodeStatus {
+            is_leader: true,
+            error: self.describe_stall(now),
+            ..row(&self.me, "coordinator", "active", 0)
+        }];
+        let cut_off = self.roster.cut_off();
         for (link, node) in &self.roster.nodes {
             let share = self.live().and_then(|live| {
                 let worker = live.links.iter().position(|member| member == link)?;
@@ -497,16 +537,14 @@ impl Leader {
             let (role, state) = match (node.introduction.role, share) {
                 (Role::Standby, _) => ("coordinator", "standby"),
                 _ if node.draining => ("worker", "draining"),
+                (_, Some(_)) => ("worker", "active"),
+                _ if cut_off.contains(link) || self.roster.health.is_unfit(*link) => ("worker", "unreachable"),
                 (Role::Scanner { .. }, _) => ("worker", "backfill-only"),
-                (Role::Worker, Some(_)) => ("worker", "active"),
-                (Role::Worker, None) if cut_off.contains(link) || self.roster.is_stranded(*link, now) => {
-                    ("worker", "unreachable")
-                }
                 (Role::Worker, None) => ("worker", "joining"),
             };
             let row = row(&node.introduction, role, state, share.unwrap_or(0));
-            let cuts = cut_off.contains(link).then(|| self.roster.describe_cuts(*link));
-            nodes.push(NodeStatus { error: cuts.or(node.trouble.clone()).or(self.handover.describe(*link)), ..row });
+            let fault = self.roster.fault(*link, &cut_off);
+            nodes.push(NodeStatus { error: fault.or(node.trouble.clone()).or(self.handover.describe(*link)), ..row });
         }
         for (node, why) in self.refused.values().filter(|(node, _)| self.roster.find(&node.name).is_none()) {
             let role = if node.role == Role::Standby { "coordinator" } else { "worker" };

@@ -2,7 +2,8 @@
 //!
 //! A failed dial shows that one of two workers is at fault, but not which. So both are asked to *check* their
 //! connections with all others, in both directions, and the blame goes to whoever the failures have in common. A newcomer
-//! makes the same check before it gets partitions, and so does a worker that was left out, before it is taken back.
+//! makes the same check before it gets partitions, and so does a worker that was left out, before it is taken back. A link
+//! that falls silent, or generations that keep failing, blame nobody, but lead to checks too.
 //!
 //! Invariant: no two of the workers that [`Reachability::connected`] picks have a known cut between them, and it picks
 //! at least one. So each failed dial shrinks the choice, and no cut can stall commits for long.
@@ -28,6 +29,8 @@ pub(crate) struct Reachability {
     checking: BTreeMap<LinkId, Vec<LinkId>>,
     /// The newcomers that have yet to answer their first check.
     unchecked: BTreeSet<LinkId>,
+    /// When a generation last failed for a reason that names no peer.
+    failed_at: Option<Duration>,
 }
 
 impl Reachability {
@@ -41,6 +44,21 @@ impl Reachability {
         self.wanted.remove(&worker);
         self.checking.remove(&worker);
         self.unchecked.remove(&worker);
+    }
+
+    /// Notes that `worker` is the first that can't go on with a generation. If that recurs, it may be for its links.
+    pub(crate) fn failed_first(&mut self, worker: LinkId, now: Duration) {
+        let has_recurred = self.failed_at.replace(now).is_some_and(|last| now < last + CUT_REMEMBERED_FOR);
+        self.wanted.extend(has_recurred.then_some(worker));
+    }
+
+    /// Notes that a link has fallen silent. Both its `ends` are asked for a check, unless one is being checked or has several
+    /// cuts: all its peers may be saying the same.
+    pub(crate) fn fell_silent(&mut self, ends: [LinkId; 2]) {
+        let is_known = |end| self.wanted.contains(end) || self.checking.contains_key(end);
+        if !ends.iter().any(|end| is_known(end) || self.cuts_of(*end).nth(1).is_some()) {
+            self.wanted.extend(ends);
+        }
     }
 
     pub(crate) fn is_checked(&self, worker: LinkId) -> bool {
@@ -87,13 +105,15 @@ impl Reachability {
         if !self.wanted.contains(&worker) {
             self.unchecked.remove(&worker);
         }
+        let was_cut = self.cuts_of(worker).next().is_some();
         self.cuts.retain(|&(from, to), at| from != worker && to != worker || now < *at + CUT_REMEMBERED_FOR);
         for (peer, outcome) in peers.into_iter().zip(outcomes).filter(|(peer, _)| is_present(*peer)) {
-            match outcome {
-                Dials::BothWork => None,
-                Dials::OutboundFails => self.cuts.insert((worker, peer), now),
-                Dials::InboundFails => self.cuts.insert((peer, worker), now),
+            let (from, to) = match outcome {
+                Dials::BothWork => continue,
+                Dials::OutboundFails => (worker, peer),
+                Dials::InboundFails => (peer, worker),
             };
+            if was_cut { _ = self.cuts.insert((from, to), now) } else { self.dial_failed(from, to, now) }
         }
     }
 

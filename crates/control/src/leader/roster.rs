@@ -1,14 +1,15 @@
 //! The nodes that are connected to the leader, and which of them the next generation should have.
 //!
-//! A node is on the roster only if its store is the cluster's. A worker gets partitions only if that store answers it,
-//! and it and the others can dial each other ([`Reachability`]).
+//! A node is on the roster only if its store is the cluster's. A worker gets partitions only if it can use that store, the
+//! log and its disk ([`Health`]), and it and the others can dial each other ([`Reachability`]).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Epoch, Generation, PeerAddress, Scanner};
+use seamline_core::{Epoch, Generation, Incarnation, PeerAddress, Scanner};
 
+use crate::leader::health::Health;
 use crate::leader::reachability::Reachability;
 use crate::message::{Dials, FromLeader, Introduction, Role};
 use crate::{Action, LinkId, Reads};
@@ -16,20 +17,11 @@ use crate::{Action, LinkId, Reads};
 /// How long the reads of a worker that has lost its link are still protected from garbage collection.
 const ABSENCE: Duration = Duration::from_secs(20);
 
-/// How long a worker may lack the store while another has it. An outage for all begins and ends for each in less.
-const STRANDING: Duration = Duration::from_secs(3);
-
-/// When an outage for all ends, one worker may hear from the store this much later than another.
-const PROBE_SKEW: Duration = Duration::from_secs(1);
-
 pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
-    store: Reach,
     pub(crate) draining: bool,
-    /// Until when it is left out for having been without the store.
-    stranded_until: Duration,
     /// The last commit that answered a `FLUSH` while it was no member.
     pub(crate) missed_flush: Epoch,
     first_generation: Option<Generation>,
@@ -37,38 +29,13 @@ pub(crate) struct Node {
     is_member: bool,
     /// What it was last told with [`FromLeader::LivePeers`].
     live_peers: Option<Arc<BTreeSet<PeerAddress>>>,
-}
-
-/// What a worker's probes of the store have shown.
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
-    /// It holds no partitions, and the store has yet to answer it. It may have been stranded under an earlier leader.
-    Unproven,
-    /// When it last said that the store had answered.
-    Has(Duration),
-    /// No other worker has the store either, as far as is known.
-    Lacks,
-    /// `since` then another worker has seemed to have the store, and at `proven` that was borne out.
-    LacksAlone { since: Duration, proven: Option<Duration> },
-    /// It is left out until its own probe is answered. An outage for all, meanwhile, is no reason to take it back.
-    Stranded,
+    /// What it was last told with [`FromLeader::LeftOut`].
+    left_out: Option<String>,
 }
 
 impl Node {
-    pub(crate) fn probed(&mut self, answered: bool, now: Duration) {
-        match self.store {
-            _ if answered => self.store = Reach::Has(now),
-            Reach::Has(_) => self.store = Reach::Lacks,
-            _ => {}
-        }
-    }
-
     fn is_willing(&self) -> bool {
         self.introduction.role == Role::Worker && !self.draining
-    }
-
-    fn is_eligible(&self, now: Duration) -> bool {
-        self.is_willing() && self.stranded_until <= now && !matches!(self.store, Reach::Unproven | Reach::Stranded)
     }
 }
 
@@ -76,6 +43,7 @@ pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
     /// The last reads of each worker that has gone lately, and when that was.
     absent: BTreeMap<String, (Reads, Duration)>,
+    pub(crate) health: Health,
     reachability: Reachability,
 }
 
@@ -84,15 +52,18 @@ impl Roster {
     pub(crate) fn new(expected: impl Iterator<Item = String>) -> Self {
         Self {
             nodes: BTreeMap::new(),
+            health: Health::new(),
             reachability: Reachability::default(),
             absent: expected.map(|name| (name, (Reads::default(), Duration::ZERO))).collect(),
         }
     }
 
-    /// Unless it `is_expected`, a worker has to show that the store answers it, and that it can reach its peers.
+    /// Unless it `is_expected`, a worker has to show that it is fit, and that it can reach its peers.
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction, is_expected: bool) {
         self.absent.remove(&introduction.name);
-        let store = if is_expected { Reach::Has(Duration::ZERO) } else { Reach::Unproven };
+        if introduction.role != Role::Standby {
+            self.health.add(link, !is_expected);
+        }
         if !is_expected && introduction.role == Role::Worker {
             self.reachability.add_newcomer(link);
         } else if introduction.role == Role::Worker {
@@ -106,18 +77,18 @@ impl Roster {
             introduction,
             reads: Reads::default(),
             trouble: None,
-            store,
             draining: false,
-            stranded_until: Duration::ZERO,
             missed_flush: Epoch::default(),
             first_generation: None,
             is_member: is_expected,
             live_peers: None,
+            left_out: None,
         };
         self.nodes.insert(link, node);
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
+        self.health.remove(link);
         self.reachability.remove(link);
         self.absent.retain(|_, (_, since)| now < *since + ABSENCE);
         if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role != Role::Standby) {
@@ -129,16 +100,14 @@ impl Roster {
         self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
     }
 
-    /// Notes the members of a generation. Any that was left out for lack of the store is now being tried again.
+    /// Notes the members of a generation. Any that was unfit is now being tried again.
     pub(crate) fn enlist(&mut self, members: &[LinkId], generation: Generation) {
         self.nodes.values_mut().for_each(|node| node.is_member = false);
         for member in members {
             let node = self.nodes.get_mut(member).expect("a candidate");
             node.first_generation.get_or_insert(generation);
-            (node.is_member, node.stranded_until) = (true, Duration::ZERO);
-            if matches!(node.store, Reach::Unproven | Reach::Stranded) {
-                node.store = Reach::Lacks;
-            }
+            node.is_member = true;
+            self.health.pardon(*member);
         }
     }
 
@@ -151,25 +120,40 @@ impl Roster {
         }
     }
 
+    /// Notes that a link between `worker` and the process `peer` has fallen silent. That matters only between members.
+    pub(crate) fn link_fell_silent(&mut self, worker: LinkId, peer: Incarnation) {
+        let is_member = |node: &Node| node.is_member && node.introduction.role == Role::Worker;
+        let peer = self.nodes.iter().find(|(_, node)| node.introduction.addresses.peer.incarnation == peer);
+        if let Some((&peer, _)) = peer.filter(|(_, node)| is_member(node) && is_member(&self.nodes[&worker])) {
+            self.reachability.fell_silent([worker, peer]);
+        }
+    }
+
+    pub(crate) fn failed_first(&mut self, worker: LinkId, now: Duration) {
+        self.reachability.failed_first(worker, now);
+    }
+
     pub(crate) fn checked(&mut self, worker: LinkId, outcomes: &[Dials], now: Duration) {
         self.reachability.checked(worker, outcomes, |peer| self.nodes.contains_key(&peer), now);
     }
 
-    /// Asks for the checks that are due.
+    /// Asks for the checks and the probes that are due.
     pub(crate) fn begin_checks(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let (workers, cut_off) = (self.links(Role::Worker), self.cut_off(now));
+        let (workers, cut_off) = (self.links(Role::Worker), self.cut_off());
         for (worker, peers) in self.reachability.begin_checks(&workers, &cut_off, now) {
             let addresses = peers.iter().map(|peer| self.nodes[peer].introduction.addresses.peer.clone());
             out.push(Action::Send(vec![worker], FromLeader::Check(addresses.collect())));
         }
+        self.health.begin_probes(&self.fit(), now, out);
     }
 
     /// Tells each worker which others are worth dialling, if that has changed. For one that is cut off, those are the
     /// ones that it isn't known to fail to dial.
-    pub(crate) fn announce_live_peers(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let (readers, cut_off) = (self.readers(), self.cut_off(now));
+    pub(crate) fn announce_live_peers(&mut self, out: &mut Vec<Action>) {
+        let (readers, cut_off) = (self.readers(), self.cut_off());
         let address = |link: &LinkId| self.nodes[link].introduction.addresses.peer.clone();
-        let live = Arc::new(BTreeSet::from_iter(readers.iter().filter(|it| !cut_off.contains(it)).map(address)));
+        let is_live = |link: &&LinkId| !cut_off.contains(link) && !self.health.is_unfit(**link);
+        let live = Arc::new(BTreeSet::from_iter(readers.iter().filter(is_live).map(address)));
         let mut news = BTreeMap::<_, Vec<_>>::new();
         for &reader in &readers {
             let mut peers = live.clone();
@@ -188,29 +172,30 @@ impl Roster {
         }
     }
 
-    /// Leaves out the workers that are stranded without the store, for as long as they are, and returns their links.
-    pub(crate) fn exclude_stranded(&mut self, now: Duration) -> Vec<LinkId> {
-        let fit = self.nodes.values().filter(|node| node.is_eligible(now));
-        let last_answered = fit.filter_map(|node| if let Reach::Has(at) = node.store { Some(at) } else { None }).max();
-        let mut stranded = Vec::new();
-        for (link, node) in &mut self.nodes {
-            node.store = match (node.store, last_answered) {
-                (Reach::Lacks, Some(_)) => Reach::LacksAlone { since: now, proven: None },
-                (Reach::LacksAlone { .. }, None) => Reach::Lacks,
-                (Reach::LacksAlone { since, proven }, Some(answered)) => {
-                    // The others take seconds to notice an outage, so only their recent answers show that they are spared.
-                    let proven = proven.or((answered >= since + STRANDING / 2).then_some(answered));
-                    let has_lasted = now >= since + STRANDING && proven.is_some_and(|at| now >= at + PROBE_SKEW);
-                    if has_lasted { Reach::Stranded } else { Reach::LacksAlone { since, proven } }
-                }
-                (reach, _) => reach,
-            };
-            if node.store == Reach::Stranded {
-                node.stranded_until = now + STRANDING;
-                stranded.push(*link);
+    /// Tells each worker, and the operator, why it is left out, if that has changed.
+    pub(crate) fn announce_left_out(&mut self, out: &mut Vec<Action>) {
+        let cut_off = self.cut_off();
+        for link in self.readers() {
+            let (why, node) = (self.fault(link, &cut_off), self.nodes.get_mut(&link).expect("a reader"));
+            if why.is_some() != node.left_out.is_some() {
+                out.extend(
+                    why.iter().map(|why| Action::Warn(format!("{} is left out: {why}", node.introduction.name))),
+                );
+                out.push(Action::Send(vec![link], FromLeader::LeftOut(why.clone())));
+                node.left_out = why;
             }
         }
-        stranded
+    }
+
+    /// Leaves out the workers that fail where others pass, for as long as they do, and returns their links.
+    pub(crate) fn exclude_unfit(&mut self, now: Duration) -> Vec<LinkId> {
+        self.health.judge(&self.fit(), now)
+    }
+
+    /// The workers that are willing and fit to own partitions.
+    fn fit(&self) -> BTreeSet<LinkId> {
+        let willing = self.nodes.iter().filter(|(_, node)| node.is_willing()).map(|(link, _)| *link);
+        willing.filter(|link| self.health.is_fit(*link)).collect()
     }
 
     pub(crate) fn links(&self, role: Role) -> Vec<LinkId> {
@@ -223,13 +208,13 @@ impl Roster {
     }
 
     pub(crate) fn scanners(&self) -> Vec<Scanner> {
-        let scanner = |Node { introduction: node, draining, .. }: &Node| match node.role {
-            Role::Scanner { threads } if !draining => {
+        let scanner = |(link, Node { introduction: node, draining, .. }): (&LinkId, &Node)| match node.role {
+            Role::Scanner { threads } if !draining && self.health.is_fit(*link) => {
                 Some(Scanner { name: node.name.clone(), address: node.addresses.peer.clone(), threads })
             }
             _ => None,
         };
-        self.nodes.values().filter_map(scanner).collect()
+        self.nodes.iter().filter_map(scanner).collect()
     }
 
     /// The `--memory` of the smallest worker.
@@ -238,33 +223,34 @@ impl Roster {
     }
 
     /// The workers that should own partitions, in the order of their names.
-    pub(crate) fn candidates(&self, now: Duration) -> Vec<LinkId> {
-        self.reachability.connected(&self.eligible(now), |link| self.nodes[&link].is_member)
+    pub(crate) fn candidates(&self) -> Vec<LinkId> {
+        self.reachability.connected(&self.eligible(), |link| self.nodes[&link].is_member)
     }
 
-    /// The workers that would be candidates if all could dial each other. If none has the store, any will do.
-    fn eligible(&self, now: Duration) -> Vec<LinkId> {
+    /// The workers that would be candidates if all could dial each other. If none is fit, any will do.
+    fn eligible(&self) -> Vec<LinkId> {
         let mut willing = Vec::from_iter(self.nodes.iter().filter(|(_, node)| node.is_willing()));
         willing.retain(|(link, node)| node.is_member || self.reachability.is_checked(**link));
         willing.sort_by_key(|(_, node)| &node.introduction.name);
-        if willing.iter().any(|(_, node)| node.is_eligible(now)) {
-            willing.retain(|(_, node)| node.is_eligible(now));
+        if willing.iter().any(|(link, _)| self.health.is_fit(**link)) {
+            willing.retain(|(link, _)| self.health.is_fit(**link));
         }
         willing.into_iter().map(|(link, _)| *link).collect()
     }
 
     /// The workers that are left out because of failed dials.
-    pub(crate) fn cut_off(&self, now: Duration) -> Vec<LinkId> {
-        let candidates = BTreeSet::from_iter(self.candidates(now));
-        self.eligible(now).into_iter().filter(|link| !candidates.contains(link)).collect()
+    pub(crate) fn cut_off(&self) -> Vec<LinkId> {
+        let candidates = BTreeSet::from_iter(self.candidates());
+        self.eligible().into_iter().filter(|link| !candidates.contains(link)).collect()
     }
 
-    pub(crate) fn is_stranded(&self, link: LinkId, now: Duration) -> bool {
-        now < self.nodes[&link].stranded_until
+    /// Why a worker is left out, if it is. `cut_off` is what [`Self::cut_off`] returns.
+    pub(crate) fn fault(&self, link: LinkId, cut_off: &[LinkId]) -> Option<String> {
+        cut_off.contains(&link).then(|| self.describe_cuts(link)).or(self.health.fault(link).cloned())
     }
 
     /// A worker's failed dials, for operators.
-    pub(crate) fn describe_cuts(&self, link: LinkId) -> String {
+    fn describe_cuts(&self, link: LinkId) -> String {
         let name = |link| &self.nodes[link].introduction.name;
         let cuts =
             self.reachability.cuts_of(link).map(|((from, to), _)| format!("{} can't dial {}", name(from), name(to)));

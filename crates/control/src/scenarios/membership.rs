@@ -84,7 +84,7 @@ fn it_is_left_out_although_another_report_has_already_ended_the_generation() {
 }
 
 /// The owners in each generation that has started since the last look.
-fn starts(story: &mut Story) -> String {
+pub(super) fn starts(story: &mut Story) -> String {
     let owners = Vec::from_iter(story.trace.iter().filter_map(|line| line.strip_prefix("start ")?.get(..6))).join(" ");
     story.skip();
     owners
@@ -184,31 +184,31 @@ fn a_lost_workers_reads_hold_garbage_back_for_a_while() {
 #[test]
 fn a_worker_that_lacks_the_store_is_left_out_until_it_has_it_unless_all_lack_it() {
     let mut story = Story::running(true);
-    story.stall(UPLOADS).say("a", ToLeader::Probed(false)).wait(2000).say("b", ToLeader::Probed(false)).wait(10_000);
-    story.say("a", ToLeader::Probed(true)).wait(2000).say("a", ToLeader::Probed(true)).wait(1000);
+    story.stall(UPLOADS).say("a", pinged(false)).wait(2000).say("b", pinged(false)).wait(10_000);
+    story.say("a", pinged(true)).wait(2000).say("a", pinged(true)).wait(1000);
     let starts = |story: &Story| {
         Vec::from_iter(story.trace.iter().filter_map(|line| line.strip_prefix("start ")?.get(..6))).join(" ")
     };
     assert_eq!(starts(&story), "");
     assert_eq!(starts(story.wait(100).resume().wait(60_000)), "aaaaaa");
-    assert_eq!(starts(story.skip().say("a", ToLeader::Probed(false)).wait(10_000)), "", "taken back in an outage");
-    story.say("a", ToLeader::Probed(true));
-    assert_eq!(starts(story.skip().say("b", ToLeader::Probed(true)).wait(3100)), "aaabbb");
+    assert_eq!(starts(story.skip().say("a", pinged(false)).wait(10_000)), "", "taken back in an outage");
+    story.say("a", pinged(true));
+    assert_eq!(starts(story.skip().say("b", pinged(true)).wait(3100)), "aaabbb");
 }
 
 #[test]
 fn a_worker_is_not_left_out_for_an_outage_that_ends_while_a_commit_is_with_the_log() {
     let mut story = Story::running(true);
     let first = story.generation;
-    story.stall(LOG).command(Command::Flush).say("b", ToLeader::Probed(false));
-    story.wait(2000).say("a", ToLeader::Probed(true)).wait(3000).say("b", ToLeader::Probed(true));
+    story.stall(LOG).command(Command::Flush).say("b", pinged(false));
+    story.wait(2000).say("a", pinged(true)).wait(3000).say("b", pinged(true));
     assert_eq!(story.wait(1000).resume().wait(10_000).generation, first);
 }
 
 #[test]
 fn a_worker_that_lacks_the_store_is_not_taken_back_while_a_commit_is_with_the_log() {
     let mut story = Story::running(true);
-    story.say("b", ToLeader::Probed(false)).wait(2000).say("a", ToLeader::Probed(true)).wait(2000);
+    story.say("b", pinged(false)).wait(2000).say("a", pinged(true)).wait(2000);
     let without_it = story.generation;
     story.stall(LOG).command(Command::Flush).wait(10_000);
     assert_eq!(story.resume().wait(10_000).generation, without_it);
@@ -218,25 +218,25 @@ fn a_worker_that_lacks_the_store_is_not_taken_back_while_a_commit_is_with_the_lo
 fn a_worker_is_not_left_out_for_an_outage_that_the_others_have_yet_to_notice() {
     let mut story = Story::running(true);
     let first = story.generation;
-    story.say("b", ToLeader::Probed(false)).wait(500).say("a", ToLeader::Probed(true)).wait(3000);
-    assert_eq!(story.say("a", ToLeader::Probed(false)).wait(10_000).generation, first);
+    story.say("b", pinged(false)).wait(500).say("a", pinged(true)).wait(3000);
+    assert_eq!(story.say("a", pinged(false)).wait(10_000).generation, first);
 }
 
 #[test]
 fn a_worker_is_not_left_out_for_being_the_last_to_hear_that_an_outage_has_ended() {
     let mut story = Story::running(true);
     let first = story.generation;
-    story.say("b", ToLeader::Probed(false)).wait(3000).say("a", ToLeader::Probed(true)).wait(300);
-    assert_eq!(story.say("b", ToLeader::Probed(true)).wait(10_000).generation, first);
+    story.say("b", pinged(false)).wait(3000).say("a", pinged(true)).wait(300);
+    assert_eq!(story.say("b", pinged(true)).wait(10_000).generation, first);
 }
 
 #[test]
 fn a_worker_that_comes_without_the_store_joins_only_once_it_has_it() {
     let mut story = Story::running(true);
     let first = story.generation;
-    story.arrive("c", introduce("c", Role::Worker)).wait(2000).say("c", ToLeader::Probed(false));
+    story.arrive("c", introduce("c", Role::Worker)).wait(2000).say("c", pinged(false));
     assert_eq!(story.wait(20_000).generation, first);
-    story.skip().say("c", ToLeader::Probed(true)).wait(100);
+    story.skip().say("c", pinged(true)).wait(100);
     assert!(story.trace.iter().any(|line| line.starts_with("start aaccbb")), "{:?}", story.trace);
 }
 

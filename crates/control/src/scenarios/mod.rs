@@ -5,6 +5,7 @@ mod admission;
 mod barriers;
 mod failures;
 mod governor;
+mod health;
 mod indexes;
 mod membership;
 mod trailing;
@@ -17,10 +18,11 @@ use seamline_core::cluster::{Command, Status};
 use seamline_core::index::Supply;
 use seamline_core::plan::Plan;
 use seamline_core::{
-    Addresses, Barrier, BuildProgress, EpochReport, ObjectName, Overrun, PeerAddress, RelationId, SqlState, Upload,
+    Addresses, Barrier, BuildProgress, EpochReport, Incarnation, ObjectName, Overrun, PeerAddress, RelationId,
+    SqlState, Upload,
 };
 
-use super::message::{Dials, Need, Progress, Role, Warmth};
+use super::message::{Dials, Need, Probe, Progress, Role, Warmth};
 use super::*;
 
 const NOWHERE: Extent =
@@ -60,11 +62,19 @@ struct Story {
     /// Those of the last barrier.
     share: f64,
     stops_new_views: bool,
+    scanners: usize,
     /// The epochs that were intakes.
     intakes: Vec<u64>,
     reassured_at: Duration,
     /// Whether the first worker fails to dial the second.
     is_cut: fn(&str, &str) -> bool,
+    /// The milliseconds that a worker needs for a probe at a moment. Pings are left to the story.
+    probe_takes: fn(&str, Probe, Duration) -> u64,
+    /// The answers to probes, and when each is due.
+    probing: Vec<(Duration, Event)>,
+    /// What the operator has been told, and what workers have of being left out.
+    warnings: Vec<String>,
+    left_out: BTreeSet<&'static str>,
 }
 
 impl Story {
@@ -93,9 +103,14 @@ impl Story {
             warming: 0,
             share: 1.0,
             stops_new_views: false,
+            scanners: 0,
             intakes: Vec::new(),
             reassured_at: Duration::ZERO,
             is_cut: |_, _| false,
+            probe_takes: |_, _, _| 0,
+            probing: Vec::new(),
+            warnings: Vec::new(),
+            left_out: BTreeSet::new(),
         }
     }
 
@@ -116,7 +131,7 @@ impl Story {
     }
 
     fn connect(&mut self, name: &'static str) -> &mut Self {
-        self.arrive(name, introduce(name, Role::Worker)).say(name, ToLeader::Probed(true))
+        self.arrive(name, introduce(name, Role::Worker)).say(name, pinged(true))
     }
 
     fn lose(&mut self, name: &str) -> &mut Self {
@@ -213,7 +228,8 @@ impl Story {
         let end = self.now + Duration::from_millis(milliseconds);
         while self.leader.deadline() <= end {
             self.now = self.now.max(self.leader.deadline());
-            self.happen(Event::Tick);
+            let answers = self.probing.extract_if(.., |(due, _)| *due <= self.now).map(|(_, answer)| answer).collect();
+            self.play(answers).happen(Event::Tick);
         }
         self.now = end;
         self
@@ -268,6 +284,7 @@ impl Story {
                 Action::Send(to, message) => events.extend(self.deliver(&to, message)),
                 Action::Close(link) => self.trace.push(format!("close link {}", link.0)),
                 Action::Alarm(message) => panic!("{message}"),
+                Action::Warn(message) => self.warnings.push(message),
                 Action::FreeReserve => self.trace.push("free reserve".into()),
                 Action::Raise(_) => events.push(Event::Raised),
                 Action::Publish(proposal) => {
@@ -312,6 +329,18 @@ impl Story {
                 };
                 return vec![Event::Heard(to[0], ToLeader::Checked(peers.iter().map(dials).collect()))];
             }
+            FromLeader::Probe(Probe::Ping, _) => {}
+            FromLeader::Probe(probe, patience) => {
+                let took = Duration::from_millis((self.probe_takes)(self.names[to[0].0 as usize], probe, self.now));
+                let outcome = if took <= patience { Ok(took) } else { Err(format!("{probe:?} hangs")) };
+                let answer = Event::Heard(to[0], ToLeader::Probed(probe, outcome));
+                if took.is_zero() {
+                    return vec![answer];
+                }
+                self.probing.push((self.now + took.min(patience), answer));
+            }
+            FromLeader::LeftOut(Some(_)) => drop(self.left_out.insert(self.names[to[0].0 as usize])),
+            FromLeader::LeftOut(None) => drop(self.left_out.remove(self.names[to[0].0 as usize])),
             FromLeader::LivePeers(_) | FromLeader::SecondHome(_) => {}
             FromLeader::Released => self.trace.push(format!("release {}", self.names[to[0].0 as usize])),
             FromLeader::Leading => self.reassured_at = self.now,
@@ -347,6 +376,7 @@ impl Story {
         self.trace.push(line);
         self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
         (self.share, self.stops_new_views) = (barrier.allowance.share, barrier.allowance.stops_new_views);
+        self.scanners = barrier.allowance.scanners.len();
 
         let mut news = Vec::new();
         for &link in workers {
@@ -394,8 +424,12 @@ fn ran(event: &Event) -> Option<Epoch> {
     if let Event::Heard(_, ToLeader::Progress(_, Progress::Ran(epoch, _))) = event { Some(*epoch) } else { None }
 }
 
+fn pinged(has_passed: bool) -> ToLeader {
+    ToLeader::Probed(Probe::Ping, if has_passed { Ok(Duration::ZERO) } else { Err("no answer".into()) })
+}
+
 fn introduce(name: &str, role: Role) -> Introduction {
-    let peer = PeerAddress { host_port: name.into(), ..PeerAddress::default() };
+    let peer = PeerAddress { host_port: name.into(), incarnation: Incarnation(name.as_bytes()[0].into()) };
     Introduction { name: name.into(), role, addresses: Addresses { peer, ..Addresses::default() }, memory_bytes: None }
 }
 

@@ -71,6 +71,11 @@ pub trait Cluster: Send + Sync {
         Ok(false)
     }
 
+    /// Fails, with the reason, while this worker is left out of the cluster for a fault. Clients had better go to another.
+    fn check_included(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// How this worker's caches are doing.
     fn cache_stats(&self) -> CacheStats {
         CacheStats::default()

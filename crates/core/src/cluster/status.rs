@@ -91,7 +91,7 @@ pub struct NodeStatus {
     pub partitions: usize,
     /// Where it is reached.
     pub addresses: Addresses,
-    /// What has lately gone wrong in its use of the store.
+    /// Why it is left out, or what has lately gone wrong in its use of the store. For the leader, why commits have stalled.
     pub error: Option<String>,
 }
 

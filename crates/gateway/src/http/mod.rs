@@ -116,7 +116,12 @@ async fn confine(mut response: Response) -> Response {
 }
 
 async fn ready(State(site): State<Arc<Site>>) -> impl IntoResponse {
-    match timeout(PROBE_TIMEOUT, site.gateway.cluster.snapshot()).await {
+    let cluster = &site.gateway.cluster;
+    let reading = async {
+        cluster.check_included()?;
+        cluster.snapshot().await
+    };
+    match timeout(PROBE_TIMEOUT, reading).await {
         Ok(Ok(snapshot)) => (StatusCode::OK, format!("ready at epoch {}\n", snapshot.epoch())),
         Ok(Err(error)) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {}\n", error.message)),
         Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "not ready: the latest commit is not known\n".into()),

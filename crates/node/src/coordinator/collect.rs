@@ -24,7 +24,7 @@ pub(super) type Published = (Commit, Holdings);
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// How long the log stands still before the leader writes a pulse. `seamline rebuild-log` must watch for over twice as long.
-const PULSE_EVERY: Duration = Duration::from_millis(1200);
+pub(super) const PULSE_EVERY: Duration = Duration::from_millis(1200);
 const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
 /// The time from one listing to the next, for each object in it. S3 lists a thousand in a request, so that is one a second.
 const PAUSE_PER_OBJECT: Duration = Duration::from_millis(1);

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use seamline_control::message::{FromLeader, Progress, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
 use seamline_core::{Catalog, Extent, Generation, ObjectName, Position, Timeline, epochs_to_skip};
 use seamline_store::Catalogs;
-use seamline_store::log::{Entry, Mirror};
+use seamline_store::log::Entry;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -17,11 +18,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
 use super::collect::{Collector, Published};
-use crate::admission::examine;
+use crate::admission::Examiner;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
 use crate::{Environment, SUCCESSION_POLL};
 
 const RESERVE_EVERY: Duration = Duration::from_secs(1);
+const SYMPTOMS_EVERY: Duration = Duration::from_millis(500);
 /// The pause after the bucket has refused a catalog, or a copy of an entry.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const QUEUED_EVENTS: usize = 1024;
@@ -55,6 +57,7 @@ impl Coordinator {
             () = self.environment.succession(&self.me, SUCCESSION_POLL) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
             never = self.keep_reserve(&events, published.subscribe()) => match never {},
+            never = self.report_symptoms(&events) => match never {},
             never = self.trim_mirror(timeline) => match never {},
             never = self.keep_pulse(timeline) => match never {},
             never = self.welcome(timeline, &events) => match never {},
@@ -96,6 +99,7 @@ impl Coordinator {
                     }
                     Action::Close(link) => links.get(&link).into_iter().for_each(Sender::break_off),
                     Action::Alarm(message) => tracing::error!("{message}"),
+                    Action::Warn(message) => tracing::warn!("{message}"),
                     Action::FreeReserve => self.bucket.free_reserve(),
                     Action::Raise(generation) => record(Record::Generation(generation)),
                     Action::Publish(proposal) => record(Record::Commit(Box::new(proposal))),
@@ -157,7 +161,10 @@ impl Coordinator {
     ///
     /// If not, it must step down. In the next term all nodes prove their stores anew, and do that work again.
     async fn is_in_store(&self, last: &Entry, objects: &[ObjectName]) -> bool {
-        self.mirror.lacks(last, objects).await.inspect(|it| tracing::error!("the store lacks {it}")).is_none()
+        let Some(missing) = self.mirror.lacks(last, objects).await else { return true };
+        tracing::error!("the store lacks {missing}");
+        self.has_missed_objects.store(true, Ordering::Relaxed);
+        false
     }
 
     async fn store_catalog(&self, catalogs: &mut Catalogs, proposal: &Proposal, last: &Entry) -> Vec<Extent> {
@@ -188,16 +195,26 @@ impl Coordinator {
         std::future::pending().await
     }
 
+    async fn report_symptoms(&self, events: &mpsc::Sender<Input>) -> Infallible {
+        loop {
+            sleep(SYMPTOMS_EVERY).await;
+            let symptom = self.environment.log.symptom().or(self.bucket.symptom());
+            let _ = events.send((Event::Symptom(symptom.map(|it| it.why)), None)).await;
+        }
+    }
+
     async fn welcome(&self, timeline: Timeline, events: &mpsc::Sender<Input>) -> Infallible {
         // Otherwise a worker that is given up wrongly costs all the time that its successors take to fill their caches.
         let is_failover_cheap = self.settings.second_homes || !self.bucket.is_remote();
+        let wants_object = self.has_missed_objects.load(Ordering::Relaxed);
+        let examiner = Examiner { mirror: self.mirror.clone(), bucket: self.bucket.clone(), timeline, wants_object };
         let (mut followers, mut id) = (JoinSet::new(), LinkId(0));
         loop {
             let connection = self.environment.accept().await;
             id.0 += 1;
             followers.spawn(hear(
                 self.environment.clone(),
-                (self.mirror.clone(), timeline),
+                examiner.clone(),
                 is_failover_cheap,
                 connection,
                 id,
@@ -211,7 +228,7 @@ impl Coordinator {
 /// Turns one follower's connection into events.
 async fn hear(
     environment: Environment,
-    (mirror, timeline): (Mirror, Timeline),
+    examiner: Examiner,
     is_failover_cheap: bool,
     connection: Box<dyn Connection>,
     id: LinkId,
@@ -219,11 +236,12 @@ async fn hear(
 ) -> Option<()> {
     let (purpose, mut link) = environment.greet(connection).await?;
     let introduction = match purpose {
-        Purpose::Follow(of, introduction) if of == timeline => introduction,
+        Purpose::Follow(of, introduction) if of == examiner.timeline => introduction,
         _ => return None,
     };
+    link.swap_large_messages().await.ok()?;
     loop {
-        match examine(&mirror, timeline, introduction.addresses.peer.incarnation, &mut link).await {
+        match examiner.examine(introduction.addresses.peer.incarnation, &mut link).await {
             Ok(Ok(())) => break,
             Ok(Err(why)) => events.send((Event::Refused(id, introduction.clone(), why), None)).await.ok()?,
             Err(_) => return events.send((Event::Lost(id), None)).await.ok(),

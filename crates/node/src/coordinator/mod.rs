@@ -27,6 +27,8 @@ pub struct Coordinator {
     mirror: Mirror,
     environment: Environment,
     leading: AtomicBool,
+    /// Whether its store has ever lacked what a commit was to rest on.
+    has_missed_objects: AtomicBool,
     /// How often it has tried to take the log over.
     claim_count: AtomicU64,
 }
@@ -44,6 +46,7 @@ impl Coordinator {
             mirror,
             environment,
             leading: AtomicBool::new(false),
+            has_missed_objects: AtomicBool::new(false),
             claim_count: AtomicU64::new(0),
         }
     }

@@ -3,6 +3,9 @@
 //! There are two signs. If the standby's own link to the leader breaks and the workers no longer hear it either, the
 //! generation is stalled anyway, so it takes over at once. This is Raft's pre-vote. Otherwise the standby waits
 //! until the log has stood still and the leader has been quiet for some seconds, as one is that can't commit.
+//!
+//! A standby that reaches no node would find any leader quiet, and no worker could follow it. So it also waits for the
+//! leader's pulse in the store to stop.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -14,9 +17,10 @@ use seamline_control::message::FromLeader;
 use seamline_core::{Error, Member, Result};
 use seamline_store::log::Entry;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Coordinator;
+use super::collect::PULSE_EVERY;
 use crate::network::Purpose;
 
 /// How often a standby looks for signs of life, and how many looks in a row must find none.
@@ -25,6 +29,9 @@ const LOOKS: u32 = 12;
 /// A new leader writes nothing while it waits for a missing worker. One that was deposed because nobody can reach it
 /// must not take the log back in that time, or the two would take turns for ever.
 const LOOKS_AT_A_SUCCESSOR: u32 = 20;
+/// How long a standby that reaches no node defers to a leader that lives, but commits nothing. All the workers may have
+/// moved to where only the standby can be reached.
+const DEFERENCE: Duration = Duration::from_secs(30);
 
 /// How many workers are asked whether they have a leader. A majority of them decides.
 const VOTERS: usize = 3;
@@ -44,7 +51,17 @@ impl Coordinator {
             let (quiet_looks, has_lost_leader) = (AtomicU32::new(0), watch::Sender::new(false));
             let watch_log = async {
                 let mut looks = if has_led { LOOKS_AT_A_SUCCESSOR } else { LOOKS };
-                while latest.borrow().leader == leader && quiet_looks.fetch_add(1, Ordering::Relaxed) < looks {
+                while latest.borrow().leader == leader {
+                    let count = quiet_looks.fetch_add(1, Ordering::Relaxed);
+                    if count >= looks {
+                        let (entry, began) = (latest.borrow().clone(), Instant::now());
+                        let is_wanted = LOOK_EVERY * count >= DEFERENCE || self.may_do_better(&entry).await?;
+                        // The leader may have spoken meanwhile.
+                        if is_wanted && quiet_looks.load(Ordering::Relaxed) > 0 {
+                            break;
+                        }
+                        quiet_looks.fetch_add(began.elapsed().div_duration_f32(LOOK_EVERY) as u32, Ordering::Relaxed);
+                    }
                     sleep(LOOK_EVERY).await;
                     if let Some(entry) = self.environment.log.latest().await?.filter(|it| *it != *latest.borrow()) {
                         latest.send_replace(entry);
@@ -76,6 +93,18 @@ impl Coordinator {
                 return Ok(entry);
             }
         }
+    }
+
+    /// Whether it reaches any node that `entry` names, or else the leader that has written it shows no sign of life.
+    async fn may_do_better(&self, entry: &Entry) -> Result<bool> {
+        let members = entry.commit.iter().flat_map(|commit| &commit.members).map(|member| &member.address);
+        let dials = members.chain([&entry.leader.address]).map(|address| self.environment.reaches(&address.host_port));
+        if FuturesUnordered::from_iter(dials).any(std::future::ready).await {
+            return Ok(true);
+        }
+        let before = self.mirror.signs_of_life().await?;
+        sleep(2 * PULSE_EVERY + LOOK_EVERY).await;
+        Ok(self.mirror.signs_of_life().await? == before)
     }
 
     /// Sets `has_lost` while a leader that has been heard is out of reach. One that has never been heard may be new, and

@@ -40,6 +40,7 @@ const SILENT_WAITS: u32 = 6;
 const SILENT_WAITS_AT_THE_LEADER: u32 = 3;
 
 const MAX_MESSAGE_BYTES: usize = 2 << 30;
+const LARGE_MESSAGE_BYTES: usize = 32 << 10;
 
 /// The body's length, its CRC-32, and the CRC-32 of those two: a wrong length would have the reader wait for ever.
 const HEADER_BYTES: usize = 12;
@@ -77,6 +78,13 @@ impl Link {
             }
         });
         Self { sender, receiver: Receiver(incoming) }
+    }
+
+    /// Sends a message of many packets, and waits for the other end's. A path that is merely slow may take as long as it
+    /// needs, and one that drops large packets falls silent.
+    pub(crate) async fn swap_large_messages(&mut self) -> Result<()> {
+        self.sender.send(&Bytes::from(vec![0; LARGE_MESSAGE_BYTES])).await?;
+        self.receiver.recv_bytes().await.map(drop)
     }
 }
 
@@ -147,6 +155,15 @@ impl Sender {
     /// Whether the peer has been silent for [`SILENT_WAITS_AT_THE_LEADER`] or longer, until now or until the link broke.
     pub(crate) fn fell_silent(&self) -> bool {
         self.silence.waits.load(Ordering::Relaxed) >= SILENT_WAITS_AT_THE_LEADER
+    }
+
+    /// Waits until the link is over, without keeping it open, and returns whether it [fell silent](Self::fell_silent).
+    pub(super) fn ends_in_silence(&self) -> impl Future<Output = bool> + use<> {
+        let (broken, silence) = (self.broken.clone(), self.silence.clone());
+        async move {
+            broken.cancelled().await;
+            silence.waits.load(Ordering::Relaxed) >= SILENT_WAITS_AT_THE_LEADER
+        }
     }
 
     pub(crate) fn break_off(&self) {

@@ -10,12 +10,16 @@ mod tcp;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::FutureExt;
+use parking_lot::Mutex;
 use seamline_control::message::Introduction;
-use seamline_core::{Error, Generation, PeerAddress, RelationId, Result, SqlState, Timeline, WorkerIndex};
+use seamline_core::{Error, Generation, Incarnation, PeerAddress, RelationId, Result, SqlState, Timeline, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
@@ -65,8 +69,8 @@ pub(crate) enum Purpose {
     Call,
     /// To learn a worker's other addresses.
     Locate,
-    /// To learn whether a worker can dial this address.
-    DialBack(PeerAddress),
+    /// To learn whether large messages pass both ways, and whether they do on a link that the worker dials to this address.
+    Check(Option<PeerAddress>),
     /// To learn whether a worker hears a leader.
     HasLeader,
 }
@@ -78,7 +82,28 @@ pub(crate) enum Lane {
     Shipments,
 }
 
+/// The peers with which a link has lately fallen silent.
+#[derive(Clone, Default)]
+pub struct Silences(Arc<Mutex<BTreeSet<Incarnation>>>);
+
+impl Silences {
+    fn note(&self, peer: Incarnation, was_silent: bool) {
+        self.0.lock().extend(was_silent.then_some(peer));
+    }
+
+    pub(crate) fn take(&self) -> BTreeSet<Incarnation> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
 impl Environment {
+    /// Whether any node that shares this one's secret answers at `host_port`.
+    pub(crate) async fn reaches(&self, host_port: &str) -> bool {
+        let me = self.credentials.present();
+        let connecting = async { self.open(self.network.connect(host_port).await?, Side::Dialer, me).await };
+        matches!(timeout(CONNECT_TIMEOUT, connecting).await, Ok(Ok(_)))
+    }
+
     /// Opens a link to the process at `address`.
     pub(crate) async fn dial(&self, address: &PeerAddress, purpose: Purpose) -> Result<Link> {
         let (this, to, me) = (self.clone(), address.clone(), self.credentials.present());
@@ -135,7 +160,11 @@ impl Environment {
         handshake::shake(&mut connection, side, &self.secret).await?;
         let mut link = Link::over(connection, &self.runtime, &self.hooks);
         link.sender.post(&me);
-        let other = link.receiver.recv().await.map_err(io::Error::other)?;
+        let other: Presented = link.receiver.recv().await.map_err(io::Error::other)?;
+        if other.is_peer_of(&me) {
+            let (ends_in_silence, silences) = (link.sender.ends_in_silence(), self.silences.clone());
+            self.runtime.spawn(ends_in_silence.map(move |was_silent| silences.note(other.incarnation, was_silent)));
+        }
         Ok((link, other))
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Ticket, ToLeader};
-use seamline_core::{Epoch, Result};
+use seamline_core::{Commit, Epoch, Result};
 use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -24,8 +24,6 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 const UPKEEP_EVERY: Duration = Duration::from_millis(500);
 /// With the wait before the first look at the log, this is as long as a standby waits.
 const QUIET: Duration = Duration::from_millis(2500);
-const PROBE_EVERY: Duration = Duration::from_secs(1);
-const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Carries questions to the leader.
 pub(super) struct LeaderLink {
@@ -60,6 +58,11 @@ impl Shared {
             let trouble = match self.environment.log.latest().await {
                 Ok(Some(entry)) => {
                     let Err(trouble) = self.follow_one(&entry).await;
+                    // No leader can tell it that the others have gone on without it.
+                    let is_omitted = |commit: &Commit| commit.members.iter().all(|it| it.name != self.me.name);
+                    if !self.is_scanner() && self.leader().is_err() && entry.commit.as_ref().is_some_and(is_omitted) {
+                        self.left_out.send_replace(Some(trouble.message.clone()));
+                    }
                     trouble
                 }
                 Ok(None) => unavailable("no coordinator has started yet"),
@@ -122,25 +125,13 @@ impl Shared {
         }
     }
 
-    /// Tells the leader whether the store answers, since a worker without it would stall every commit. A new leader is
-    /// told at once, as it lets none join before that.
-    pub(super) async fn probe_store(self: Arc<Self>) {
-        let mut leaders = self.leader.subscribe();
-        loop {
-            let answered = self.host.store.bucket().answers(PROBE_PATIENCE).await;
-            if let Some(line) = &*leaders.borrow_and_update() {
-                line.sender.post(&ToLeader::Probed(answered));
-            }
-            if answered {
-                let _ = timeout(PROBE_EVERY, leaders.changed()).await;
-            }
-        }
-    }
-
     async fn obey(self: &Arc<Self>, Link { sender, mut receiver }: Link) -> Result<Infallible> {
         let (tickets, askers, heard_of) = Default::default();
         let line = Arc::new(LeaderLink { sender, tickets, askers, heard_of });
         self.leader.send_replace(Some(line.clone()));
+        self.left_out.send_replace(None);
+        // These are from before it reached this leader.
+        self.environment.silences.take();
 
         let mut upkeep = interval(UPKEEP_EVERY);
         upkeep.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -154,7 +145,7 @@ impl Shared {
                 }
                 _ = upkeep.tick() => {
                     line.sender.post(&ToLeader::Reads(self.snapshots.reads()));
-                    line.sender.post(&ToLeader::Trouble(self.host.store.bucket().trouble()));
+                    self.report_symptoms(&line.sender);
                     self.calls.close_idle();
                 }
                 message = receiver.recv() => self.heard(&line, message?),
@@ -194,6 +185,11 @@ impl Shared {
                     leader.post(&ToLeader::Checked(outcomes));
                 });
             }
+            FromLeader::Probe(probe, patience) => {
+                let (this, leader) = (self.clone(), line.sender.clone());
+                tokio::spawn(async move { leader.post(&ToLeader::Probed(probe, this.probe(probe, patience).await)) });
+            }
+            FromLeader::LeftOut(why) => drop(self.left_out.send_replace(why)),
             FromLeader::SecondHome(partitions) => drop(self.second_home.send_replace(partitions)),
             FromLeader::LivePeers(addresses) => self.calls.live_peers.set(addresses),
             FromLeader::Released => self.released.cancel(),

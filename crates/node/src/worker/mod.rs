@@ -15,6 +15,7 @@ mod inbox;
 mod inlet;
 mod peers;
 mod prefetch;
+mod probes;
 mod producers;
 mod reporter;
 mod seat;
@@ -55,6 +56,8 @@ use snapshots::Snapshots;
 /// How long a client's call waits for a recovery to end.
 const PATIENCE: Duration = Duration::from_secs(6);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// How long a worker that is left out tries to pass a new stream on to a member.
+const PATIENCE_IF_LEFT_OUT: Duration = Duration::from_millis(500);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT_WITHOUT_LEADER: Duration = Duration::from_secs(3);
@@ -72,6 +75,8 @@ struct Shared {
     serving: Handle,
     leader: watch::Sender<Option<Arc<LeaderLink>>>,
     seat: watch::Sender<Option<Arc<Seat>>>,
+    /// Why it is left out, if it is.
+    left_out: watch::Sender<Option<String>>,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -123,6 +128,7 @@ impl Worker {
             serving: Handle::current(),
             leader: watch::Sender::new(None),
             seat: watch::Sender::new(None),
+            left_out: watch::Sender::new(None),
             announced: Notify::new(),
             calls,
             costs: LatestCosts::default(),
@@ -133,7 +139,6 @@ impl Worker {
             released: CancellationToken::new(),
         });
         shared.environment.runtime.spawn(shared.clone().follow());
-        shared.environment.runtime.spawn(shared.clone().probe_store());
         shared.environment.runtime.spawn(shared.clone().listen());
         shared.host.storing.spawn(shared.host.background.run(shared.clone().keep_second_home()));
         Self(shared)
@@ -210,7 +215,10 @@ impl Shared {
             let this = self.clone();
             tokio::spawn(async move {
                 if let Some((purpose, link)) = this.environment.greet(connection).await {
-                    this.serving.spawn(this.clone().serve(purpose, link));
+                    // A check is of the path alone, and waits for no busy thread.
+                    let runtime =
+                        if let Purpose::Check(_) = purpose { &this.environment.runtime } else { &this.serving };
+                    runtime.spawn(this.clone().serve(purpose, link));
                 }
             });
         }
@@ -225,7 +233,7 @@ impl Shared {
             Purpose::Produce(generation, table, name) => self.host_producer(generation, (table, name), link).await?,
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
-            Purpose::DialBack(address) => self.environment.dial_back(&address, link).await?,
+            Purpose::Check(dial_back) => self.environment.answer_check(dial_back, link).await?,
             Purpose::HasLeader => link.sender.send(&self.leader().is_ok_and(|it| !it.is_silent())).await?,
             Purpose::Follow(..) => {}
         }
@@ -307,7 +315,18 @@ impl Cluster for Worker {
     }
 
     async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>> {
-        self.0.patiently(|| self.0.produce((table, producer.to_owned()))).await
+        let refusal = async {
+            loop {
+                let _ = self.0.left_out.subscribe().wait_for(Option::is_some).await;
+                sleep(PATIENCE_IF_LEFT_OUT).await;
+                self.check_included()?;
+            }
+        };
+        tokio::select! {
+            biased;
+            opened = self.0.patiently(|| self.0.produce((table, producer.to_owned()))) => opened,
+            refused = refusal => refused,
+        }
     }
 
     async fn command(&self, command: Command) -> Result<Outcome> {
@@ -336,6 +355,14 @@ impl Cluster for Worker {
 
     async fn signal(&self, session: &SessionStatus, signal: Signal) -> Result<bool> {
         self.0.signal_session(session, signal).await
+    }
+
+    fn check_included(&self) -> Result<()> {
+        self.0
+            .left_out
+            .borrow()
+            .as_ref()
+            .map_or(Ok(()), |why| Err(unavailable(format!("this worker is left out: {why}"))))
     }
 
     fn cache_stats(&self) -> CacheStats {

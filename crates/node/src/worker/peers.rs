@@ -43,7 +43,8 @@ impl Environment {
     /// Dials each of `peers`, and has it dial back to `own_address`.
     pub(super) async fn check_peers(&self, own_address: &PeerAddress, peers: &[PeerAddress]) -> Vec<Dials> {
         let check = async |peer: &PeerAddress| {
-            let mut link = self.dial(peer, Purpose::DialBack(own_address.to_owned())).await?;
+            let mut link = self.dial(peer, Purpose::Check(Some(own_address.to_owned()))).await?;
+            check_path(&mut link).await?;
             link.receiver.recv().await
         };
         let outcome = |dialed_back: Result<bool>| match dialed_back {
@@ -54,9 +55,20 @@ impl Environment {
         join_all(peers.iter().map(check)).await.into_iter().map(outcome).collect()
     }
 
-    /// The other end of [`Self::check_peers`].
-    pub(super) async fn dial_back(&self, address: &PeerAddress, link: Link) -> Result<()> {
-        let dialed = self.dial(address, Purpose::Locate).await;
-        link.sender.send(&dialed.is_ok()).await
+    /// The other end of a check's dials.
+    pub(super) async fn answer_check(&self, dial_back: Option<PeerAddress>, mut link: Link) -> Result<()> {
+        check_path(&mut link).await?;
+        let Some(address) = dial_back else { return link.sender.send(&true).await };
+        let dialing = async {
+            let mut back = self.dial(&address, Purpose::Check(None)).await?;
+            check_path(&mut back).await?;
+            back.receiver.recv::<bool>().await
+        };
+        link.sender.send(&dialing.await.is_ok()).await
     }
+}
+
+async fn check_path(link: &mut Link) -> Result<()> {
+    link.sender.give_up_sooner();
+    link.swap_large_messages().await
 }

@@ -136,8 +136,10 @@ impl Snapshots {
     async fn answer(self: Arc<Self>, mut asking: mpsc::Receiver<Asker>) {
         let mut askers = Vec::new();
         while asking.recv_many(&mut askers, QUEUED_ASKERS).await > 0 {
-            let learnt = timeout(PATIENCE / 2, self.learn()).await;
-            let learnt = learnt.unwrap_or_else(|_| Err(unavailable("the commit log or the store doesn't answer")));
+            let mut learning = std::pin::pin!(self.learn());
+            let learnt = timeout(PATIENCE / 2, &mut learning).await;
+            let silent = if self.log.symptom().is_some() { "the commit log" } else { "the store" };
+            let learnt = learnt.unwrap_or_else(|_| Err(unavailable(format!("{silent} doesn't answer"))));
             askers.drain(..).for_each(|asker| drop(asker.send(learnt.clone())));
         }
     }

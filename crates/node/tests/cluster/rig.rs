@@ -162,6 +162,7 @@ impl Rig {
             runtime: Handle::current(),
             secret: Vec::new(),
             credentials: Default::default(),
+            silences: Default::default(),
             hooks: Default::default(),
         }
     }

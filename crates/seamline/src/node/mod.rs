@@ -94,6 +94,7 @@ impl Identity {
             runtime: peers.clone(),
             secret,
             credentials: Default::default(),
+            silences: Default::default(),
             hooks: Default::default(),
         };
         tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");

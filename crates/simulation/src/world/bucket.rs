@@ -27,11 +27,21 @@ impl Objects {
         let answer = self.0.world.request(self.0, Service::Bucket, effect).await;
         answer.ok_or_else(|| Error::Generic { store: "simulated", source: "no answer".into() })?
     }
+
+    /// Refuses a request for `path`, if that is an object's and the node has this `ailment`.
+    async fn refuse(self, ailment: Ailment, path: &Path) -> Result<()> {
+        if name(path).is_none() || !self.0.world.ails(Service::Bucket, self.0.name, ailment) {
+            return Ok(());
+        }
+        Mark::ObjectRefused.hit();
+        self.request(|| Err(Error::Generic { store: "simulated", source: "refused".into() })).await
+    }
 }
 
 #[async_trait]
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.refuse(Ailment::Unwritable, path).await?;
         let (world, actor, path) = (self.0.world, self.0.actor(), path.clone());
         let goes_astray = world.ails(Service::Bucket, self.0.name, Ailment::Astray);
         let put = move || {
@@ -54,6 +64,9 @@ impl ObjectStore for Objects {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if !options.head {
+            self.refuse(Ailment::Unreadable, path).await?;
+        }
         let (world, path) = (self.0.world, path.clone());
         let is_coordinator = COORDINATORS.contains(&self.0.name);
         let get = move || match is_coordinator && world.astray.lock().contains(&path) {

@@ -44,6 +44,10 @@ pub enum Trouble {
     Isolated(Name),
     /// What the node sends to others is late, but not so late that it seems dead.
     Lagging(Name),
+    /// Only small messages get between the worker and other workers; or if `true`, any other node.
+    SmallPackets(Name, bool),
+    /// The node runs only now and then, but often enough not to seem dead.
+    Crawling(Name),
     /// The node doesn't run.
     Paused(Name),
     /// The worker's background threads hardly run.
@@ -72,6 +76,10 @@ pub enum Ailment {
     Garbling,
     /// What a worker writes to the bucket goes to a copy of it, which no coordinator sees.
     Astray,
+    /// Objects in the bucket can't be read. All other requests are answered.
+    Unreadable,
+    /// The same for writing them.
+    Unwritable,
 }
 
 /// One process, as the world knows it.
@@ -129,6 +137,7 @@ impl World {
             Trouble::Isolated(name) | Trouble::Paused(name) | Trouble::Ailing(Service::Log, Some(name), _) => {
                 audit.out_of_touch(name, duration)
             }
+            Trouble::SmallPackets(name, true) | Trouble::Crawling(name) => audit.out_of_touch(name, duration),
             Trouble::Ailing(_, Some(name), Ailment::Astray) => audit.out_of_touch(name, duration),
             Trouble::Ailing(Service::Log, None, _) => {
                 self.listeners.lock().keys().for_each(|name| audit.out_of_touch(name, duration));

@@ -15,9 +15,12 @@ use tokio::sync::Notify;
 
 use super::{Node, Trouble};
 use crate::dice;
+use crate::marks::Mark;
 use crate::names::{COORDINATORS, NO_ROUTE};
 
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
+/// The most that [`Trouble::SmallPackets`] lets through at once.
+const SMALL_BYTES: usize = 1400;
 
 /// One process's ends of connections.
 #[derive(Default)]
@@ -112,13 +115,24 @@ impl Pipe {
         self.from.world.after(time, move || {
             let (from, to) = (self.from.name, self.to.name);
             let in_the_way = [Trouble::Cut(from, to), Trouble::Isolated(from), Trouble::Isolated(to)];
-            if in_the_way.into_iter().any(|trouble| self.from.world.has(trouble)) {
+            if in_the_way.into_iter().any(|trouble| self.from.world.has(trouble)) || self.is_too_large() {
                 return self.travel(RETRANSMIT_AFTER);
             }
             let flow = &mut *self.flow.lock();
             (flow.arrived, flow.close_has_arrived, flow.is_travelling) = (flow.bytes.len(), flow.is_closed, false);
             wake(&mut flow.reader, self.to);
         });
+    }
+
+    fn is_too_large(&self) -> bool {
+        let is_narrow = |end, other| {
+            let has = |for_all| self.from.world.has(Trouble::SmallPackets(end, for_all));
+            has(true) || has(false) && !COORDINATORS.contains(&other)
+        };
+        let (from, to, flow) = (self.from.name, self.to.name, self.flow.lock());
+        let is_dropped = flow.bytes.len() - flow.arrived > SMALL_BYTES && (is_narrow(from, to) || is_narrow(to, from));
+        Mark::LargePacketDropped.hit_if(is_dropped);
+        is_dropped
     }
 
     fn abandon(&self) {

@@ -22,6 +22,7 @@ use crate::{clock, dice};
 /// A runtime that has been sent nothing gets a turn this often, so its timers may be this late.
 const IDLE_TURN: Duration = Duration::from_millis(25);
 const STARVED_TURN: Duration = Duration::from_millis(900);
+const CRAWLING_TURN: Duration = Duration::from_millis(200);
 /// The wall clock at the start.
 const DAWN: Duration = Duration::from_secs(1_800_000_000);
 
@@ -74,6 +75,7 @@ impl Process {
             runtime: self.foreground().clone(),
             secret: Vec::new(),
             credentials: Arc::new(Credentials::new(Incarnation(dice::within(0..u64::MAX)))),
+            silences: Default::default(),
             hooks,
         }
     }
@@ -85,6 +87,9 @@ impl Process {
             let is = |trouble: fn(Name) -> Trouble| node.world.has(trouble(node.name));
             if is(Trouble::Paused) {
                 [foreground, background].into_iter().for_each(|threads| threads.was_paused = true);
+                continue;
+            }
+            if is(Trouble::Crawling) && foreground.lag() < CRAWLING_TURN {
                 continue;
             }
             if node.has_news.swap(false, Ordering::Relaxed) || foreground.lag() >= IDLE_TURN {

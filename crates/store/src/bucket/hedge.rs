@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Bucket, FORMAT, PROBE};
+use super::{Bucket, FORMAT, PROBE, unavailable};
 use crate::budget::Budget;
 
 /// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
@@ -178,12 +178,16 @@ impl Bucket {
             }
         };
         let signs = [&first.progress, &hedge.progress];
-        tokio::select! {
+        let _watched = self.watch.begin(());
+        let answer = tokio::select! {
             biased;
             answer = make(&first) => answer,
             answer = hedges => answer,
             () = self.time_out(direction, bytes, &signs), if self.unpooled.is_some() => Err(no_answer()),
-        }
+        };
+        let failure = answer.as_ref().err().filter(|error| !matches!(error, object_store::Error::NotFound { .. }));
+        self.watch.ended(bytes, failure.map(|error| unavailable(error).message));
+        answer
     }
 
     /// Returns once a request of `bytes`, whose attempts have these `signs` of progress, is to fail.

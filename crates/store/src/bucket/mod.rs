@@ -11,6 +11,7 @@
 
 mod damage;
 mod hedge;
+mod probe;
 mod reserve;
 
 use std::collections::BTreeSet;
@@ -36,6 +37,7 @@ use tokio::time::Instant;
 use self::damage::Unreadable;
 use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
 use crate::budget::Budget;
+use crate::watch::Watch;
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
 pub(crate) const FORMAT: &[u8; 8] = b"SEAM0015";
@@ -48,9 +50,6 @@ const PROBE: &str = "probe";
 const MARKER: &str = "marker";
 /// A folder with one empty file, which is named by the cluster's id.
 const CLUSTER: &str = "cluster";
-const PROBES: u32 = 10;
-/// Once writes have gone unanswered for this long, probes write too.
-const WRITES_IN_DOUBT_AFTER: Duration = Duration::from_secs(1);
 
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
@@ -74,8 +73,7 @@ pub struct Bucket {
     /// If it is across a network: the same store, through a new connection for each request.
     unpooled: Option<Arc<dyn ObjectStore>>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
-    /// When the first write began, of those since the last that succeeded.
-    writing_since: Arc<Mutex<Option<Instant>>>,
+    watch: Arc<Watch>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
     /// Its URL or canonical path, if it was opened by one.
@@ -97,7 +95,7 @@ impl Bucket {
             unpooled: None,
             objects,
             last_failure: Arc::default(),
-            writing_since: Arc::default(),
+            watch: Arc::default(),
             cluster: Arc::default(),
             location: Arc::default(),
             folder: None,
@@ -214,33 +212,6 @@ impl Bucket {
         (at.elapsed() < TROUBLE_SHOWN_FOR).then_some(error.message)
     }
 
-    /// Whether the store answers any of several requests, spread over `patience`. One that is merely flaky does.
-    /// They are reads, which cost least, unless it may be one that answers nothing else.
-    pub async fn answers(&self, patience: Duration) -> bool {
-        let must_write = self.writing_since.lock().is_some_and(|since| since.elapsed() > WRITES_IN_DOUBT_AFTER);
-        let probe = async |number| {
-            tokio::time::sleep(patience * number / PROBES).await;
-            let objects = self.unpooled.as_ref().filter(|_| number > 0).unwrap_or(&self.objects);
-            if must_write {
-                self.while_mounted(objects.put(&PROBE.into(), FORMAT.as_slice().into())).await?;
-                *self.writing_since.lock() = None;
-                return Ok(());
-            }
-            match self.while_mounted(objects.head(&PROBE.into())).await {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-                Err(error) => Err(error),
-            }
-        };
-        let probes = futures::future::select_ok((0..PROBES).map(|number| Box::pin(probe(number))));
-        let error = match tokio::time::timeout(patience, probes).await {
-            Ok(Ok(_)) => return true,
-            Ok(Err(error)) => unavailable(error),
-            Err(_) => unavailable("it doesn't answer"),
-        };
-        self.noted(error);
-        false
-    }
-
     /// Tells this store from any copy of it: where it is, and when and as which file its marker was made. The contents
     /// can't tell, as a copy has the same.
     pub async fn fingerprint(&self) -> Result<String> {
@@ -348,16 +319,14 @@ impl Bucket {
 
     pub(crate) async fn put_file(&self, folder: &str, name: &str, bytes: Bytes) -> Result<()> {
         let (path, bytes, len) = (&Path::from_iter([folder, name]), &bytes, bytes.len() as u64);
-        self.writing_since.lock().get_or_insert_with(Instant::now);
         let _reserved = if len > SMALL_BYTES { Some(self.uploads.reserve(len).await) } else { None };
         let put =
             |attempt: Attempt| async move { self.while_mounted(attempt.objects.put(path, bytes.clone().into())).await };
-        self.hedged(Direction::Upload, len, put).await.map_err(|error| self.noted(unavailable(error)))?;
-        *self.writing_since.lock() = None;
-        Ok(())
+        self.hedged(Direction::Upload, len, put).await.map(drop).map_err(|error| self.noted(unavailable(error)))
     }
 
-    pub(crate) async fn has(&self, object: ObjectName) -> Result<bool> {
+    /// Whether an object is there.
+    pub async fn has(&self, object: ObjectName) -> Result<bool> {
         self.has_file(OBJECTS, &object.to_string()).await
     }
 

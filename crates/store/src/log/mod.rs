@@ -21,6 +21,7 @@ use seamline_core::{ClusterId, Commit, Error, Generation, PeerAddress, Result, S
 use serde::{Deserialize, Serialize};
 
 use crate::folder_at;
+use crate::watch::{Symptom, Watch, any_attempt};
 pub use memory::Memory;
 pub use mirror::{Mirror, Rebuilt};
 
@@ -74,12 +75,13 @@ pub trait Register: Send + Sync {
 #[derive(Clone)]
 pub struct CommitLog {
     register: Arc<dyn Register>,
+    watch: Arc<Watch>,
 }
 
 impl CommitLog {
     /// A log kept in any register.
     pub fn new(register: Arc<dyn Register>) -> Self {
-        Self { register }
+        Self { register, watch: Arc::default() }
     }
 
     /// A log that lasts as long as this process.
@@ -109,7 +111,25 @@ impl CommitLog {
 
     /// The latest entry, as of some moment during this call.
     pub async fn latest(&self) -> Result<Option<Entry>> {
-        self.register.read().await?.map(|bytes| decode(&bytes)).transpose()
+        self.watched(self.register.read()).await?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// How its real requests fare, if badly.
+    pub fn symptom(&self) -> Option<Symptom> {
+        self.watch.symptom("the commit log")
+    }
+
+    /// Fails unless it can be read within `patience`.
+    pub async fn probe(&self, patience: Duration) -> Result<()> {
+        let read = |_| async { self.register.read().await.map(drop) };
+        any_attempt(patience, false, read).await.map_err(|error| error.unwrap_or(unavailable("it doesn't answer")))
+    }
+
+    async fn watched<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let _watched = self.watch.begin(());
+        let answer = request.await;
+        self.watch.ended(0, answer.as_ref().err().map(|error| &error.message));
+        answer
     }
 
     /// Appends `entry`, trying until the log answers. False means that somebody else has written since the entry
@@ -123,11 +143,11 @@ impl CommitLog {
         let bytes = encode(entry);
         let mut in_doubt = false;
         loop {
-            let error = match self.register.swap(last, entry.number, bytes.clone()).await {
+            let error = match self.watched(self.register.swap(last, entry.number, bytes.clone())).await {
                 Ok(true) => return true,
                 // The number is taken, perhaps by this very entry: an earlier attempt's answer was lost, or somebody
                 // has appended it from the mirror.
-                Ok(false) => match self.register.read().await {
+                Ok(false) => match self.watched(self.register.read()).await {
                     Ok(latest) => return latest == Some(bytes),
                     Err(error) => error,
                 },

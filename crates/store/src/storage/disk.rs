@@ -20,8 +20,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, preadv2};
-use seamline_core::{Extent, ObjectName};
+use seamline_core::{Extent, Generation, ObjectName};
 use tokio::runtime::{Handle, RuntimeFlavor};
+
+use crate::watch::Watch;
 
 /// The sweeps that an unneeded object survives, as reads of the last commits may still want it.
 const SWEEPS_OF_GRACE: u32 = 2;
@@ -31,6 +33,9 @@ const SWEEPS_HOT: u64 = 600;
 const COLD_PART: u64 = 8;
 /// The most files that are kept open between reads.
 const MAX_OPEN_FILES: usize = 128;
+/// The file that a probe writes. No object has this name.
+const PROBE: ObjectName = ObjectName { generation: Generation(0), writer: 0, sequence: 0 };
+const PROBE_BYTES: usize = 4096;
 
 pub(crate) struct DiskCache {
     /// Without a folder every read misses, and only the use of objects is tracked.
@@ -39,6 +44,10 @@ pub(crate) struct DiskCache {
     index: Mutex<Index>,
     /// The files that have been read since the last sweep. A scan comes back to the same few for each page.
     open: Mutex<BTreeMap<ObjectName, Arc<File>>>,
+    /// The calls that may wait for the device, each with its file and its offset there.
+    pub watch: Watch<Option<(ObjectName, u64)>>,
+    /// Held by the thread of a probe, so that a disk that hangs costs only one.
+    probing: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -68,7 +77,8 @@ pub(crate) type Spared = Arc<()>;
 
 impl DiskCache {
     pub fn open(folder: Option<PathBuf>, capacity_bytes: u64) -> io::Result<Self> {
-        let cache = Self { folder, capacity_bytes, index: Mutex::default(), open: Mutex::default() };
+        let (index, open, watch, probing) = Default::default();
+        let cache = Self { folder, capacity_bytes, index, open, watch, probing };
         if let Some(folder) = &cache.folder {
             fs::create_dir_all(folder)?;
             for file in fs::read_dir(folder)? {
@@ -96,7 +106,8 @@ impl DiskCache {
             }
             first += adjacent.len();
         }
-        if !slow.is_empty() {
+        if let Some(Extent { object, offset, .. }) = slow.first().map(|read| read.extents[0]) {
+            let _watched = self.watch.begin(Some((object, offset)));
             let done = off_thread(|| read_together(slow)).await;
             done.into_iter().for_each(|read| read.verify_into(&mut found));
         }
@@ -124,6 +135,7 @@ impl DiskCache {
     fn write_blocking(&self, name: ObjectName, offset: u64, bytes: &[u8]) {
         self.make_room(name, if self.folder.is_some() { bytes.len() as u64 } else { 0 });
         let Some(path) = self.path(name) else { return };
+        let _watched = self.watch.begin(Some((name, offset)));
         let file = File::options().create(true).write(true).truncate(false).open(&path);
         let is_written = file.and_then(|file| file.write_all_at(bytes, offset)).is_ok();
         // If the file had been deleted, the one that is open is another.
@@ -134,6 +146,24 @@ impl DiskCache {
         } else if is_written {
             self.note(name, offset, bytes.len() as u64);
         }
+    }
+
+    /// Touches the place of the call that is overdue, if one is, and writes and deletes a file. It ends once the disk has
+    /// answered all that, be it with errors: those are only cache misses.
+    pub async fn probe(&self) {
+        let Some(own) = self.path(PROBE) else { return };
+        let overdue = self.watch.overdue().and_then(|(_, place)| place);
+        let overdue = overdue.and_then(|(name, offset)| Some((self.path(name)?, offset)));
+        let turn = self.probing.clone().lock_owned().await;
+        off_thread(move || {
+            if let Some((path, offset)) = overdue {
+                let _ = File::options().write(true).open(&path);
+                let _ = File::open(path).and_then(|file| file.read_at(&mut [0], offset));
+            }
+            let _ = (fs::write(&own, [0; PROBE_BYTES]), fs::remove_file(&own));
+            drop(turn);
+        })
+        .await
     }
 
     /// Remembers that some bytes of an object are here.
@@ -184,7 +214,8 @@ impl DiskCache {
         if let Some(file) = self.open.lock().get(&name) {
             return Some(file.clone());
         }
-        let file = Arc::new(File::open(self.path(name)?).ok()?);
+        let (path, _watched) = (self.path(name)?, self.watch.begin(Some((name, 0))));
+        let file = Arc::new(File::open(path).ok()?);
         self.index.lock().touch(name);
         // Each read names all that it needs, so read-ahead would be waste.
         let _ = fadvise(&file, 0, None, Advice::Random);
@@ -224,6 +255,7 @@ impl DiskCache {
             index.bytes -= index.objects.remove(&name).map_or(0, |object| object.bytes);
         }
         let _closed = self.open.lock().remove(&name);
+        let _watched = self.watch.begin(None);
         self.path(name).map(fs::remove_file);
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -17,7 +18,7 @@ use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::MemoryCache;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
-use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Trace};
+use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Symptom, Trace};
 
 /// Enough for the commit in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = 3;
@@ -176,6 +177,17 @@ impl Store {
     /// The bucket itself.
     pub fn bucket(&self) -> &Bucket {
         &self.bucket
+    }
+
+    /// How the real calls to the disk of its cache fare, if badly.
+    pub fn disk_symptom(&self) -> Option<Symptom> {
+        self.disk.watch.symptom("the disk of its cache")
+    }
+
+    /// Fails unless that disk answers within `patience`.
+    pub async fn probe_disk(&self, patience: Duration) -> Result<()> {
+        let probed = tokio::time::timeout(patience, self.disk.probe()).await;
+        probed.map_err(|_| SqlState::UNAVAILABLE.error("the disk of its cache doesn't answer"))
     }
 
     /// The catalog that a commit's `layers` make. The last one is remembered.

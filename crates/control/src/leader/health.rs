@@ -1,0 +1,204 @@
+//! Which workers can't use the store, the commit log or their disks, and whether that is their own fault.
+//!
+//! Lateness proves nothing, as a worker may merely have more to do. So real work only raises a *doubt*: the worker says that
+//! a request has failed or is overdue. That opens an *inquiry*, in which it makes a [`Probe`], a real request of that kind
+//! and of a fixed size. If it fails, others make the same probe, as *witnesses*. A ping needs no doubt, and all make one each second.
+//!
+//! Invariant: a worker is found *unfit* only if it has failed a probe for seconds on end, in the middle of which a witness
+//! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. An unfit worker then
+//! *owes* that probe, and stays out until it has passed it. A newcomer owes one of each kind.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::message::{Doubt, FromLeader, Probe};
+use crate::{Action, LinkId};
+
+/// The time that a probe is given, unless the others have needed over a [`MARGIN`]th of that.
+const MIN_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_PATIENCE: Duration = Duration::from_secs(20);
+/// How many times as long as its witnesses a worker may take.
+const MARGIN: u32 = 3;
+/// The pause after a probe that has passed. One that fails has taken all its time, and is repeated at once.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// How long a worker may fail a probe that another passes. An outage for all begins and ends for each in less. One that
+/// has been found unfit also stays out for this long after it has passed.
+const GRACE: Duration = Duration::from_secs(3);
+/// When an outage for all ends, one worker may pass this much later than another.
+const PROBE_SKEW: Duration = Duration::from_secs(1);
+/// How long an inquiry outlasts the last doubt. A worker may have given up the work at which it failed.
+const INQUIRY_OUTLASTS: Duration = Duration::from_secs(10);
+const WITNESSES: usize = 2;
+
+/// What the leader knows of each worker's health.
+pub(crate) struct Health {
+    workers: BTreeMap<LinkId, Record>,
+    inquiries: BTreeMap<Probe, Inquiry>,
+}
+
+#[derive(Default)]
+struct Record {
+    /// What it last said of its real work.
+    doubts: Vec<Doubt>,
+    /// The probes that it has to pass, each with the reason for its last failure, if there has been one.
+    owed: BTreeMap<Probe, Option<String>>,
+    /// Until when it is left out, and why, for having been found unfit. That moves on while it owes a probe.
+    unfit: Option<(Duration, String)>,
+    /// When each probe may next be asked for, which is never while it is under way.
+    due: BTreeMap<Probe, Duration>,
+}
+
+#[derive(Default)]
+struct Inquiry {
+    doubted_at: Duration,
+    /// When each worker whose last probe has passed said so, and how long that probe took.
+    passes: BTreeMap<LinkId, (Duration, Duration)>,
+    failures: BTreeMap<LinkId, Failure>,
+}
+
+struct Failure {
+    why: String,
+    /// Since when another worker has seemed to pass the probe.
+    alone_since: Option<Duration>,
+    /// When that was borne out.
+    proven_at: Option<Duration>,
+}
+
+impl Inquiry {
+    /// The time that `worker` gets for a probe.
+    fn patience(&self, worker: LinkId) -> Duration {
+        let others = self.passes.iter().filter(|(other, _)| **other != worker).map(|(_, (_, took))| *took);
+        (others.max().unwrap_or_default() * MARGIN).clamp(MIN_PATIENCE, MAX_PATIENCE)
+    }
+
+    /// Removes and returns the failures that are their workers' own, by the word of the `fit` ones.
+    fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<(LinkId, String)> {
+        let Some(&any) = self.failures.keys().next() else { return Vec::new() };
+        let last_pass = self.passes.iter().filter(|(worker, _)| fit.contains(worker)).map(|(_, (at, _))| *at).max();
+        let grace = GRACE + self.patience(any) - MIN_PATIENCE;
+        let is_its_own = |_: &LinkId, failure: &mut Failure| {
+            let Some(passed_at) = last_pass else {
+                (failure.alone_since, failure.proven_at) = (None, None);
+                return false;
+            };
+            // The others take seconds to notice an outage, so only their recent passes show that they are spared.
+            let since = *failure.alone_since.get_or_insert(now);
+            failure.proven_at = failure.proven_at.or((passed_at >= since + GRACE / 2).then_some(passed_at));
+            now >= since + grace && failure.proven_at.is_some_and(|at| now >= at + PROBE_SKEW)
+        };
+        self.failures.extract_if(.., is_its_own).map(|(worker, failure)| (worker, failure.why)).collect()
+    }
+}
+
+impl Health {
+    pub(crate) fn new() -> Self {
+        Self { workers: BTreeMap::new(), inquiries: [(Probe::Ping, Inquiry::default())].into() }
+    }
+
+    /// A newcomer may be misconfigured, or have been found unfit by an earlier leader.
+    pub(crate) fn add(&mut self, worker: LinkId, is_newcomer: bool) {
+        let owed = Probe::ONE_OF_EACH.into_iter().filter(|_| is_newcomer).map(|probe| (probe, None)).collect();
+        self.workers.insert(worker, Record { owed, ..Record::default() });
+    }
+
+    pub(crate) fn remove(&mut self, worker: LinkId) {
+        self.workers.remove(&worker);
+        for inquiry in self.inquiries.values_mut() {
+            inquiry.passes.remove(&worker);
+            inquiry.failures.remove(&worker);
+        }
+    }
+
+    /// Forgets what a member owes. It has been taken for lack of a fit worker, and is judged afresh.
+    pub(crate) fn pardon(&mut self, worker: LinkId) {
+        self.workers.entry(worker).and_modify(|record| (record.owed, record.unfit) = Default::default());
+    }
+
+    pub(crate) fn doubted(&mut self, worker: LinkId, doubts: Vec<Doubt>, now: Duration) {
+        doubts.iter().for_each(|doubt| self.inquiries.entry(doubt.probe).or_default().doubted_at = now);
+        self.workers.entry(worker).and_modify(|record| record.doubts = doubts);
+    }
+
+    /// Takes a probe's outcome: how long it took to pass, or why it has failed.
+    pub(crate) fn probed(&mut self, worker: LinkId, probe: Probe, outcome: Result<Duration, String>, now: Duration) {
+        let Some(record) = self.workers.get_mut(&worker) else { return };
+        record.due.insert(probe, if outcome.is_ok() { now + PROBE_EVERY } else { now });
+        match (outcome, record.owed.get_mut(&probe), self.inquiries.get_mut(&probe)) {
+            (Ok(took), _, inquiry) => {
+                record.owed.remove(&probe);
+                if let Some(inquiry) = inquiry {
+                    inquiry.failures.remove(&worker);
+                    inquiry.passes.insert(worker, (now, took));
+                }
+            }
+            (Err(why), Some(owed), _) => *owed = Some(why),
+            (Err(why), None, Some(inquiry)) => {
+                inquiry.passes.remove(&worker);
+                inquiry.failures.entry(worker).or_insert(Failure { why, alone_since: None, proven_at: None });
+            }
+            (Err(_), None, None) => {}
+        }
+    }
+
+    /// Asks for the probes that are due. Witnesses are drawn from the `fit` workers.
+    pub(crate) fn begin_probes(&mut self, fit: &BTreeSet<LinkId>, now: Duration, out: &mut Vec<Action>) {
+        self.inquiries.retain(|probe, inquiry| *probe == Probe::Ping || now < inquiry.doubted_at + INQUIRY_OUTLASTS);
+        let mut wanted = Vec::new();
+        for (&worker, record) in &self.workers {
+            let doubted = record.doubts.iter().map(|doubt| &doubt.probe);
+            wanted.extend(doubted.chain(record.owed.keys()).chain([&Probe::Ping]).map(|probe| (worker, *probe)));
+        }
+        for (&probe, Inquiry { failures, .. }) in self.inquiries.iter().filter(|(_, it)| !it.failures.is_empty()) {
+            let witnesses = fit.iter().filter(|worker| !failures.contains_key(worker)).take(WITNESSES);
+            wanted.extend(failures.keys().chain(witnesses).map(|worker| (*worker, probe)));
+        }
+        for (worker, probe) in wanted {
+            let due = self.workers.get_mut(&worker).expect("a worker").due.entry(probe).or_default();
+            if now >= *due {
+                *due = Duration::MAX;
+                let patience = self.inquiries.get(&probe).map_or(MIN_PATIENCE, |inquiry| inquiry.patience(worker));
+                out.push(Action::Send(vec![worker], FromLeader::Probe(probe, patience)));
+            }
+        }
+    }
+
+    /// Finds workers unfit by the word of the `fit` ones, and returns all that are unfit.
+    pub(crate) fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<LinkId> {
+        for (&probe, inquiry) in &mut self.inquiries {
+            for (worker, why) in inquiry.judge(fit, now) {
+                let record = self.workers.get_mut(&worker).expect("a worker");
+                record.owed.insert(probe, Some(why.clone()));
+                record.unfit = Some((now, why));
+            }
+        }
+        for record in self.workers.values_mut() {
+            match &mut record.unfit {
+                Some((until, _)) if !record.owed.is_empty() => *until = now + GRACE,
+                unfit => drop(unfit.take_if(|(until, _)| now >= *until)),
+            }
+        }
+        self.workers.keys().copied().filter(|worker| self.is_unfit(*worker)).collect()
+    }
+
+    /// Whether it may be given work: it owes no probe, and is not left out.
+    pub(crate) fn is_fit(&self, worker: LinkId) -> bool {
+        self.workers.get(&worker).is_some_and(|record| record.owed.is_empty() && record.unfit.is_none())
+    }
+
+    /// Whether it has been found unfit. A newcomer that owes probes is neither this nor fit.
+    pub(crate) fn is_unfit(&self, worker: LinkId) -> bool {
+        self.workers.get(&worker).is_some_and(|record| record.unfit.is_some())
+    }
+
+    /// The failure that keeps it from being fit, if one does.
+    pub(crate) fn fault(&self, worker: LinkId) -> Option<&String> {
+        let record = self.workers.get(&worker)?;
+        record.owed.values().flatten().next().or(record.unfit.as_ref().map(|(_, why)| why))
+    }
+
+    /// What it is failing at or waiting for, whoever's fault that is.
+    pub(crate) fn symptom(&self, worker: LinkId) -> Option<&String> {
+        let failure = self.inquiries.values().find_map(|inquiry| inquiry.failures.get(&worker));
+        failure.map(|failure| &failure.why).or(self.workers.get(&worker)?.doubts.first().map(|doubt| &doubt.why))
+    }
+}

@@ -1,0 +1,144 @@
+use super::membership::starts;
+use super::*;
+use crate::message::Doubt;
+
+const NEVER: u64 = 1_000_000;
+const OBJECT: Probe = Probe::ONE_OF_EACH[1];
+
+fn of_three() -> Story {
+    let mut story = Story::running(true);
+    story.connect("c").wait(1_000).skip();
+    story
+}
+
+impl Story {
+    /// For so long, these workers say twice a second that a request like `probe` is overdue.
+    fn doubt(&mut self, names: &[&str], probe: Probe, milliseconds: u64) -> &mut Self {
+        for _ in 0..milliseconds / 500 {
+            for name in names {
+                self.say(name, ToLeader::Doubts(vec![Doubt { probe, why: "it is overdue".into() }]));
+            }
+            self.wait(500);
+        }
+        for name in names {
+            self.say(name, ToLeader::Doubts(Vec::new()));
+        }
+        self
+    }
+
+    /// A node's state and error in `seamline.nodes`.
+    fn row(&mut self, name: &str) -> String {
+        let status = self.say("a", ToLeader::Status(0)).status.take().unwrap();
+        let node = status.nodes.into_iter().find(|node| node.name == name).unwrap();
+        format!("{}: {}", node.state, node.error.unwrap_or_default())
+    }
+}
+
+#[test]
+fn a_worker_that_alone_fails_at_real_work_is_left_out_until_it_passes_the_same() {
+    for probe in [OBJECT, Probe::object(8 << 20), Probe::Log, Probe::Disk] {
+        let mut story = of_three();
+        story.probe_takes = |name, _, _| if name == "c" { NEVER } else { 10 };
+        assert_eq!(starts(story.doubt(&["c"], probe, 5_000)), "");
+        assert_eq!(starts(story.doubt(&["c"], probe, 1_000)), "aaabbb");
+        assert_eq!(starts(story.say("c", pinged(true)).wait(120_000)), "", "a ping is not the real thing");
+        assert_eq!(story.row("c"), format!("unreachable: {probe:?} hangs"));
+        assert_eq!(story.left_out, ["c"].into());
+        assert_eq!(story.warnings, [format!("c is left out: {probe:?} hangs")]);
+
+        story.probe_takes = |_, _, _| 10;
+        assert_eq!(starts(story.wait(6_000)), "aaccbb");
+        assert!(story.left_out.is_empty());
+    }
+}
+
+#[test]
+fn a_worker_that_only_has_more_to_do_is_waited_for_and_named() {
+    let mut story = of_three();
+    story.stall(|event| UPLOADS(event) && matches!(event, Event::Heard(LinkId(2), _)));
+    assert_eq!(starts(story.doubt(&["c"], OBJECT, 60_000)), "");
+    assert_eq!(story.warnings[0], "no commit for 5 s: waiting for c (it is overdue) to write to the store");
+    assert_eq!(story.warnings.len(), 12);
+    assert!(story.row("leader").contains("no commit for 60 s: waiting for c"));
+    assert_eq!(story.resume().wait(1_000).row("leader"), "active: ");
+}
+
+#[test]
+fn a_store_that_is_slow_or_down_for_all_is_nobodys_fault() {
+    let stores: [fn(&str, Probe, Duration) -> u64; 4] = [
+        |_, _, _| NEVER,
+        |_, _, _| 5_000,
+        |name, _, _| if name == "c" { 4_500 } else { 1_900 },
+        |name, _, now| 700 + (now.as_millis() as u64 + u64::from(name.as_bytes()[0])) * 7_919 % 1_999,
+    ];
+    for (store, doubters) in stores.into_iter().flat_map(|store| [(store, &["c"][..]), (store, &["a", "b", "c"])]) {
+        let mut story = of_three();
+        story.probe_takes = store;
+        story.doubt(doubters, OBJECT, 600_000).probe_takes = |_, _, _| 10;
+        assert_eq!(starts(story.wait(60_000)), "");
+    }
+}
+
+#[test]
+fn a_store_that_is_slow_for_all_hides_no_worker_that_has_lost_it() {
+    let mut story = of_three();
+    story.probe_takes = |name, _, _| if name == "c" { NEVER } else { 1_000 };
+    assert_eq!(starts(story.doubt(&["a", "b", "c"], OBJECT, 8_000)), "aaabbb");
+}
+
+#[test]
+fn a_newcomer_gets_no_partitions_until_it_has_passed_each_probe() {
+    let mut story = Story::running(true);
+    story.probe_takes = |name, probe, _| if (name, probe) == ("c", OBJECT) { NEVER } else { 0 };
+    assert_eq!(starts(story.connect("c").wait(60_000)), "");
+    assert_eq!(story.row("c"), format!("joining: {OBJECT:?} hangs"));
+    story.probe_takes = |_, _, _| 0;
+    assert_eq!(starts(story.wait(3_000)), "aaccbb");
+}
+
+#[test]
+fn an_unfit_scanner_is_given_no_steps_and_costs_no_recovery() {
+    let mut story = Story::running(true);
+    story.arrive("s", introduce("s", Role::Scanner { threads: 1 })).say("s", pinged(true)).wait(1_000);
+    assert_eq!(story.scanners, 1);
+    story.probe_takes = |name, _, _| if name == "s" { NEVER } else { 10 };
+    assert_eq!(starts(story.doubt(&["s"], OBJECT, 6_000)), "");
+    assert_eq!(story.scanners, 0);
+}
+
+#[test]
+fn a_silent_link_and_failing_generations_are_checked_and_only_a_real_cut_leaves_its_worker_out() {
+    let silence: fn(&mut Story) = |story| _ = story.say("c", ToLeader::Silence(Incarnation(b'a'.into())));
+    assert_eq!(starts(of_three().say("c", ToLeader::Silence(Incarnation(b'a'.into()))).wait(60_000)), "");
+    let failures = |story: &mut Story| (0..2).for_each(|_| _ = story.report("a", Progress::Failed("a reset".into())));
+    for alarm in [silence, failures] {
+        let mut story = of_three();
+        story.is_cut = |from, _| from == "c";
+        alarm(&mut story);
+        assert!(starts(story.wait(1_000)).ends_with("aaabbb"));
+        assert_eq!(starts(story.wait(60_000)), "");
+        assert_eq!(story.left_out, ["c"].into());
+    }
+}
+
+#[test]
+fn each_kind_of_stall_is_explained() {
+    let mut story = Story::running(true);
+    story.stall(LOG).happen(Event::Symptom(Some("etcd is down".into()))).wait(5_100);
+    let log = "the leader's requests to the store and the commit log: etcd is down";
+    assert_eq!(story.warnings, [format!("no commit for 5 s: waiting for {log}")]);
+
+    let mut story = Story::running(true);
+    story.stall(|event| RAN(event) || UPLOADS(event)).doubt(&["b"], Probe::Disk, 5_500);
+    let workers = "b (it is overdue), a (it is working, or waits for its peers) to finish an epoch";
+    assert_eq!(story.warnings, [format!("no commit for 5 s: waiting for {workers}")]);
+
+    let mut story = Story::running(true);
+    story.lose("a").lose("b").wait(5_100);
+    assert_eq!(story.warnings, ["no commit for 5 s: waiting for workers, of which 0 can take part"]);
+
+    let mut story = Story::running(true);
+    story.stall(UPLOADS);
+    (0..12).for_each(|_| _ = story.report("b", Progress::Failed("no luck".into())).wait(500));
+    assert!(story.warnings[0].ends_with("the last generation failed, as b reported: no luck"), "{:?}", story.warnings);
+}

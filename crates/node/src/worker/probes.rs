@@ -1,0 +1,45 @@
+//! A worker's part in being judged: it says how its real requests fare, and makes the probes that the leader asks for.
+//!
+//! Probes run on the network's runtime, so a worker that is merely busy passes them.
+
+use std::time::Duration;
+
+use seamline_control::message::{Doubt, Probe, ToLeader};
+use seamline_core::ObjectName;
+use seamline_store::Symptom;
+use tokio::time::Instant;
+
+use super::Shared;
+use crate::network::Sender;
+
+impl Shared {
+    /// Tells the leader all that has lately been amiss.
+    pub(super) fn report_symptoms(&self, leader: &Sender) {
+        let store = &self.host.store;
+        let doubt = |probe, symptom: Symptom| Doubt { probe, why: symptom.why };
+        let doubts = [
+            store.disk_symptom().map(|it| doubt(Probe::Disk, it)),
+            store.bucket().symptom().map(|it| doubt(Probe::object(it.bytes), it)),
+            self.environment.log.symptom().map(|it| doubt(Probe::Log, it)),
+        ];
+        leader.post(&ToLeader::Doubts(doubts.into_iter().flatten().collect()));
+        leader.post(&ToLeader::Trouble(store.bucket().trouble()));
+        self.environment.silences.take().into_iter().for_each(|peer| leader.post(&ToLeader::Silence(peer)));
+    }
+
+    /// Returns how long the probe took to pass, or why it has failed.
+    pub(super) async fn probe(&self, probe: Probe, patience: Duration) -> Result<Duration, String> {
+        let (store, began) = (&self.host.store, Instant::now());
+        let outcome = match probe {
+            Probe::Ping => store.bucket().ping(patience).await,
+            Probe::Object(bytes) => {
+                // An object never changes, so each size has a name of its own.
+                let object = ObjectName::of_probe(self.me.addresses.peer.incarnation.0 ^ bytes as u64);
+                store.bucket().round_trip(object, bytes, patience).await
+            }
+            Probe::Log => self.environment.log.probe(patience).await,
+            Probe::Disk => store.probe_disk(patience).await,
+        };
+        outcome.map(|()| began.elapsed()).map_err(|error| error.message)
+    }
+}

@@ -1,0 +1,56 @@
+//! Requests that only show whether this node can use the store. Each is given so much time, and is not hedged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use seamline_core::{Error, ObjectName, Result};
+
+use super::hedge::SMALL_BYTES;
+use super::{Bucket, OBJECTS, PROBE, unavailable};
+use crate::watch::{Symptom, any_attempt};
+
+impl Bucket {
+    /// How its real requests fare, if badly.
+    pub fn symptom(&self) -> Option<Symptom> {
+        self.watch.symptom("the store")
+    }
+
+    /// Fails unless the store answers the cheapest of requests within `patience`.
+    pub async fn ping(&self, patience: Duration) -> Result<()> {
+        let path = PROBE.into();
+        let head = |attempt| self.while_mounted(self.client_for(attempt).head(&path)).map_ok(drop).map(answered);
+        any_attempt(patience, false, head).await.map_err(|error| self.failed_probe(error))
+    }
+
+    /// Fails unless it can store an `object` of so many `bytes`, and read it back, each within `patience`.
+    pub async fn round_trip(&self, object: ObjectName, bytes: usize, patience: Duration) -> Result<()> {
+        let (path, contents) = (Path::from_iter([OBJECTS, &object.to_string()]), Bytes::from(vec![0; bytes]));
+        let put = |attempt| self.while_mounted(self.client_for(attempt).put(&path, contents.clone().into())).map_ok(drop);
+        // The collector may have deleted it by now.
+        let get = |attempt| self.client_for(attempt).get_range(&path, 0..bytes as u64).map_ok(drop).map(answered);
+        let is_large = bytes as u64 > SMALL_BYTES;
+        let outcome = any_attempt(patience, is_large, put).and_then(|()| any_attempt(patience, is_large, get)).await;
+        if !is_large {
+            self.watch.probed(outcome.is_ok());
+        }
+        outcome.map_err(|error| self.failed_probe(error))
+    }
+
+    /// Later attempts make new connections, as those in the pool may be dead.
+    fn client_for(&self, attempt: u32) -> &Arc<dyn ObjectStore> {
+        self.unpooled.as_ref().filter(|_| attempt > 0).unwrap_or(&self.objects)
+    }
+
+    fn failed_probe(&self, error: Option<object_store::Error>) -> Error {
+        self.noted(error.map_or_else(|| unavailable("it doesn't answer"), unavailable))
+    }
+}
+
+/// That there is no such file is an answer too.
+fn answered(outcome: object_store::Result<()>) -> object_store::Result<()> {
+    if let Err(object_store::Error::NotFound { .. }) = outcome { Ok(()) } else { outcome }
+}

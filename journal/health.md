@@ -1,0 +1,37 @@
+# Health
+
+**Problem.** Every commit waits for every member. Heartbeats and a `HEAD` to the store showed that a worker lived, but not that it could work. One whose disk
+hung, whose path dropped large packets, or which had lost etcd stayed `active`, and nothing committed again. Yet a wrong suspicion costs a recovery, and a
+worker that is late may only have more to do.
+
+**Chosen: real work raises the doubt, and equal work decides** (`control/leader/health`).
+
+1. Each worker watches its real requests to the store, the log and its disk (`store/watch`). One that fails, or takes over a second, is a *doubt*.
+2. The leader has that worker make a *probe* of the same kind: store an object among the real ones and read it back; read the log; touch the file that hangs. Probes run
+   on the network's threads and have a fixed size, so neither skew nor busy threads fail them. If small probes pass while large requests keep failing, the probe takes their size.
+3. If the probe fails, two other workers make it too. The worker is *unfit* only if it fails for 3 s more while they pass, before and after. It gets 2 s for
+   each request, or three times what they need. So a store that is down or slow for all is nobody's fault.
+4. It then *owes* that probe. It is told so, says so at `/ready` and to streams, and is back 3 s after it has passed. A newcomer owes one of each kind.
+
+A ping of the store is the one probe that needs no doubt, so that an idle scanner's loss is found too. From a fault to the next commit takes about 7 s.
+
+**Paths** have two ends, so there the blame goes to whom the failures have in common, [as before](recovery.md). But a check now sends 32 KiB each way, and is also
+made when a link between members falls silent, or when generations keep failing. A node swaps as much with its leader before it is admitted.
+
+**Objects that go elsewhere** fail no request, and only the leader can tell. Once it has missed one, it has each node store an object in order to be admitted.
+
+| option | why not |
+| --- | --- |
+| leave out whoever is last at a deadline | it can't tell skew from a fault, and the partitions that made one worker late then make the next one late. In an epoch all wait for the slowest, so nobody is last |
+| all workers make all probes all the time | two requests of the store and one of etcd, each second and for each worker, and a fixed probe still misses a hung file or a limit on size |
+| a worker resigns by its own judgement | in an outage all would |
+| try a worker again in a generation | each try stalls commits for 6 s |
+| bypass a disk that hangs | a thread may already be stuck in `open`, and the worker would then read everything from the store, unnoticed |
+
+**A standby** that reaches no node took every leader with slow commits for gone. It now also waits for the leader's pulse in the store to stop. After 30 s without
+a commit it tries anyway, as the workers may all have moved.
+
+**A stall is explained** whether or not anybody is to blame (`control/leader/stall`): the leader knows which reports are missing, and has each worker's doubts.
+
+**Left out.** A worker whose processor is slow, or whose link is narrow but passes a probe in 2 s, stays a member: it slows commits and doesn't stop them, and it can't
+be told from a crowded machine. Nor is one left out that fails every generation for a reason of its own, outside these three services and its links. The stall then names it, and the reason.
