@@ -13,7 +13,8 @@ worker that is late may only have more to do.
    each request, or three times what they need. So a store that is down or slow for all is nobody's fault.
 4. It then *owes* that probe. It is told so, says so at `/ready` and to streams, and is back 3 s after it has passed. A newcomer owes one of each kind.
 
-A ping of the store is the one probe that needs no doubt, so that an idle scanner's loss is found too. From a fault to the next commit takes about 7 s.
+A ping of the store is the one probe that needs no doubt, so that an idle scanner's loss is found too. A process that hardly runs has no request to doubt, so a member that
+keeps a commit waiting for a second is asked to wake from ten short sleeps. Schedulers favour a thread that has slept, so one that is only busy passes. From a fault to the next commit takes about 7 s.
 
 **Paths** have two ends, so there the blame goes to whom the failures have in common, [as before](recovery.md). But a check now sends 32 KiB each way, and is also
 made when a link between members falls silent, or when generations keep failing. A node swaps as much with its leader before it is admitted.
@@ -33,5 +34,5 @@ a commit it tries anyway, as the workers may all have moved.
 
 **A stall is explained** whether or not anybody is to blame (`control/leader/stall`): the leader knows which reports are missing, and has each worker's doubts.
 
-**Left out.** A worker whose processor is slow, or whose link is narrow but passes a probe in 2 s, stays a member: it slows commits and doesn't stop them, and it can't
-be told from a crowded machine. Nor is one left out that fails every generation for a reason of its own, outside these three services and its links. The stall then names it, and the reason.
+**Left out.** A worker that passes its probes in 2 s stays a member, even if its processor or its link is ten times slower than the others': it slows commits and
+doesn't stop them, and it can't be told from one that is busy. Nor is one left out that fails every generation for a reason of its own, outside these three services and its links. The stall then names it, and the reason.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -107,6 +108,25 @@ def test_a_worker_whose_cache_disk_hangs_is_left_out(launch):
     for value in "'a'", "'b'", "'c'":
         took = seconds_until(lambda: cluster.sql(upsert(3000, f"md5(n::text) || {value}")), RESUME_S)
         assert took is not None, f"nothing commits: {cluster.states()}"
+
+
+@pytest.mark.timed
+def test_a_worker_that_runs_just_enough_for_its_heartbeats_is_left_out(launch):
+    cluster = launch()
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    cluster.create_view("v", "SELECT left(v, 2), count(*) FROM t GROUP BY 1")
+    done = threading.Event()
+
+    def crawl():
+        while not done.wait(0.003):
+            with cluster.paused(cluster.node("worker-2")):
+                time.sleep(0.6)
+
+    crawling = in_background(crawl)
+    took = seconds_until(lambda: cluster.sql(upsert(100_000)), RESUME_S)
+    done.set()
+    crawling.result()
+    assert took is not None, f"nothing commits: {cluster.states()}"
 
 
 @pytest.mark.timed

@@ -89,13 +89,16 @@ pub enum Probe {
     Log,
     /// To use the disk of its cache.
     Disk,
+    /// To wake from a few short sleeps, as a process does that gets any regular share of a processor.
+    Wake,
 }
 
 impl Probe {
     /// More than the largest packet has.
     const MIN_OBJECT_BYTES: usize = 16 << 10;
     const MAX_OBJECT_BYTES: usize = 32 << 20;
-    pub(crate) const ONE_OF_EACH: [Self; 4] = [Self::Ping, Self::Object(Self::MIN_OBJECT_BYTES), Self::Log, Self::Disk];
+    pub(crate) const ONE_OF_EACH: [Self; 5] =
+        [Self::Ping, Self::Object(Self::MIN_OBJECT_BYTES), Self::Log, Self::Disk, Self::Wake];
 
     /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that doubts are shared.
     pub fn object(bytes: u64) -> Self {

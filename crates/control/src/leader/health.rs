@@ -1,8 +1,9 @@
-//! Which workers can't use the store, the commit log or their disks, and whether that is their own fault.
+//! Which workers can't use the store, the commit log, their disks or their processors, and whether that is their own fault.
 //!
 //! Lateness proves nothing, as a worker may merely have more to do. So real work only raises a *doubt*: the worker says that
 //! a request has failed or is overdue. That opens an *inquiry*, in which it makes a [`Probe`], a real request of that kind
 //! and of a fixed size. If it fails, others make the same probe, as *witnesses*. A ping needs no doubt, and all make one each second.
+//! A process that hardly runs can't tell, so the leader doubts that of each member that keeps a commit waiting.
 //!
 //! Invariant: a worker is found *unfit* only if it has failed a probe for seconds on end, in the middle of which a witness
 //! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. An unfit worker then
@@ -34,6 +35,8 @@ const WITNESSES: usize = 2;
 pub(crate) struct Health {
     workers: BTreeMap<LinkId, Record>,
     inquiries: BTreeMap<Probe, Inquiry>,
+    /// The members that the next commit has been waiting for.
+    late: Vec<LinkId>,
 }
 
 #[derive(Default)]
@@ -92,7 +95,7 @@ impl Inquiry {
 
 impl Health {
     pub(crate) fn new() -> Self {
-        Self { workers: BTreeMap::new(), inquiries: [(Probe::Ping, Inquiry::default())].into() }
+        Self { workers: BTreeMap::new(), inquiries: [(Probe::Ping, Inquiry::default())].into(), late: Vec::new() }
     }
 
     /// A newcomer may be misconfigured, or have been found unfit by an earlier leader.
@@ -119,6 +122,13 @@ impl Health {
         self.workers.entry(worker).and_modify(|record| record.doubts = doubts);
     }
 
+    pub(crate) fn note_late(&mut self, members: Vec<LinkId>, now: Duration) {
+        if !members.is_empty() {
+            self.inquiries.entry(Probe::Wake).or_default().doubted_at = now;
+        }
+        self.late = members;
+    }
+
     /// Takes a probe's outcome: how long it took to pass, or why it has failed.
     pub(crate) fn probed(&mut self, worker: LinkId, probe: Probe, outcome: Result<Duration, String>, now: Duration) {
         let Some(record) = self.workers.get_mut(&worker) else { return };
@@ -143,7 +153,8 @@ impl Health {
     /// Asks for the probes that are due. Witnesses are drawn from the `fit` workers.
     pub(crate) fn begin_probes(&mut self, fit: &BTreeSet<LinkId>, now: Duration, out: &mut Vec<Action>) {
         self.inquiries.retain(|probe, inquiry| *probe == Probe::Ping || now < inquiry.doubted_at + INQUIRY_OUTLASTS);
-        let mut wanted = Vec::new();
+        let late = self.late.iter().filter(|member| self.workers.contains_key(member));
+        let mut wanted = Vec::from_iter(late.map(|member| (*member, Probe::Wake)));
         for (&worker, record) in &self.workers {
             let doubted = record.doubts.iter().map(|doubt| &doubt.probe);
             wanted.extend(doubted.chain(record.owed.keys()).chain([&Probe::Ping]).map(|probe| (worker, *probe)));

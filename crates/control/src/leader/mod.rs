@@ -29,7 +29,7 @@ use crate::leader::balance::{balance, fail_over, is_balanced, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
 use crate::leader::roster::Roster;
-use crate::leader::stall::{Awaited, Stall};
+use crate::leader::stall::{Awaited, Stall, late_members};
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
@@ -182,6 +182,7 @@ impl Leader {
 
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
+        self.roster.health.note_late(late_members(self.live().and_then(LiveGeneration::awaited), now), now);
         // No generation can start while the log has a commit to decide, and by then the worker may be well again.
         let is_deciding = self.live().is_some_and(|live| live.proposed_at().is_some());
         let unfit = if is_deciding { Vec::new() } else { self.roster.exclude_unfit(now) };

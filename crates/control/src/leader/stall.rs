@@ -1,4 +1,4 @@
-//! Says what a commit that is long overdue waits for, and why. Nothing is decided by it.
+//! Says what a commit that is long overdue waits for, and why.
 
 use std::time::Duration;
 
@@ -22,6 +22,14 @@ pub(crate) enum Awaited {
     Transaction,
     /// The leader's own write to the log, and to the store before that.
     Log,
+}
+
+/// The members that have kept a commit waiting for a while, given what has been `awaited` since when.
+pub(crate) fn late_members(awaited: Option<(Duration, Awaited)>, now: Duration) -> Vec<LinkId> {
+    match awaited {
+        Some((since, Awaited::Epoch(members) | Awaited::Uploads(members))) if now >= since + NOTABLE_WAIT => members,
+        _ => Vec::new(),
+    }
 }
 
 /// What the leader knows of the time since its last commit.

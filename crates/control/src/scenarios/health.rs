@@ -64,6 +64,18 @@ fn a_worker_that_only_has_more_to_do_is_waited_for_and_named() {
 }
 
 #[test]
+fn a_late_worker_whose_process_hardly_runs_is_left_out_unless_all_hardly_do() {
+    let mut story = of_three();
+    story.probe_takes = |name, _, _| if name == "c" { NEVER } else { 100 };
+    assert_eq!(starts(story.wait(60_000)), "", "it keeps no commit waiting");
+    assert_eq!(starts(story.stall(|event| RAN(event) || UPLOADS(event)).wait(7_000)), "aaabbb");
+
+    let mut story = of_three();
+    story.probe_takes = |name, _, _| if name == "c" { 2_500 } else { 1_000 };
+    assert_eq!(starts(story.stall(|event| RAN(event) || UPLOADS(event)).wait(60_000)), "");
+}
+
+#[test]
 fn a_store_that_is_slow_or_down_for_all_is_nobodys_fault() {
     let stores: [fn(&str, Probe, Duration) -> u64; 4] = [
         |_, _, _| NEVER,

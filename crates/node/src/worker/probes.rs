@@ -5,12 +5,16 @@
 use std::time::Duration;
 
 use seamline_control::message::{Doubt, Probe, ToLeader};
-use seamline_core::ObjectName;
+use seamline_core::{Error, ObjectName};
 use seamline_store::Symptom;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Shared;
-use crate::network::Sender;
+use crate::network::{Sender, unavailable};
+
+/// A quota of processor time stops a busy process for up to 100 ms at a time, so these sleeps then take a second at most.
+const SLEEPS: u32 = 10;
+const SLEEP: Duration = Duration::from_millis(10);
 
 impl Shared {
     /// Tells the leader all that has lately been amiss.
@@ -39,7 +43,18 @@ impl Shared {
             }
             Probe::Log => self.environment.log.probe(patience).await,
             Probe::Disk => store.probe_disk(patience).await,
+            Probe::Wake => wake_often(began + patience).await,
         };
         outcome.map(|()| began.elapsed()).map_err(|error| error.message)
     }
+}
+
+async fn wake_often(deadline: Instant) -> Result<(), Error> {
+    for _ in 0..SLEEPS {
+        sleep(SLEEP).await;
+        if Instant::now() > deadline {
+            return Err(unavailable("its process gets hardly any time on a processor"));
+        }
+    }
+    Ok(())
 }

@@ -29,7 +29,8 @@ impl Bucket {
     /// Fails unless it can store an `object` of so many `bytes`, and read it back, each within `patience`.
     pub async fn round_trip(&self, object: ObjectName, bytes: usize, patience: Duration) -> Result<()> {
         let (path, contents) = (Path::from_iter([OBJECTS, &object.to_string()]), Bytes::from(vec![0; bytes]));
-        let put = |attempt| self.while_mounted(self.client_for(attempt).put(&path, contents.clone().into())).map_ok(drop);
+        let put =
+            |attempt| self.while_mounted(self.client_for(attempt).put(&path, contents.clone().into())).map_ok(drop);
         // The collector may have deleted it by now.
         let get = |attempt| self.client_for(attempt).get_range(&path, 0..bytes as u64).map_ok(drop).map(answered);
         let is_large = bytes as u64 > SMALL_BYTES;
