@@ -41,6 +41,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [paged-storage](paged-storage.md) | small checksummed blocks and a cache of our own, instead of mapped files |
 | [commit-log](commit-log.md) | where commits are decided |
 | [identity](identity.md) | telling a cluster from its copies, and a process from its namesakes: every link and stored position |
+| [bucket-faults](bucket-faults.md) | telling damage from an outage, and a dead connection from a narrow link; spares; the way out of a full disk |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [health](health.md) | leaving out a worker that answers but can't work, and nobody who is merely slow |
 | [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -14,10 +15,11 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, outcome, patiently, recover
+from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
 from harness import refused, seamline, seconds_until, until
 from harness.bucket import Bucket
 from harness.following import agree, catch_up
+from harness.kafka import Mock
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 
 REGIONS = {"regions": "SELECT region, count(*) FROM customers GROUP BY region"}
@@ -233,6 +235,28 @@ def test_an_object_that_cannot_be_read_stops_only_what_needs_it(launch):
     assert_goes_through(15, cluster, "INSERT INTO other VALUES (2)")
 
 
+def stall_a_write_on_an_object(bucket, launch):
+    """The bucket never answers for the rows of `secrets`, which an epoch then waits for."""
+    cluster, old = with_a_cold_view_in(bucket, launch)
+    has_hung = threading.Event()
+    bucket.drops = lambda _, data, __: data.startswith(b"GET /") and data.split()[1].decode() in old and not has_hung.set()
+    in_background(cluster.sql, "INSERT INTO secrets VALUES (7, '')")
+    assert has_hung.wait(PATIENCE_S)
+    return cluster
+
+
+def test_a_drop_gets_past_an_object_whose_reads_hang(stack, launch):
+    cluster = stall_a_write_on_an_object(stack.enter_context(Bucket()), launch)
+    assert_goes_through(45, cluster, "DROP TABLE IF EXISTS secrets CASCADE")
+    assert_goes_through(15, cluster, "INSERT INTO asked VALUES (1)")
+
+
+@known_issue("an epoch waits for an object whose reads hang, as that can't be told from an outage")
+def test_an_object_whose_reads_hang_stops_only_what_needs_it(stack, launch):
+    cluster = stall_a_write_on_an_object(stack.enter_context(Bucket()), launch)
+    assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
+
+
 def answer_reads(bucket, status, is_affected):
     """Has the bucket answer with `status` to the reads of objects whose paths are affected."""
 
@@ -254,6 +278,7 @@ def with_a_cold_view_in(bucket, launch):
     cluster.kill()
     cluster.wipe_node_folders()
     cluster.start()
+    cluster.sql("FLUSH")
     return cluster, {path for path in paths if not path.endswith("/probe")}
 
 
@@ -348,6 +373,24 @@ def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
         upstream.sql("INSERT INTO sound VALUES (1)")
         until(lambda: cluster.sql("SELECT id FROM sound") == [(1,)], "the other table of the slot has moved on")
         assert any("is damaged" in (error or "") for (error,) in cluster.sql("SELECT error FROM seamline.sources"))
+
+
+def test_a_kafka_table_stays_down_for_as_long_as_it_meets_damage(stack, launch):
+    broker, cluster = stack.enter_context(Mock()), launch(workers=1)
+    broker.create("events", 4)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, word text) {broker.source('events', format='json')}")
+    broker.send("events", [{"id": 1, "word": MARKED}], 0)
+    until(lambda: cluster.sql("SELECT id FROM t"), "the message has arrived")
+    harm_marked_rows(cluster, Path.unlink)
+    broker.send("events", [{"id": 1, "word": ""}], 0)
+
+    def state():
+        return patiently(cluster.value, "SELECT state FROM seamline.sources")
+
+    until(lambda: state() == "down", "the table is down")
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        assert state() == "down"
 
 
 def test_a_followed_table_without_a_key_that_is_damaged_throughout_can_be_dropped(launch):
@@ -550,6 +593,18 @@ def test_an_object_that_a_crash_left_half_written_is_collected(launch):
     cluster.sql("DROP TABLE t")
     time.sleep(15)
     assert not left & set(half_written())
+
+
+def test_half_written_copies_of_the_log_and_of_backups_are_collected(launch, tmp_path):
+    cluster = launch(workers=1)
+    (tmp_path / "objects").mkdir()
+    files = copy, abandoned, in_use = [cluster.folder / f"store/commits/{1:020}-00000000#1", *(tmp_path / f"objects/1-0-{n}#1" for n in (0, 1))]
+    for file in files:
+        file.touch()
+    os.utime(abandoned, (0, 0))
+    assert seamline("backup", "--dir", cluster.folder, "--to", tmp_path).returncode == 0
+    assert in_use.exists() and not abandoned.exists()
+    until(lambda: not copy.exists(), "the copy is gone")
 
 
 def misspell(path):

@@ -2,7 +2,7 @@
 
 Stored values are serialized by position, so the definitions of their types *are* the format. This finds all types that the
 stored ones are made of, and compares a digest of each with `formats.json`. After a change, raise `FORMAT` in
-`store/src/bucket.rs` or `store/src/log/mod.rs`, and run `python tests/test_formats.py` to record it.
+`store/src/bucket/mod.rs` or `store/src/log/mod.rs`, and run `python tests/test_formats.py` to record it.
 
 It doesn't see changes of meaning, as in how a plan is lowered. The bytes of blocks have a test in the store.
 """
@@ -17,7 +17,7 @@ CRATES = Path(__file__).parent.parent / "crates"
 RECORD = Path(__file__).with_name("formats.json")
 #: For each format: the file that has its version, and the types that are stored whole, each with its crate.
 FORMATS = {
-    "objects": ("store/src/bucket.rs", ["core::Revision", "store::Abridged", "store::Footer", "dataflow::Positions"]),
+    "objects": ("store/src/bucket/mod.rs", ["core::Revision", "store::Abridged", "store::Footer", "dataflow::Positions"]),
     "log": ("store/src/log/mod.rs", ["store::Entry@log"]),
 }
 DEFINITION = re.compile(r"#\[derive\([^)]*\bSerialize\b[^)]*\)\]\s*(?:#\[.*\]\s*)*(?:pub\S* )?(?:struct|enum) (\w+)(?:[^{;]*;|(?s:.*?)\n\})")

@@ -428,3 +428,11 @@ def test_a_backup_to_a_bucket_that_falls_silent_ends_with_an_error(stack, launch
     argv = [BINARY, "backup", "--dir", cluster.folder, "--to", "s3://bucket/backups"]
     assert cluster.spawn_node(argv, "backup", bucket.flags()["environment"]).wait(90) != 0
     assert cluster.logged("it doesn't answer")
+
+
+def test_a_backup_gets_past_a_worker_that_hangs(launch, tmp_path):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100))
+    with cluster.paused(cluster.workers[0]):
+        backup = cluster.spawn_node([BINARY, "backup", "--dir", cluster.folder, "--to", tmp_path], "backup")
+        assert backup.wait(60) == 0

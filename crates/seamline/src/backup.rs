@@ -9,6 +9,7 @@ use seamline_core::{ClusterId, Epoch, SqlState};
 use seamline_store::Bucket;
 use seamline_store::backup::{self, Copied};
 use seamline_store::log::CommitLog;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::access::Access;
@@ -18,6 +19,9 @@ use crate::up::listing::Listing;
 const MAX_ATTEMPTS: usize = 100;
 /// The pause before another worker is asked for a commit.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// How long one worker has to pin a commit, and how long all of them together.
+const PIN_TIMEOUT: Duration = Duration::from_secs(10);
+const PIN_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct BackupOptions {
@@ -70,27 +74,32 @@ pub async fn back_up(BackupOptions { to, dir, connect, store }: BackupOptions) -
         }
     };
     let (store, to) = (open(&store)?, open(&to)?);
-    let mut failure = anyhow!("the cluster has no workers");
-    for worker in workers.iter().cycle().take(MAX_ATTEMPTS) {
-        let (_transaction, epoch, time) = match pin(worker).await {
-            Ok(pinned) => pinned,
-            Err(error) => {
-                failure = error;
-                tokio::time::sleep(RETRY_AFTER).await;
-                continue;
-            }
-        };
+    let mut failure = None;
+    for _ in 0..MAX_ATTEMPTS {
+        let (_transaction, epoch, time) = pin_at_any(&workers).await.context("the backup has failed")?;
         match backup::back_up(&store, epoch, time, &to).await {
             Ok(copied) => {
                 report("Backed up", epoch, &copied);
                 return Ok(());
             }
             // The pin has ended, with its time or with its worker.
-            Err(error) if error.state == SqlState::MISSING => failure = error.into(),
+            Err(error) if error.state == SqlState::MISSING => failure = Some(error),
             Err(error) => return Err(error).context("the backup has failed"),
         }
     }
-    Err(failure.context("the backup has failed"))
+    Err(failure.expect("an attempt")).context("the backup has failed")
+}
+
+/// Asks the `workers` in turn, until one has [pinned](pin) a commit.
+async fn pin_at_any(workers: &[String]) -> Result<(Client, Epoch, SystemTime)> {
+    let began = Instant::now();
+    for worker in workers.iter().cycle() {
+        match timeout(PIN_TIMEOUT, pin(worker)).await.unwrap_or_else(|_| Err(anyhow!("a worker doesn't answer"))) {
+            Err(_) if began.elapsed() < PIN_PATIENCE => sleep(RETRY_AFTER).await,
+            pinned => return pinned,
+        }
+    }
+    Err(anyhow!("the cluster has no workers"))
 }
 
 /// Opens a transaction, which keeps the objects of its epoch from being collected for as long as the client lives.

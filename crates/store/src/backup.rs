@@ -31,6 +31,8 @@ const RESTORING: &str = "restoring";
 const COPIES_AT_ONCE: usize = 16;
 /// How long one step, such as the copying of one object, may go on failing. Somebody waits for the answer, and can repeat the command.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// A half-written file that is this old was left by a backup that was killed, and not by one that runs beside this one.
+const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 /// Some parts of objects, by object.
 type Extents = BTreeMap<ObjectName, BTreeSet<Extent>>;
@@ -68,6 +70,7 @@ async fn prepare(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) ->
         );
     }
     let commit = entry.commit.as_ref().expect("found by its commit");
+    to.delete_abandoned(ABANDONED_AFTER).await?;
     let mut known = Extents::new();
     if let Some(&latest) = epochs(to).await?.last() {
         let (_, latest) = read(to, latest).await?;

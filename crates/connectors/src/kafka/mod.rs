@@ -28,7 +28,7 @@ use futures::stream::FuturesOrdered;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::cluster::Snapshot;
 use seamline_core::source::SourceState;
-use seamline_core::{Catalog, RelationId, Result};
+use seamline_core::{Catalog, Error, RelationId, Result};
 use seamline_sql::Target;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -69,15 +69,17 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
 }
 
 pub async fn run(job: Job, table: RelationId) {
+    let mut damage = None;
     loop {
-        if let Err(error) = contained(session(&job, table)).await {
+        if let Err(error) = contained(session(&job, table, &mut damage)).await {
             job.report(table, Some(&error));
         }
         sleep(RETRY_AFTER).await;
     }
 }
 
-async fn session(job: &Job, table: RelationId) -> Result<()> {
+/// `damage` is what the last batch met in the table's stored rows. Until one gets through, a sound topic is no good news.
+async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Result<()> {
     let snapshot = job.settled().await?;
     let Some(relation) = snapshot.catalog().get(table).cloned() else { return Ok(()) };
     let settings: Settings = job.vault.open(&relation.source.as_ref().expect("a table with a source").settings)?;
@@ -121,10 +123,12 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
                         }
                     }
                     omitted::account_for(job, &key, &mut batch, incomplete).await?;
-                    let acknowledgement = job.admit(batch).await?;
+                    let admitted = job.admit(batch).await;
+                    *damage = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
+                    let acknowledgement = admitted?;
                     unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
                 }
-                Some(News::Trouble(trouble)) => job.report(table, trouble.as_ref()),
+                Some(News::Trouble(trouble)) => job.report(table, trouble.as_ref().or(damage.as_ref())),
                 Some(News::Replaced(reason)) => return job.stop(table, reason).await,
                 None => return reading.await.map_err(|_| panicked())?,
             },

@@ -28,6 +28,9 @@ use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
 /// one before.
 const STUCK_AFTER: Duration = Duration::from_secs(4);
 
+/// An epoch that has run for this long is given up for a drop, as it may be waiting for the rows of what is to be dropped.
+const HUNG_AFTER: Duration = Duration::from_secs(15);
+
 /// Who asked something.
 pub(crate) type Asker = (LinkId, Ticket);
 
@@ -237,6 +240,13 @@ impl LiveGeneration {
     pub(crate) fn holds_up_a_drop(&self, now: Duration) -> bool {
         let stuck = self.committing.as_ref().filter(|it| now >= it.barrier_at.elapsed + STUCK_AFTER);
         stuck.is_some_and(|it| !it.contents.drops.is_empty() || !self.uncommitted.drops.is_empty())
+    }
+
+    /// Whether a drop waits for an epoch that hangs. One that is in the generation's first barrier can get no further ahead.
+    pub(crate) fn hangs_ahead_of_a_drop(&self, now: Duration) -> bool {
+        let later = self.committing.as_ref().filter(|it| it.epoch > self.terms.epoch().next());
+        self.cadence.running().is_some_and(|(_, since)| now >= since + HUNG_AFTER)
+            && (!self.uncommitted.drops.is_empty() || later.is_some_and(|it| !it.contents.drops.is_empty()))
     }
 
     /// Abandons the generation, and returns the drops that this undoes, which it will not answer.

@@ -191,22 +191,7 @@ impl Leader {
         {
             live.abandon();
         }
-        // On a full store, only a drop makes room, and it must commit first. What waits to be flushed ahead of it would
-        // use up the reserve, so that is given up, and the drop goes in the next generation's first barrier.
-        if let Phase::Running(live) = &mut self.phase
-            && self.has_reserve
-            && live.holds_up_a_drop(now)
-        {
-            self.commands.extend(live.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop)));
-            self.has_reserve = false;
-            out.push(Action::FreeReserve);
-        }
-        // A drop may also wait for a generation, and neither can the last end nor the next begin without an entry in the log.
-        let mut drops = self.commands.iter().filter(|(.., command)| matches!(command.inner(), Command::Drop { .. }));
-        if self.has_reserve && drops.any(|(since, ..)| now >= *since + LOG_PATIENCE) {
-            self.has_reserve = false;
-            out.push(Action::FreeReserve);
-        }
+        self.clear_the_way_for_drops(now, out);
         let candidates = self.roster.candidates();
         self.change_members(now, &candidates, out);
         self.roster.begin_checks(now, out);
@@ -249,6 +234,25 @@ impl Leader {
             Phase::Running(live) => live.awaited()?,
         };
         self.stall.describe(awaited, &self.roster, now)
+    }
+
+    /// A drop is the way out of a full store, and away from rows whose reads hang. So it must not wait for either.
+    fn clear_the_way_for_drops(&mut self, now: Duration, out: &mut Vec<Action>) {
+        // Neither can a generation end, nor the next begin, without room for an entry of the log.
+        let mut waiting = self.commands.iter().filter(|(.., command)| matches!(command.inner(), Command::Drop { .. }));
+        let mut needs_room = waiting.any(|(since, ..)| now >= *since + LOG_PATIENCE);
+        if let Phase::Running(live) = &mut self.phase {
+            // What waits to be flushed ahead of a drop would use up the reserve. So it is given up, as an epoch that hangs
+            // is, and the drop goes in the next generation's first barrier.
+            let may_lack_room = self.has_reserve && live.holds_up_a_drop(now);
+            if may_lack_room || live.hangs_ahead_of_a_drop(now) {
+                self.commands.extend(live.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop)));
+            }
+            needs_room |= may_lack_room;
+        }
+        if needs_room && take(&mut self.has_reserve) {
+            out.push(Action::FreeReserve);
+        }
     }
 
     /// Says nothing before its first generation, as most workers may have yet to find it.

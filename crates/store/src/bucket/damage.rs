@@ -26,8 +26,10 @@ const READS_TO_SHOW_DAMAGE: usize = 6;
 /// For how long, and how often at least, the store must refuse to read an object while it reads another.
 const REFUSED_FOR: Duration = Duration::from_secs(5);
 const MIN_REFUSALS: usize = 3;
-/// The pause between two such reads.
-const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// The pause after a read that has failed.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A read that fails is repeated for this long, since an error in an epoch costs a recovery.
+const GLITCH: Duration = Duration::from_secs(1);
 /// For this long after an object was last found unreadable, one more refusal is proof enough.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
@@ -127,7 +129,7 @@ impl Bucket {
 
     async fn get_from(&self, folder: &str, extent: Extent) -> Result<Bytes> {
         let (path, mut wrong_checksums) = (path(folder, extent.object), Vec::new());
-        let (mut refusals, mut first_refused_at) = (0, None);
+        let (began, mut refusals) = (Instant::now(), Vec::new());
         loop {
             match self.download(&path, Some(range_of(&extent)), extent.len).await {
                 Ok(bytes) => match crc32fast::hash(&bytes) {
@@ -137,12 +139,17 @@ impl Bucket {
                 Err(error) => {
                     let is_refusal = is_refusal(&error);
                     let error = self.diagnose(&path, extent, error).await;
-                    if error.is_damage() || !is_refusal || !self.reads_other_objects().await {
+                    if error.is_damage() {
+                        return Err(error);
+                    } else if is_refusal && self.reads_other_objects().await {
+                        refusals.push(Instant::now());
+                    } else if began.elapsed() < GLITCH {
+                        refusals.clear();
+                    } else {
                         return Err(error);
                     }
-                    refusals += 1;
-                    let has_lasted = first_refused_at.get_or_insert_with(Instant::now).elapsed() >= REFUSED_FOR;
-                    if has_lasted && refusals >= MIN_REFUSALS || self.unreadable.contains(&path) {
+                    let has_lasted = |first: &Instant| refusals.len() >= MIN_REFUSALS && first.elapsed() >= REFUSED_FOR;
+                    if refusals.first().is_some_and(|first| has_lasted(first) || self.unreadable.contains(&path)) {
                         self.unreadable.insert(path);
                         let reason = format!("object {} is unreadable: {}", extent.object, error.message);
                         return Err(SqlState::UNREADABLE.error(reason));
@@ -243,6 +250,23 @@ mod tests {
             sleep(Duration::from_millis(350)).await;
             objects.put(&path(OBJECTS, OBJECT), "right".into()).await.unwrap();
         };
+        assert_eq!(tokio::join!(bucket.get(extent), mend).0.unwrap(), "right");
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_fails_for_a_moment_fails_no_read() {
+        let root = tempfile::tempdir().unwrap();
+        let bucket = Bucket::open(root.path().to_str().unwrap()).unwrap();
+        bucket.put(OBJECT, "right".into()).await.unwrap();
+        let (objects, away) = (root.path().join(OBJECTS), root.path().join("away"));
+        std::fs::rename(&objects, &away).unwrap();
+        std::os::unix::fs::symlink(OBJECTS, &objects).unwrap();
+        let mend = async {
+            sleep(RETRY_AFTER / 2).await;
+            std::os::unix::fs::symlink(&away, root.path().join("link")).unwrap();
+            std::fs::rename(root.path().join("link"), &objects).unwrap();
+        };
+        let extent = Extent { object: OBJECT, offset: 0, len: 5, checksum: crc32fast::hash(b"right") };
         assert_eq!(tokio::join!(bucket.get(extent), mend).0.unwrap(), "right");
     }
 

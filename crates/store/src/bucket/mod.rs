@@ -250,27 +250,46 @@ impl Bucket {
 
     /// The objects of which a folder has a half-written file: their writers are still at it, or have crashed.
     pub async fn list_half_written(&self) -> Result<Vec<ObjectName>> {
-        Ok(self.half_written().await?.into_iter().map(|(object, _)| object).collect())
+        Ok(self.half_written(&[OBJECTS, SPARES]).await?.iter().filter_map(|(name, _)| name.parse().ok()).collect())
     }
 
-    /// Removes such files of `objects`. Those must be garbage, as a writer that is still at it may leave anything in their place.
+    /// Removes such files of `objects`.
     pub async fn delete_half_written(&self, objects: &[ObjectName]) -> Result<()> {
-        for (_, file) in self.half_written().await?.into_iter().filter(|(object, _)| objects.contains(object)) {
-            match tokio::fs::remove_file(file).await {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(unavailable(error)),
-                _ => {}
+        let is_garbage = |name: &str, _: &std::path::Path| name.parse().is_ok_and(|object| objects.contains(&object));
+        self.delete_half_written_in(&[OBJECTS, SPARES], is_garbage).await
+    }
+
+    /// Removes such files of any objects, if nothing has been written to them for this `long`.
+    pub(crate) async fn delete_abandoned(&self, long: Duration) -> Result<()> {
+        let idle_for = |file: &std::path::Path| file.metadata().ok()?.modified().ok()?.elapsed().ok();
+        self.delete_half_written_in(&[OBJECTS, SPARES], |_, file| idle_for(file) > Some(long)).await
+    }
+
+    /// Removes the half-written files in some `folders` that are garbage, by their final names and their paths. They must
+    /// surely be, as a writer that is still at it may leave anything in their place.
+    pub(crate) async fn delete_half_written_in(
+        &self,
+        folders: &[&str],
+        is_garbage: impl Fn(&str, &std::path::Path) -> bool,
+    ) -> Result<()> {
+        for (name, file) in self.half_written(folders).await? {
+            if is_garbage(&name, &file)
+                && let Err(error) = tokio::fs::remove_file(file).await
+                && error.kind() != ErrorKind::NotFound
+            {
+                return Err(unavailable(error));
             }
         }
         Ok(())
     }
 
     /// A file is written as `<name>#<number>`, which listings leave out, and then renamed.
-    async fn half_written(&self) -> Result<Vec<(ObjectName, PathBuf)>> {
+    async fn half_written(&self, folders: &[&str]) -> Result<Vec<(String, PathBuf)>> {
         let (Some(root), mut found) = (self.folder.as_deref(), Vec::new()) else { return Ok(Vec::new()) };
-        for folder in [OBJECTS, SPARES] {
-            for name in self.read_folder(root, folder).await? {
-                let object = name.split_once('#').and_then(|(object, _)| object.parse().ok());
-                found.extend(object.map(|object| (object, PathBuf::from_iter([root, folder, &name]))));
+        for folder in folders {
+            for file in self.read_folder(root, folder).await? {
+                let path = PathBuf::from_iter([root, folder, &file]);
+                found.extend(file.split_once('#').map(|(name, _)| (name.to_owned(), path)));
             }
         }
         Ok(found)

@@ -208,7 +208,10 @@ impl Mirror {
     pub async fn trim(&self, latest: u64) -> Result<()> {
         let old = self.files().await?.into_iter().filter(|(number, _)| number + KEPT < latest);
         let delete = async |(_, name): (u64, String)| self.bucket.delete_file(FOLDER, &name).await;
-        stream::iter(old).map(Ok).try_for_each_concurrent(CONCURRENT_DELETES, delete).await
+        stream::iter(old).map(Ok).try_for_each_concurrent(CONCURRENT_DELETES, delete).await?;
+        self.bucket
+            .delete_half_written_in(&[FOLDER], |name, _| number_of(name).is_some_and(|it| it + KEPT < latest))
+            .await
     }
 
     /// Brings a log that has lost entries up to the bucket's last commit, once all that commit's objects are found.
@@ -282,7 +285,7 @@ impl Mirror {
     }
 
     async fn files(&self) -> Result<Vec<(u64, String)>> {
-        let numbered = |name: String| Some((name.split_once('-')?.0.parse().ok()?, name));
+        let numbered = |name: String| Some((number_of(&name)?, name));
         Ok(self.bucket.list_files(FOLDER).await?.into_iter().filter_map(numbered).collect())
     }
 
@@ -315,6 +318,10 @@ fn leads_to(earlier: &Entry, later: &Entry) -> bool {
 
 fn proof_name(timeline: Timeline, node: Incarnation) -> String {
     format!("{timeline}-{:016x}", node.0)
+}
+
+fn number_of(file_name: &str) -> Option<u64> {
+    file_name.split_once('-')?.0.parse().ok()
 }
 
 fn file_name(number: u64, bytes: &[u8]) -> String {
