@@ -52,36 +52,38 @@ They can't bound *U* when the store stalls, or help a table whose own writes and
 | --- | --- | --- |
 | **load** | *T* / max(*P*, 1 s), as a moving average over 4 s. It is 1 while a worker is congested, or has merge debt (rule 8). The floor keeps a run of short statements from counting as a full cluster. | the leader, from its own clock |
 | a view's **upkeep** | The time of its last whole catch-up, waits for the store included, over the seconds of changes that it covered and the worker's threads. The worst worker's counts. | `Pass`, reported in `BuildProgress` |
-| a table's **cost** | Seconds for an intake, as fixed + rows × per-row: its writes, and the flows of all views that read it, over the threads. | each worker, from the `Meter`s that `Budget` already has |
+| a table's **cost** | Seconds for an intake, as fixed + rows × per-row. The wall time of the puts is shared out by rows, and that of the flows by the views' processor time. | each worker, in `runtime/pacing.rs` |
 
-A cost is the line through two samples: the latest, and the latest with at most half or at least twice its rows. Until there is a second, the line goes through zero. The slope is at least a quarter of the average, against noise.
-If a table has been held to its quota for ten intakes with no such second sample, its quota is halved once to get one. A view that has met no changes counts for what its backfill took for a row, or else for 2 µs. Workers report costs, and barriers
-carry the highest for each table that has changed, since an inbox feeds all workers.
+A cost's fixed part comes from the line through two samples, of which one has at least twice the other's rows; until then it is zero. Against noise, two thirds of the time, up to 1.5 s, count as
+per-row whatever the line says. A view that no sample covers counts for 3 µs a row. Each worker tells all others in the epoch's first frame how many rows it has put into each table, and they run in step.
+So all come to about the same costs, with no help from the leader, and keep them across a recovery.
 
 ## The rules
 
 **1. Costly intakes come 2 s apart.** The interval is what `--freshness` leaves, or 4 *T* if that is longer, but at most 2 s. So load means what the bound needs, the fixed part is paid less often, and a busy cluster has idle time for merges.
 *Deletes* the rule of half the promise in `Cadence::interval`.
 
-**2. An intake takes 1.5 s of rows, fairly between tables.** The inbox has a queue for each table. Each gets an equal share of the 1.5 s at its per-row cost, and what one leaves goes to the others. A batch that spans tables waits in order with all of them.
+**2. An intake takes 1.5 s of rows, fairly between tables.** Each pair of a worker and a table is a queue. All queues have one limit in seconds: the highest at which the last intake would have fitted (max-min fairness).
+A write waits *before* it is admitted, so all that is admitted still goes into the next epoch. A batch that spans tables waits in order with all of them. A write that exceeds its quota by itself goes in alone, one in each epoch.
 Fixed costs are left out, as [counting them](busy-cluster.md#statements-in-a-flood) kept a cluster behind for good. A table at its quota pushes back on its own producers only, and calls for the next intake.
-Bytes remain a bound on memory alone. *Deletes* `BASE_BYTES_PER_THREAD`, `DOUBLING_TIME`, `MAX_GROWTH`, `MAX_GROWTH_BESIDE_BACKFILL`, `resize` and `has_backfill`.
+Bytes remain a bound on memory alone, and the inbox no longer grows.
 
 **3. What exceeds a whole intake is a bulk change.** Its table's readers trail, as after a `TRUNCATE`, and no other view waits.
-- If the table's own part fits, the write is applied in one epoch, whose barrier names the table in `bulk`. (A worker that holds such a write reports it, and takes it at that barrier.)
+- If the table's own part fits, the write is applied in one epoch. Its readers get 1.5 s of each thread in all, and those that haven't finished by then trail. So a cost that was overestimated makes no view trail.
 - If not, it is **staged**. Its parts are resolved, a quota at a time, against the table and a staging arrangement, and the resulting *changes* go to the latter. Other writes to those tables wait. One definition then moves the runs and the offsets
   (`State::move_rows`). Changes add, so this works with keys too. An upstream `TRUNCATE` is a flag of that definition. A failure drops the staging arrangement, as it does a load's.
-- The table takes no second bulk change until the readers that the first detached have rejoined or failed, which is what pushes back on a stream of them. That wait doesn't count as staleness.
+- Until a commit has those readers whole again, the table is *overwhelmed*: it has a quarter of its quota, calls for no intake, and takes no larger write. That is what pushes back on a stream of bulk changes.
 
 *Deletes* `Inlet::hold_commits`, `Command::HoldForSource` and `open_transactions`.
 
-**4. An epoch has one deadline, by the wall clock:** its expected cost plus a second. Before it, nothing is stopped. After it, a view is stopped once it has taken more than its *slice*: four times its own cost for these changes, or half a second divided by the
-number of views in the epoch, if that is more. It is charged its processor time and its own waits for the store. So the overrun is at most 1.5 s for any number of views whose usual costs are small, and a paused process or a crowded machine is nobody's fault.
-A generation's first intake, whose caches may be cold, charges no waits.
-- Edits, and the searches that follow the epochs for them, share that second. Once it is spent, the workers vote to postpone the rest, and the next commit takes no edits.
+**4. Views share each limit of an epoch, so it holds for any number of them.** No view is stopped for its processor time in an epoch's first second, nor within its *slice*: half a second divided by the number of views, and its usual time, up to 16 ms.
+- What views take beyond 10 µs a change comes out of one second. It falls to a quarter of that once the flows have run for two seconds by the wall clock, not counting pauses of the process.
+- All that they take comes out of 3 s for each thread, which is twice what rule 2 aims at; or out of 1.5 s, for a bulk change. Once that has passed by the wall clock, half of it is enough.
+- A flow's scans may wait 1.5 s for the bucket, with 200 ms at most for one request, so that an outage is nobody's fault. Lookups aren't counted: they grow with the changes, and so come under rule 2.
+- Edits share one second by the wall clock. Once it is spent, the workers vote to postpone the rest, and the next two commits take only cheap edits.
 - Pages of reads run on a pool of their own, and those of large or costly reads on another, at the lowest priority. Each has its own turns at the store. Only a first page and a read of a few keys stay where they are, for a few milliseconds.
 
-*Deletes* `TIME_PER_CHANGE`, the shrinking allowance, and `BLAMELESS` for time.
+The first plan was one deadline by the wall clock, after which a view had four times its own cost. It lost on paper: after a pause, or a long wait for a peer, a view whose cost varies, as with a rescan, would trail; and four times a full intake is 6 s.
 
 **5. The governor reaches zero, and covers all background work.** Scans, catch-ups, shipments and the merges of unfinished views draw on one allowance. The share is zero while load is over 0.8, or staleness is over 4.5 s. Otherwise it follows staleness as now, around a set point
 of 4 s, and starts again from a sixteenth. Backpressure on one table (rule 2) shows as load, and no longer as staleness. Ready views that trail come first, and keep a sixteenth as long as staleness allows.
@@ -125,11 +127,11 @@ Worked by hand, from the tests' own figures. Names are shortened.
 | `new_views_that_are_each_affordable` | 5, 6 | Each has an upkeep of 4 µs × 60,000 a second / 2 threads = 0.12. Six at most enter, at a *T* of 1.6 s. The rest are refused. |
 | `a_backfill_leaves_the_disk_cache` | 5 | The live table's 100 MB or so are hot after the control, and the scan has the rest of 192 MiB. |
 | `a_limited_view_that_cannot_keep_up` | 5 | It needs three cores and has one. It is behind 5 s after its keys change, scans no more, and is refused 50 s later; the test allows 70. |
-| `one_large_insert` | 3 | 4M rows × 20 views × 2 µs is far over an intake. The table's own part is about a second, and its views trail. |
+| `one_large_insert` | 3 | 4M rows × 20 views × 1 µs is far over an intake. The table's own part is under a second, and its views trail after 1.5 s. |
 | `a_drop_gets_through_an_overload` | 3 | Each batch costs 4 s, and so is a bulk change. Epochs stay short, and the stream waits for its views. |
-| `a_rescan_from_the_store` | 4, 7 | The join has been replaced as its table passed half of the memory. If not yet, its waits pass its slice after a second, and it trails. |
+| `a_rescan_from_the_store` | 4, 7 | The join has been replaced as its table passed half of the memory. If not yet, it trails after 1.5 s of waits. |
 | `any_number_of_runaway_views` | 4 | A second for the first, and 0.55 ms for each of the other 899. Checkpoints come about every 0.25 ms, so the epoch takes under 2 s. |
-| `costly_updates_at_once` | 4 | One edit, of 2 s at most, in every other commit. |
+| `costly_updates_at_once` | 4 | One edit, of 2 s at most, in every third commit. |
 | `many_readers` | 4 | Epochs no longer queue behind pages. |
 | `a_large_transaction_upstream` | 2, 3 | It is staged, and commits go on. The control's small transactions are held to the quota. |
 | `a_trailing_view_comes_back` | 7 | 600,000 changes wait, and the table has no rows. |
@@ -153,7 +155,7 @@ In `control/src/scenarios`, unless another place is named.
 | 1 | In `cadence.rs`: intakes of 0.9 and 1.5 s come 2 s apart; short ones keep to `--freshness`. This replaces `costly_intakes_are_spaced_out_as_far_as_half_of_the_promise`. |
 | 2 | Beside the quota, as a pure function: a flood leaves another table its whole share; a fixed cost of 3 s doesn't shrink the quota; a cluster that is behind catches up. |
 | 3 | A table takes no second bulk change while readers trail from the first. In the simulation, under faults: a staged write appears whole at one commit, or not at all. |
-| 4 | In `budget.rs`: 900 runaway views take 1.5 s; waits are charged; a view at its usual cost survives a late epoch. |
+| 4 | In `budget.rs`: 900 runaway views take about 2 s; waits are charged; a view at its usual cost survives them, and any a pause. In `rest.rs`: the turns of edits. |
 | 5 | The share is zero at a load of 0.85, and comes back; a trailing view keeps its sixteenth; a limited view that is behind is refused; one that gains is not. These replace `lasting_backpressure_throttles_a_backfill_and_never_stops_it`. |
 | 6 | Of forty views at 0.12, six enter; at ease, all enter in one barrier; probation ends in readiness, or in leaving; a bulk load gets a view refused, and the next at once; one that has ended doesn't; a recovery during probation. These replace `a_view_waits_while_epochs_are_too_long_for_the_promise_unless_that_is_a_bulk_load`. |
 | 7 | Each of the three cases makes one replacement; its refusal leaves the old view; readers swap in the same commit; a `DROP` or a user's replacement cancels it. |

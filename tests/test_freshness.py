@@ -128,7 +128,6 @@ def counted(launch):
     return cluster
 
 
-@known_issue("one large INSERT stops all commits until its table's views have taken it")
 def test_one_large_insert_leaves_unrelated_views_fresh(counted):
     """Its 32 MB are an eighth of what a statement may write, and about a minute's work for the table's own views."""
     pulse = Pulse(counted)
@@ -136,7 +135,6 @@ def test_one_large_insert_leaves_unrelated_views_fresh(counted):
     pulse.assert_fresh(60, [in_background(run_or_be_refused, counted, "INSERT INTO events SELECT generate_series(1, 4000000)")])
 
 
-@known_issue("an epoch takes a full inbox however long that lasts, and statements wait for it")
 def test_a_drop_gets_through_an_overload(counted):
     """A stream sends more than the views can take. Dropping one of them is the remedy, and must not wait for long."""
     assert answers_within(PROMISE_S, counted, "DROP MATERIALIZED VIEW v0"), "even the control is slow"
@@ -147,7 +145,29 @@ def test_a_drop_gets_through_an_overload(counted):
         assert answers_within(PROMISE_S, counted, f"DROP MATERIALIZED VIEW v{view}")
 
 
-@known_issue("a view may wait for the store inside an epoch for any length of time")
+def test_one_large_delete_leaves_unrelated_views_fresh(launch):
+    """Nothing in the statement says how many changes it will make."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    fill(cluster, "t", "id", range(300_000))
+    test = hashed(24, "id::text")
+    cluster.sql(*(f"CREATE MATERIALIZED VIEW v{view} AS SELECT count(*) FROM t WHERE {test} < '{view}'" for view in range(3)))
+    pulse = Pulse(cluster)
+    pulse.control()
+    pulse.assert_fresh(30, [in_background(cluster.sql, "DELETE FROM t WHERE id > 0")])
+
+
+def test_a_flood_pushes_back_on_its_own_producers_and_makes_no_view_trail(counted):
+    """An inbox that was full of these rows would be half a minute's work."""
+    pulse, batch = Pulse(counted), pa.record_batch({"n": range(5000)})
+    pulse.control()
+    stream_steadily(counted, "events", lambda _: batch, 1000)
+    for _ in range(15):
+        pulse.assert_fresh(1)
+        assert counted.sql("SELECT name FROM seamline.views WHERE trailing") == []
+    assert counted.value("SELECT count(*) FROM events") > 200_000
+
+
 def test_a_rescan_from_the_store_holds_up_no_other_view(launch):
     """A broadcast join's table has grown tenfold, past --cache, so one change to its small side fetches all of it."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "256MiB", "cache": "16MiB"})
@@ -163,7 +183,6 @@ def test_a_rescan_from_the_store_holds_up_no_other_view(launch):
     pulse.assert_fresh(45, [in_background(cluster.sql, "UPDATE small SET n = 1 WHERE k = 1")])
 
 
-@known_issue("each costly view gets a 64th of a second, however many there are")
 def test_any_number_of_runaway_views_hold_an_epoch_for_about_two_seconds(launch):
     """One row is costly for each of 900 views."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
@@ -176,7 +195,6 @@ def test_any_number_of_runaway_views_hold_an_epoch_for_about_two_seconds(launch)
     pulse.assert_fresh(30, [in_background(cluster.sql, "INSERT INTO t VALUES (100000)")])
 
 
-@known_issue("an epoch runs all waiting edits, each with a time limit of its own")
 def test_costly_updates_at_once_share_one_limit(launch):
     """Twenty UPDATEs of one row each run until they are refused as too costly."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2})
@@ -184,6 +202,15 @@ def test_costly_updates_at_once_share_one_limit(launch):
     pulse, update = Pulse(cluster), f"UPDATE t SET n = {QUADRATIC} WHERE id = 1"
     pulse.control(10, [in_background(run_or_be_refused, cluster, update)])
     pulse.assert_fresh(60, [in_background(run_or_be_refused, cluster, update) for _ in range(20)])
+
+
+def test_a_cheap_update_gets_through_between_costly_ones(launch):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1000000), (2, 0)")
+    for _ in range(20):
+        in_background(run_or_be_refused, cluster, f"UPDATE t SET n = {QUADRATIC} WHERE id = 1")
+    time.sleep(1)
+    assert answers_within(2 * PROMISE_S, cluster, "UPDATE t SET n = n + 1 WHERE id = 2")
 
 
 def test_the_condition_of_a_delete_that_has_ended_holds_up_no_later_epoch(launch):
@@ -258,7 +285,6 @@ def test_a_truncation_upstream_leaves_unrelated_views_fresh(launch):
         pulse.assert_fresh(30, [in_background(catch_up, cluster, upstream)])
 
 
-@known_issue("a DELETE or an UPDATE whose condition calls random() scans its table inside the epoch", strict=False)
 def test_deletions_at_random_from_a_large_table_leave_unrelated_views_fresh(launch):
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")

@@ -71,6 +71,16 @@ def test_edits_that_scan_a_large_table_lose_no_increment(cluster):
     assert 535_000 < cluster.value("SELECT count(*) FROM t") < 545_000
 
 
+def test_a_random_condition_decides_each_row_once_for_each_statement_also_if_the_row_changes_meanwhile(cluster):
+    load(cluster, 600_000)
+    deletes = [in_background(cluster.sql, "DELETE FROM t WHERE random() < 0.5") for _ in range(2)]
+    while not all(delete.done() for delete in deletes):
+        cluster.sql("UPDATE t SET n = n + 1 WHERE id = ANY (ARRAY[" + ",".join(map(str, range(0, 600_000, 30))) + "])")
+    [delete.result() for delete in deletes]
+    [(changed, others)] = cluster.sql("SELECT count(*) FILTER (WHERE id % 30 = 0) AS changed, count(*) FILTER (WHERE id % 30 > 0) FROM t")
+    assert 4500 < changed < 5500 and 142_000 < others < 148_000
+
+
 def test_one_key_of_a_join_and_one_group_may_be_larger_than_memory_and_the_cache(cluster):
     rows, folder = 4_000_000, Path(cluster.workers[0].dir) / "cache"
 

@@ -278,6 +278,15 @@ def test_a_flood_of_narrow_rows_is_pushed_back_and_makes_no_view_trail(launch):
     assert cluster.value("SELECT * FROM v") > 0
 
 
+def test_a_stream_whose_every_batch_spills_waits_for_its_views(launch):
+    cluster = launch(workers=1, memory="128MiB", barrier_interval="250ms")
+    cluster.sql("CREATE TABLE t (id int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*), max(md5(id::text)) FROM t")
+    batch = ids(range(800_000))
+    stream_steadily(cluster, "t", lambda _: batch, per_second=100)
+    until(lambda: cluster.view("v").throttled_by == "a bulk change upstream", "the view trails")
+    until(lambda: cluster.value("SELECT count FROM v") >= 3 * 800_000, "the view has been whole after three batches")
+
+
 def test_the_columns_that_a_write_leaves_out_count_towards_its_size(cluster):
     """A statement is refused. A stream's batch is taken, as its producer may not know of the columns."""
     cluster.sql("CREATE TABLE t (id int)", f"ALTER TABLE t {listed('ADD COLUMN c{} bigint', 60)}")

@@ -93,13 +93,15 @@ impl EpochReport {
 pub enum Overrun {
     /// It took too much processor time.
     Time,
+    /// Its scans waited too long for the store.
+    Waits,
     /// Its output would have taken too much memory.
     Memory,
     /// Its work failed, and is tried again in smaller parts.
     Error,
     /// It reads a view that trails.
     Upstream,
-    /// A relation that it reads has been truncated, loaded or replaced, or has spilled its changes, which is too much for an epoch.
+    /// A relation that it reads has been truncated, loaded or replaced, or has had more changes than an epoch can take.
     BulkChange,
 }
 
@@ -108,6 +110,7 @@ impl Overrun {
     pub fn name(self) -> &'static str {
         match self {
             Self::Time => "its processor time",
+            Self::Waits => "its waits for the store",
             Self::Memory => "the size of its changes",
             Self::Error => "a failed update",
             Self::Upstream => "upstream",

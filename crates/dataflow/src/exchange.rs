@@ -14,6 +14,7 @@ use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, 
 use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
 
+use crate::host::quota::Demand;
 use crate::shard;
 
 /// With fewer rows than this for each owner, blocks would cost more than their rows.
@@ -142,7 +143,9 @@ pub struct Frame {
     pub(crate) pieces: Vec<Piece>,
     /// Writes to its partitions of tables, in order. A weight of -1 deletes a key.
     pub(crate) puts: Vec<(RelationId, Changes)>,
-    /// The tables that are emptied before those.
+    /// How many rows the sender puts into each table in this epoch, in all partitions and passes.
+    pub(crate) demands: Vec<Demand>,
+    /// The tables that are emptied before any put.
     pub(crate) truncated: Vec<RelationId>,
     /// Whether the sender has puts left, for a later pass.
     pub(crate) has_more: bool,

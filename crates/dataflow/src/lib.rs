@@ -33,6 +33,7 @@ pub use exchange::{Frame, Peers};
 pub use graph::{find_hot_keys, inherit_key, list_seeds, list_wants};
 pub use host::pages::Pages;
 pub use host::panics::is_panic_contained;
+pub use host::quota::{Quota, TableCosts};
 pub use host::spending::Spending;
 pub use host::{Host, Tuning};
 pub use read::news::news;

@@ -115,6 +115,7 @@ impl Rig {
                 },
                 broadcasts: Default::default(),
                 spending: Default::default(),
+                table_costs: Default::default(),
                 pages: Default::default(),
             };
             let environment = environment(name);

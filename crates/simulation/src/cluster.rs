@@ -76,7 +76,8 @@ impl Shape {
         // With so few bytes, puts take several passes and their changes are spilled. That too makes views trail.
         let put_bytes = if has_costly_work { 50 * step_rows } else { tuning.put_bytes };
         Mark::PutsMaySpill.hit_if(has_costly_work);
-        let tuning = Tuning { put_bytes, ..tuning };
+        let max_scan_wait = if has_costly_work { Duration::from_millis(200) } else { Duration::MAX };
+        let tuning = Tuning { put_bytes, max_scan_wait, ..tuning };
         Self { settings, coordinators, tuning, memory_bytes, one_slot_queues, is_governed, has_costly_work }
     }
 }
@@ -226,6 +227,7 @@ impl Cluster {
                 memory_bytes: shape.memory_bytes,
                 broadcasts: Default::default(),
                 spending: Default::default(),
+                table_costs: Default::default(),
                 pages: Default::default(),
                 processor_time: match (shape.is_governed, shape.has_costly_work) {
                     (true, _) => || erratic_processor_time(true),

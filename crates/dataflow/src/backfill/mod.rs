@@ -118,26 +118,13 @@ impl Backfill {
             let end = highest.as_ref().map_or(start.clone(), |key| key.in_partition(partition).successor());
             (partition, Progress { uncovered: start..end, epoch, sweep: None, rows_scanned: 0 })
         });
-        Self::resume(input, progress.collect())
+        Self::resume(input, ScanPositions::new(progress.collect()))
     }
 
-    /// That of a flow that has seen all of its input, as of `epoch`.
-    pub fn covering(epoch: Epoch, partitions: &[Partition]) -> Self {
-        let progress = partitions.iter().map(|&partition| {
-            let nothing = Key::start_of(partition)..Key::start_of(partition);
-            (partition, Progress { uncovered: nothing, epoch, sweep: None, rows_scanned: 0 })
-        });
-        Self::new(0, progress.collect())
-    }
-
-    /// Goes on from committed positions.
-    pub fn resume(input: &Trace, progress: BTreeMap<Partition, Progress>) -> Self {
-        Self::new(input.net_rows(), progress)
-    }
-
-    fn new(input_rows: u64, progress: BTreeMap<Partition, Progress>) -> Self {
+    /// Goes on from positions that are committed, or that cover everything.
+    pub fn resume(input: &Trace, progress: ScanPositions) -> Self {
         let (running, output, shipped, scanners, pairs, rows_that_fit) = Default::default();
-        let progress = ScanPositions::new(progress);
+        let input_rows = if progress.summary().has_uncovered { input.net_rows() } else { 0 };
         let ahead = progress.clone();
         Self {
             progress,

@@ -61,6 +61,15 @@ impl ScanPositions {
         positions
     }
 
+    /// Those of a flow that has seen all of its input, as of `epoch`.
+    pub fn covering(epoch: Epoch, partitions: &[Partition]) -> Self {
+        let progress = partitions.iter().map(|&partition| {
+            let nothing = Key::start_of(partition)..Key::start_of(partition);
+            (partition, Progress { uncovered: nothing, epoch, sweep: None, rows_scanned: 0 })
+        });
+        Self::new(progress.collect())
+    }
+
     pub fn summary(&self) -> Summary {
         self.summary
     }

@@ -183,7 +183,8 @@ impl Step {
 
     /// Goes all the way, as part of an epoch. No partition may be in a sweep.
     pub async fn run_whole(&self, host: &Host, budget: &Arc<Budget>) -> Budgeted<Stepped> {
-        let (view, meter, catching_up) = (self.flow.view(), Meter::default(), Mutex::default());
+        let (host, view) = (&host.timing_scans(), self.flow.view());
+        let (meter, catching_up) = (Meter::default(), Mutex::default());
         let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(host.tuning.batch_bytes));
         let rows = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::stored_rows).sum()).max();
         let given = Given { rows: rows.unwrap_or(0), bytes: self.backlog_bytes() };

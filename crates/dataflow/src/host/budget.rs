@@ -1,18 +1,23 @@
 //! What one view may cost one epoch on one worker. A view that overruns is stopped, and trails.
 //!
-//! Only a view that is at fault may be stopped, so both limits grow with the changes that the epoch brings. A bulk load
-//! raises them, and waiting for a slow store or a busy machine counts toward neither.
+//! Only a view that is at fault may be stopped. So none is stopped for its processor time until the epoch's flows have run for
+//! [`Tuning::patience`](crate::Tuning), and other views are kept waiting. Nor is one that has taken no more than its *slice*: an
+//! equal part of half the patience, and the little that it usually takes. Each limit is shared by all views, and so holds for
+//! any number of them.
 //!
-//! * **Time.** A view's *excess* is its processor time beyond [`TIME_PER_CHANGE`] for each of this epoch's changes that it
-//!   was given. Once the epoch's flows have run for [`Tuning::patience`](crate::Tuning), so that other views are kept
-//!   waiting, a view is stopped if its excess is over half of that, less a quarter of the other views' excess. So costly
-//!   views get shrinking parts of one allowance, and together hold an epoch for about twice the patience at most. A view
-//!   that is joining pays for its backlog out of the same allowance, however large that is. A join counts its pairs
+//! * **Excess.** A view's *excess* is its processor time beyond [`TIME_PER_CHANGE`] for each of this epoch's changes that it
+//!   was given. It may be half of the patience, less half of the other views' excess. So costly views get shrinking parts of one
+//!   allowance, which is the patience. That falls to a quarter once the flows have run for twice the patience by the wall clock, as
+//!   they do on a crowded machine. A view that is joining pays for its backlog out of the same allowance. A join counts its pairs
 //!   before it forms them, so one with far too many is stopped at once.
+//! * **Total.** Changes earn time only as far as an epoch can afford it. The readers of [bulk changes](super::quota) together get
+//!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; or as little as half of that, once it has passed by the wall clock.
+//! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
+//!   it has stopped, as the next may take up the same scan.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
 //!   may take a quarter of the worker's memory, and beyond that the flows with a real share of it are stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,17 +26,24 @@ use parking_lot::Mutex;
 use seamline_core::{Overrun, RelationId, Result, SqlState};
 use tokio::time::Instant;
 
-use crate::Host;
 use crate::host::meter::{Cost, Meter};
 use crate::host::panics::contain;
+use crate::{Host, Spending};
 
 /// Ordinary views take a microsecond or two for each change.
 const TIME_PER_CHANGE: Duration = Duration::from_micros(10);
+/// The processor time on each thread that the readers of bulk changes get in all, in multiples of the patience: that of an intake.
+const BULK_TIME: f64 = 1.5;
+/// The same for all other views. Quotas hold them to half of it, so only a sudden rise in their cost comes to this.
+const ORDINARY_TIME: f64 = 3.0;
+/// Working views are checked far more often than this. A longer gap is a pause of the process or an outage, and counts for no more.
+const MAX_GAP: Duration = Duration::from_millis(250);
 /// A flow may form this many pairs, which take about a second, and this many more for each change that it is given.
 const MAX_PAIRS: (u64, u64) = (1 << 26, 64);
 /// Changes may always yield this many times their own size.
 pub(crate) const FAN_OUT: u64 = 4;
-/// Work with less than one part in this many of the memory or the patience is not to blame, even if it crosses the limit.
+/// Work with less than one part in this many of the memory is not to blame, even if it crosses the limit. The same part of the
+/// patience is the most that a view's usual time adds to its slice.
 const BLAMELESS: u64 = 64;
 
 /// A view's work that was finished, or stopped; or an error that ends the generation.
@@ -42,14 +54,26 @@ pub(crate) struct Budget {
     /// From when time is enforced, if it is.
     overdue_at: Option<Instant>,
     patience: Duration,
-    /// How many threads run the epoch. Other views' excess is spread over them.
+    max_scan_wait: Duration,
+    /// How many threads run the epoch. Other views' time is spread over them.
     threads: u32,
-    /// The changes to this worker's part of the tables. No view is allowed time for more, whatever it makes of them.
-    changes: u64,
+    workload: Workload,
+    spending: Spending,
     accounts: Mutex<Accounts>,
     /// That of all flows, in bytes, and its limit.
     surplus: AtomicU64,
     max_surplus: u64,
+}
+
+/// What an epoch's flows have before them.
+#[derive(Default)]
+pub(crate) struct Workload {
+    /// The changes to this worker's part of the tables. No view is allowed time for more, whatever it makes of them.
+    pub changes: u64,
+    /// How many views are in the epoch.
+    pub views: usize,
+    /// The views that are given a bulk change.
+    pub bulk_readers: BTreeSet<RelationId>,
 }
 
 #[derive(Default)]
@@ -57,11 +81,19 @@ struct Accounts {
     by_view: BTreeMap<RelationId, Account>,
     /// The sum of their excess.
     excess: Duration,
+    /// The sum of their time: that of the ordinary views, and that of the readers of bulk changes.
+    totals: [Duration; 2],
+    /// How long the flows have run by the wall clock, without pauses; and as of when.
+    elapsed: Duration,
+    checked_at: Option<Instant>,
+    /// How many flows have been stopped for their waits.
+    long_waits: u32,
 }
 
 /// What one view has been given and has taken, in all its flows.
 #[derive(Default)]
 struct Account {
+    slice: Duration,
     time: Duration,
     rows: u64,
     excess: Duration,
@@ -75,18 +107,25 @@ pub(crate) struct Given {
 }
 
 impl Budget {
-    /// For an epoch that makes `changes` to this worker's part of the tables, and whose flows start now.
-    pub fn new(host: &Host, changes: u64, limits_time: bool) -> Self {
+    /// For an epoch whose flows start now.
+    pub fn new(host: &Host, workload: Workload, limits_time: bool) -> Self {
         let patience = host.tuning.patience;
         Self {
             overdue_at: limits_time.then(|| Instant::now() + patience),
             patience,
+            max_scan_wait: host.tuning.max_scan_wait,
             threads: host.threads as u32,
-            changes,
+            workload,
+            spending: host.spending.clone(),
             accounts: Mutex::default(),
             surplus: AtomicU64::new(0),
             max_surplus: host.tuning.output_bytes / 4,
         }
+    }
+
+    /// The processor time of each view that has had work so far.
+    pub fn view_times(&self) -> BTreeMap<RelationId, Duration> {
+        self.accounts.lock().by_view.iter().map(|(&view, account)| (view, account.time)).collect()
     }
 
     /// The processor time that views may be expected to add to an epoch as they join it: half of what would stop one.
@@ -94,7 +133,8 @@ impl Budget {
         host.tuning.patience / 4
     }
 
-    /// Runs one flow's `work` on the `given` changes. `meter` must be told of its output.
+    /// Runs one flow's `work` on the `given` changes. `meter` must be told of its output, and `host` be
+    /// [timing its scans](Host::timing_scans).
     pub async fn run<T>(
         self: &Arc<Self>,
         host: &Host,
@@ -103,13 +143,14 @@ impl Budget {
         given: Given,
         work: impl Future<Output = Result<T>>,
     ) -> Budgeted<T> {
-        self.spend(view, given.rows, Duration::ZERO);
-        let (budget, counted) = (self.clone(), Mutex::new((Duration::ZERO, 0)));
+        self.give(view, given.rows);
+        let (budget, store, counted) = (self.clone(), host.store.clone(), Mutex::new((Duration::ZERO, 0)));
         let overrun = move |Cost { time, bytes, pairs }| {
             let surplus = bytes.saturating_sub(FAN_OUT * given.bytes);
             let before = std::mem::replace(&mut *counted.lock(), (time, surplus));
-            let overrun =
-                budget.hold(before.1, surplus).or_else(|| budget.spend(view, 0, time.saturating_sub(before.0)));
+            let overrun = (budget.hold(before.1, surplus))
+                .or_else(|| budget.spend(view, time.saturating_sub(before.0), time))
+                .or_else(|| budget.wait(store.scan_waits()));
             let has_too_many_pairs = budget.overdue_at.is_some() && pairs > MAX_PAIRS.0 + MAX_PAIRS.1 * given.rows;
             overrun
                 .or(has_too_many_pairs.then_some(Overrun::Time))
@@ -133,17 +174,52 @@ impl Budget {
         (all > self.max_surplus && now > self.max_surplus / BLAMELESS).then_some(Overrun::Memory)
     }
 
-    /// Notes that a view has been given this many more `rows`, and has taken this much more processor `time`.
-    fn spend(&self, view: RelationId, rows: u64, time: Duration) -> Option<Overrun> {
-        let Accounts { by_view, excess } = &mut *self.accounts.lock();
-        let account = by_view.entry(view).or_default();
-        let of_others = *excess - account.excess;
-        (account.rows, account.time) = (account.rows + rows, account.time + time);
-        account.excess = account.time.saturating_sub(TIME_PER_CHANGE.mul_f64(account.rows.min(self.changes) as f64));
-        *excess = of_others + account.excess;
-        let allowed = (self.patience / 2).saturating_sub(of_others / (4 * self.threads));
-        let is_at_fault = account.excess > allowed.max(self.patience / BLAMELESS as u32);
-        (is_at_fault && self.overdue_at.is_some_and(|at| Instant::now() >= at)).then_some(Overrun::Time)
+    /// Notes that a view has been given this many more `rows`.
+    fn give(&self, view: RelationId, rows: u64) {
+        // A bulk change is too large for a slice to finish it.
+        let shared = self.patience / if self.workload.bulk_readers.contains(&view) { 8 } else { 2 };
+        let equal_part = shared * self.threads / (self.workload.views as u32).max(self.threads);
+        let slice = equal_part + self.spending.usual(view).min(self.patience / BLAMELESS as u32);
+        self.accounts.lock().by_view.entry(view).or_insert(Account { slice, ..Account::default() }).rows += rows;
+    }
+
+    /// Notes that a view has taken this much more processor `time`, in a task that has now run for `task_time`.
+    fn spend(&self, view: RelationId, time: Duration, task_time: Duration) -> Option<Overrun> {
+        let (now, is_bulk) = (Instant::now(), self.workload.bulk_readers.contains(&view));
+        let Accounts { by_view, excess, totals, elapsed, checked_at, .. } = &mut *self.accounts.lock();
+        *elapsed += checked_at.map_or(Duration::ZERO, |then| (now - then).min(MAX_GAP));
+        *checked_at = Some(now).max(*checked_at);
+        let (account, total) = (by_view.entry(view).or_default(), &mut totals[usize::from(is_bulk)]);
+        // One runaway view, which has the whole patience before anything is stopped, must leave some for the others.
+        let counted = |account: &Account| account.excess.min(self.patience / 2);
+        let of_others = *excess - counted(account);
+        (account.time, *total) = (account.time + time, *total + time);
+        let earned = TIME_PER_CHANGE.mul_f64(account.rows.min(self.workload.changes) as f64);
+        account.excess = account.time.saturating_sub(earned);
+        *excess = of_others + counted(account);
+        self.overdue_at.filter(|&at| now >= at)?;
+
+        let (allowance, slice) = match *elapsed > 2 * self.patience {
+            true => (self.patience / 8, account.slice.min(self.patience / 8)),
+            false => (self.patience / 2, account.slice),
+        };
+        let max_total = self.patience.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
+        let taken = task_time.max(*total / self.threads);
+        let is_spent = taken > max_total || taken > max_total / 2 && *elapsed > max_total;
+        if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
+            Some(Overrun::Time)
+        } else {
+            (is_spent && account.time > slice).then_some(Overrun::BulkChange)
+        }
+    }
+
+    /// Notes how long a flow's scans have `waited` for the bucket by now.
+    fn wait(&self, waited: Duration) -> Option<Overrun> {
+        self.overdue_at.filter(|_| !waited.is_zero())?;
+        let long_waits = &mut self.accounts.lock().long_waits;
+        let is_too_long = waited > self.max_scan_wait / 2u32.saturating_pow(*long_waits);
+        *long_waits += u32::from(is_too_long);
+        is_too_long.then_some(Overrun::Waits)
     }
 }
 
@@ -151,32 +227,85 @@ impl Budget {
 mod tests {
     use super::*;
 
-    const MILLISECOND: Duration = Duration::from_millis(1);
+    const TICK: Duration = Duration::from_micros(250);
+    const SECOND: Duration = Duration::from_secs(1);
 
-    /// That of an overdue epoch with this many changes.
-    fn overdue(changes: u64) -> Budget {
-        let (accounts, surplus) = Default::default();
-        let (overdue_at, patience) = (Some(Instant::now()), 1000 * MILLISECOND);
-        Budget { overdue_at, patience, threads: 1, changes, accounts, surplus, max_surplus: 0 }
+    /// That of an epoch on one thread, with this many views and changes.
+    fn budget(views: usize, changes: u64) -> Budget {
+        Budget {
+            overdue_at: Some(Instant::now() + SECOND),
+            patience: SECOND,
+            max_scan_wait: SECOND,
+            threads: 1,
+            workload: Workload { changes, views, ..Workload::default() },
+            spending: Spending::default(),
+            accounts: Mutex::default(),
+            surplus: AtomicU64::new(0),
+            max_surplus: 0,
+        }
     }
 
-    /// The milliseconds for which a view with endless work on these rows runs.
-    fn runs_for(budget: &Budget, view: u32, rows: u64) -> usize {
-        budget.spend(RelationId(view), rows, Duration::ZERO);
-        (0..).take_while(|_| budget.spend(RelationId(view), 0, MILLISECOND).is_none()).count()
+    /// Runs a view that needs this much processor `time` for its `rows`, on a machine that makes it `stretch` times as long.
+    async fn run(budget: &Budget, view: u32, rows: u64, time: Duration, stretch: u32) -> Option<Overrun> {
+        budget.give(RelationId(view), rows);
+        for tick in 1..=time.div_duration_f64(TICK) as u32 {
+            tokio::time::advance(TICK * stretch).await;
+            if let Some(overrun) = budget.spend(RelationId(view), TICK, TICK * tick) {
+                return Some(overrun);
+            }
+        }
+        None
+    }
+
+    /// The milliseconds for which the first `views`, each with endless work, hold the epoch. All must be stopped for that `reason`.
+    async fn endless(budget: &Budget, views: u32, rows: u64, stretch: u32, reason: Overrun) -> u128 {
+        let began = Instant::now();
+        for view in 0..views {
+            assert_eq!(run(budget, view, rows, 1000 * SECOND, stretch).await, Some(reason));
+        }
+        began.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_view_gets_time_for_this_epochs_changes_and_none_for_a_backlog() {
+        assert_eq!(endless(&budget(1, 100_000), 1, 100_000, 1, Overrun::Time).await, 1500);
+        assert_eq!(endless(&budget(1, 100), 1, 10_000_000, 1, Overrun::Time).await, 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_number_of_runaway_views_hold_an_epoch_for_about_two_seconds_and_a_usual_one_still_runs() {
+        for views in [20, 900] {
+            let budget = budget(views as usize + 1, 0);
+            let millis = endless(&budget, views, 0, 1, Overrun::Time).await;
+            assert!(millis < 2300, "{millis} ms for {views} views");
+            budget.spending.set_usual(RelationId(views), SECOND / 100);
+            assert_eq!(run(&budget, views, 0, SECOND / 100, 1).await, None);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowded_machine_shortens_the_allowance_and_a_pause_does_not() {
+        assert!(endless(&budget(1, 0), 1, 0, 10, Overrun::Time).await < 2100);
+        let paused = budget(2, 0);
+        assert_eq!(run(&paused, 0, 0, TICK, 1).await, None);
+        tokio::time::advance(60 * SECOND).await;
+        assert_eq!(run(&paused, 1, 0, SECOND * 4 / 10, 1).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn changes_earn_no_more_time_than_an_epoch_can_afford_and_a_bulk_change_costs_only_its_readers() {
+        let (rows, mut bulk) = (4_000_000, budget(21, 4_000_000));
+        assert!(endless(&budget(20, rows), 20, rows, 1, Overrun::BulkChange).await < 3600);
+        bulk.workload.bulk_readers = (0..20).map(RelationId).collect();
+        assert!(endless(&bulk, 20, rows, 1, Overrun::BulkChange).await < 2000);
+        assert!(endless(&budget(1, rows), 1, rows, 2, Overrun::BulkChange).await < 3100, "on a crowded machine");
+        assert_eq!(run(&bulk, 20, 200_000, SECOND, 1).await, None);
     }
 
     #[test]
-    fn a_view_gets_time_for_this_epochs_changes_and_none_for_a_backlog() {
-        assert_eq!(runs_for(&overdue(100_000), 0, 100_000), 1500);
-        assert_eq!(runs_for(&overdue(100), 0, 10_000_000), 501);
-    }
-
-    #[test]
-    fn twenty_runaway_views_get_little_more_than_four_would_alone_and_a_cheap_one_still_runs() {
-        let budget = overdue(0);
-        let all: usize = (0..20).map(|view| runs_for(&budget, view, 0)).sum();
-        assert!(all < 2200, "{all} ms");
-        assert_eq!(budget.spend(RelationId(20), 0, 10 * MILLISECOND), None);
+    fn each_flow_that_is_stopped_for_its_waits_halves_what_the_next_may_wait() {
+        let budget = budget(3, 0);
+        let stopped = [900, 1001, 499, 501, 251, 0].map(|millis| budget.wait(Duration::from_millis(millis)).is_some());
+        assert_eq!(stopped, [false, true, false, true, true, false]);
     }
 }

@@ -4,6 +4,7 @@ pub mod budget;
 pub mod meter;
 pub mod pages;
 pub mod panics;
+pub mod quota;
 pub mod spending;
 
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use seamline_core::memory::Account;
 use seamline_store::{Pool, Sizes, Store, joined};
 use tokio::runtime::Handle;
 
-use crate::{Broadcasts, Pages, Spending};
+use crate::{Broadcasts, Pages, Spending, TableCosts};
 
 /// A worker's store and threads. It outlives generations.
 #[derive(Clone)]
@@ -48,11 +49,18 @@ pub struct Host {
     pub broadcasts: Broadcasts,
     /// The work that each view has done here.
     pub spending: Spending,
+    /// What each table's rows have cost an epoch.
+    pub table_costs: TableCosts,
     /// The sizes of things.
     pub tuning: Tuning,
 }
 
 impl Host {
+    /// The same, for one piece of work under a [budget](budget::Budget::run): see [`Store::timing_scans`].
+    pub(crate) fn timing_scans(&self) -> Self {
+        Self { store: self.store.timing_scans(), ..self.clone() }
+    }
+
     /// The same, for work on its `background`: see [`Store::in_background`].
     pub(crate) fn in_background(&self) -> Self {
         Self { store: self.store.in_background(), broadcasts: self.broadcasts.in_background(), ..self.clone() }
@@ -87,8 +95,11 @@ pub struct Tuning {
     pub max_pairs: u64,
     /// The bounds on the output of one step are fractions of this.
     pub output_bytes: u64,
-    /// How long an epoch's flows may run before a view that has had more than its share is left to trail.
+    /// How long an epoch's flows may run before a view that has had more than its share is left to trail, and its
+    /// edits before the rest are postponed.
     pub patience: Duration,
+    /// How long a flow's scans may wait for the bucket in an epoch.
+    pub max_scan_wait: Duration,
     /// The most that one epoch's edits may change on one worker, as old rows and new.
     pub edit_bytes: usize,
     /// The most bytes of puts that a worker sends on in one pass. It holds twice that of their changes, and spills the rest.
@@ -108,6 +119,7 @@ impl Default for Tuning {
             max_pairs: 1 << 30,
             output_bytes: 2 << 30,
             patience: Duration::from_secs(1),
+            max_scan_wait: Duration::from_millis(1500),
             edit_bytes: 256 << 20,
             put_bytes: 128 << 20,
             search_rows: 1 << 17,

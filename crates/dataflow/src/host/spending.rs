@@ -56,6 +56,8 @@ struct Account {
     spent: Spent,
     at: Instant,
     flows: BTreeMap<FlowNumber, FlowWork>,
+    /// Its processor time in the last epoch in which it had work, and was not stopped.
+    usual: Duration,
 }
 
 impl Spending {
@@ -75,6 +77,15 @@ impl Spending {
         work.map_or(0.0, |work| work.time.as_nanos() as f64 / work.rows.max(1) as f64).max(1.0)
     }
 
+    /// The processor time that a view took in its last whole epoch.
+    pub(crate) fn usual(&self, view: RelationId) -> Duration {
+        self.0.lock().get(&view).map_or(Duration::ZERO, |account| account.usual)
+    }
+
+    pub(crate) fn set_usual(&self, view: RelationId, time: Duration) {
+        self.update(view, Duration::ZERO, |account| account.usual = time);
+    }
+
     pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {
         let time = work.backfill.time + work.maintenance.time;
         self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);
@@ -82,8 +93,8 @@ impl Spending {
 
     fn update(&self, view: RelationId, time: Duration, also: impl FnOnce(&mut Account)) {
         let (now, mut accounts) = (Instant::now(), self.0.lock());
-        let account =
-            accounts.entry(view).or_insert(Account { spent: Spent::default(), at: now, flows: BTreeMap::new() });
+        let new = || Account { spent: Spent::default(), at: now, flows: BTreeMap::new(), usual: Duration::ZERO };
+        let account = accounts.entry(view).or_insert_with(new);
         (account.spent, account.at) = (aged(account.spent, now - account.at), now);
         account.spent += Spent { total: time, cores: time.div_duration_f64(LATELY) };
         also(account);

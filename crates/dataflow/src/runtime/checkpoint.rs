@@ -4,6 +4,7 @@
 //! and goes to whichever worker owns that partition next. The two built-in rows follow from the commit's record, so they
 //! are made anew instead, and no damage to them outlasts a generation.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,22 +14,29 @@ use seamline_store::persevere;
 use serde::{Deserialize, Serialize};
 
 use super::{Dataflow, clock_row};
-use crate::backfill::{Backfill, Progress};
+use crate::backfill::{Backfill, Progress, ScanPositions};
 use crate::graph::{ERRORS, Fingerprint};
 
 /// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
 #[derive(Default, Serialize, Deserialize)]
-struct Positions {
-    by_flow: BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>,
+struct Positions<'a> {
+    /// Each flow's place in `distinct`. The flows of all views that began to trail in one epoch have the same.
+    by_flow: BTreeMap<(RelationId, usize), usize>,
+    distinct: Vec<Cow<'a, BTreeMap<Partition, Progress>>>,
     made_by: BTreeMap<RelationId, Fingerprint>,
 }
 
 impl Dataflow {
     pub(super) fn checkpoint(&mut self) -> BoxFuture<'static, Result<Upload>> {
-        let mut positions = Positions::default();
+        let (mut positions, mut places) = (Positions::default(), BTreeMap::new());
         for (id, view) in &self.views {
-            let backfills = view.build.iter().flat_map(|build| &build.backfills);
-            positions.by_flow.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
+            for (flow, backfill) in view.build.iter().flat_map(|build| &build.backfills) {
+                let place = *places.entry(std::ptr::from_ref(backfill.progress())).or_insert_with(|| {
+                    positions.distinct.push(Cow::Borrowed(backfill.progress()));
+                    positions.distinct.len() - 1
+                });
+                positions.by_flow.insert((*id, *flow), place);
+            }
             positions.made_by.extend(view.build.as_ref().map(|_| (*id, view.made_by)));
         }
         let mut failing = self.state.with_runs_in(ERRORS);
@@ -57,7 +65,7 @@ impl Dataflow {
             let store = &store;
             persevere(move || store.manifest(commit.members[owner].manifest))
         });
-        let mut positions = Positions::default();
+        let (mut made_by, mut places, mut distinct) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
             let had = commit.ownership.partitions_of(owner).collect();
             let theirs: Positions =
@@ -68,27 +76,32 @@ impl Dataflow {
             let mut manifest = Arc::unwrap_or_clone(manifest).without(&misfits.map(|(id, _)| *id).collect());
             manifest.traces.retain(|id, _| ![RelationId::CLOCK, RelationId::UNIT].contains(&id.relation));
             self.state.adopt(&manifest, kept, &had);
-            positions.made_by.extend(theirs.made_by);
-            for (flow, progress) in theirs.by_flow {
-                positions
-                    .by_flow
-                    .entry(flow)
-                    .or_default()
-                    .extend(progress.into_iter().filter(|(partition, _)| kept.contains(partition)));
+            made_by.extend(theirs.made_by);
+            for (flow, place) in theirs.by_flow {
+                places.entry(flow).or_default().push(distinct.len() + place);
+            }
+            for mut progress in theirs.distinct.into_iter().map(Cow::into_owned) {
+                progress.retain(|partition, _| kept.contains(partition));
+                distinct.push(progress);
             }
         }
 
+        // Flows that shared their positions at each of the last owners go on sharing them.
+        let mut united = BTreeMap::new();
+        let unite =
+            |places: &Vec<usize>| ScanPositions::new(places.iter().flat_map(|&it| distinct[it].clone()).collect());
         for (id, view) in &mut self.views {
-            view.made_by = positions.made_by.remove(id).unwrap_or(view.made_by);
+            view.made_by = made_by.remove(id).unwrap_or(view.made_by);
             if view.made_by != view.graph.fingerprint {
                 continue;
             }
             if let Some(overrun) = commit.trailing.cause(*id) {
-                view.trail(overrun, commit.epoch, &[]);
+                view.trail(overrun, &self.state, commit.epoch, &ScanPositions::default());
             }
             let Some(build) = &mut view.build else { continue };
             for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
-                let progress = positions.by_flow.remove(&(*id, index)).unwrap_or_default();
+                let places = places.remove(&(*id, index)).unwrap_or_default();
+                let progress = united.entry(places).or_insert_with_key(unite).clone();
                 assert!(progress.keys().eq(&self.partitions), "a partition was committed without its scan position");
                 build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
             }

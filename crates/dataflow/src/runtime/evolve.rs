@@ -10,6 +10,7 @@ use seamline_core::{Barrier, Epoch, Overrun, RelationId, Result, SqlState};
 use seamline_store::ArrangementId;
 
 use super::Dataflow;
+use crate::backfill::ScanPositions;
 use crate::graph::rows_of;
 
 impl Dataflow {
@@ -57,9 +58,10 @@ impl Dataflow {
             return;
         }
         let previous = Epoch(barrier.epoch.0 - 1);
+        let covering = ScanPositions::covering(previous, &self.partitions);
         for view in self.views.values_mut().filter(|view| view.is_in_epoch()) {
             if inputs.iter().any(|&input| view.reads(input)) {
-                view.trail(Overrun::BulkChange, previous, &self.partitions);
+                view.trail(Overrun::BulkChange, &self.state, previous, &covering);
             }
         }
         // Their other inputs need backlogs too, before this epoch changes any.

@@ -11,6 +11,7 @@ mod checkpoint;
 mod definitions;
 mod evolve;
 mod maintenance;
+mod pacing;
 mod round;
 mod scheduler;
 mod shared_lookups;
@@ -21,7 +22,7 @@ mod view;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray};
 use futures::FutureExt;
@@ -36,16 +37,19 @@ use seamline_core::{
 use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
 
+use crate::backfill::ScanPositions;
 use crate::exchange::{Exchange, ShipmentStatus};
 use crate::graph::{Graphs, errors_of, rows_of};
-use crate::host::budget::Budget;
+use crate::host::budget::{Budget, Workload};
+use crate::host::quota::{Demand, Quota};
 use crate::read::with_all_upstream;
 use crate::runtime::maintenance::Traffic;
-use crate::runtime::round::{Carried, Delta, Rounds};
+use crate::runtime::pacing::{Pacing, Timed};
+use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::shipment::Shipper;
 use crate::runtime::view::View;
-use crate::write::{ByTable, Searches, Writer, Written};
+use crate::write::{ByTable, Rest, Searches, Writer, Written};
 use crate::{Caller, Host, Peers, Witness};
 
 /// A worker's place in a generation.
@@ -82,6 +86,8 @@ pub struct Dataflow {
     graphs: Graphs,
     state: State,
     searches: Searches,
+    rest: Rest,
+    pacing: Pacing,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
     scheduler: Scheduler,
@@ -113,6 +119,8 @@ impl Dataflow {
             graphs: Graphs::default(),
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
             searches: Searches::default(),
+            rest: Rest::default(),
+            pacing: Pacing::new(&host, workers.len()),
             views: BTreeMap::new(),
             failed: None,
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
@@ -131,6 +139,7 @@ impl Dataflow {
             None => dataflow.seed(RelationId::UNIT, Vec::new()),
         }
         dataflow.host.spending.retain(|view| dataflow.views.contains_key(&view));
+        dataflow.pacing.follow(&dataflow.catalog);
         Ok(dataflow)
     }
 
@@ -142,15 +151,20 @@ impl Dataflow {
         self.check_fingerprints()?;
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
         self.detach_readers(barrier);
+        if !barrier.definitions.is_empty() {
+            self.pacing.follow(&self.catalog);
+        }
 
-        let (changes, outcomes) = self.apply_writes(barrier, writes).await?;
+        let Written { changes, outcomes, demands, puts_took, .. } = self.apply_writes(barrier, writes).await?;
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
         let row_counts = BTreeMap::from_iter(user_changes.map(|(&table, changed)| (table, changed.rows())));
         let row_count = row_counts.values().sum();
 
         let writes_took = began.elapsed();
-        self.run_flows(barrier, changes, row_count).await?;
+        let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands).await?;
         let flows_took = began.elapsed() - writes_took;
+        let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
+        self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
         self.advance_shipments(barrier).await?;
         if barrier.commit {
@@ -233,31 +247,45 @@ impl Dataflow {
         self.catalog.iter().filter_map(size).collect()
     }
 
+    /// What this worker may let into the next intake, for each table.
+    pub fn quotas(&self) -> BTreeMap<RelationId, Quota> {
+        self.pacing.quotas()
+    }
+
     /// What it takes to check the backfills' invariant at this moment.
     pub fn witness(&self) -> Witness {
         Witness::of(self.views.values(), &self.state, &self.exchange, !self.shipper.is_idle())
     }
 
     /// The changes that all workers' writes make to this one's partitions, and the outcomes of its own `writes`.
-    async fn apply_writes(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<(ByTable, Vec<Result<u64>>)> {
+    async fn apply_writes(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<Written> {
         let write_count = writes.len();
         writes.extend(self.tick(barrier));
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
         let writer = Writer { host, exchange, catalog: &self.catalog, state, barrier };
-        let Written { changes, mut outcomes, restarted } = writer.apply(writes, &mut self.searches).await?;
-        outcomes.truncate(write_count);
-        for table in restarted {
+        let mut written = writer.apply(writes, &mut self.searches, &mut self.rest).await?;
+        written.outcomes.truncate(write_count);
+        for &table in &written.restarted {
             self.remove(table);
             self.create_arrangements(table);
         }
-        Ok((changes, outcomes))
+        Ok(written)
     }
 
     /// Takes the changes through the views that are in this epoch, with the last steps of those that join it. Then
-    /// appends it all, but for the part of any view that was stopped, which trails from here.
-    async fn run_flows(&mut self, barrier: &Barrier, changes: ByTable, row_count: u64) -> Result<()> {
+    /// appends it all, but for the part of any view that was stopped, which trails from here. Returns those views, and the
+    /// processor time of each that had work.
+    async fn run_flows(
+        &mut self,
+        barrier: &Barrier,
+        changes: ByTable,
+        row_count: u64,
+        demands: &[Demand],
+    ) -> Result<(Stopped, BTreeMap<RelationId, Duration>)> {
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let budget = &Arc::new(Budget::new(host, row_count, barrier.allowance.is_enforced));
+        let views = self.views.values().filter(|view| view.is_in_epoch()).count();
+        let workload = Workload { changes: row_count, views, bulk_readers: self.pacing.bulk_readers(demands) };
+        let budget = &Arc::new(Budget::new(host, workload, barrier.allowance.is_enforced));
         let outputs =
             self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {
                 let output = view.take_last_step(host, state, &exchange.ownership, budget);
@@ -283,11 +311,15 @@ impl Dataflow {
         let (views, failed) = (&self.views, &mut self.failed);
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
         let (appends, stopped) = rounds.run(delta, carried).await?;
+        let view_times = budget.view_times();
+        let whole = view_times.iter().filter(|(view, _)| !stopped.contains_key(view));
+        whole.for_each(|(&view, &time)| host.spending.set_usual(view, time));
 
         let previous = Epoch(barrier.epoch.0 - 1);
+        let covering = ScanPositions::covering(previous, if stopped.is_empty() { &[] } else { &self.partitions });
         for (id, view) in self.views.iter_mut().filter(|(_, view)| view.is_in_epoch()) {
             match stopped.get(id) {
-                Some(&overrun) => view.trail(overrun, previous, &self.partitions),
+                Some(&overrun) => view.trail(overrun, &self.state, previous, &covering),
                 None => view.build = None,
             }
         }
@@ -296,7 +328,7 @@ impl Dataflow {
         }
         appends.into_iter().for_each(|(id, block)| self.state.append(id, barrier.epoch, block));
         spilled.into_iter().for_each(|(id, runs)| self.state.ingest(id, barrier.epoch, runs));
-        Ok(())
+        Ok((stopped, view_times))
     }
 
     /// Agrees with the other workers on whether to ingest a shipment in this epoch, and whether to begin one.

@@ -224,7 +224,7 @@ impl Rounds<'_> {
         // A view that is joining has yet to append the output of its last steps.
         let is_ready = self.views[&flow.view()].build.is_none();
         let winners = flow.operator.winners().filter(|_| is_ready).map(|id| self.state.trace(id));
-        let (mut host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
+        let (mut host, flow, ownership) = (self.host.timing_scans(), flow.clone(), self.exchange.ownership.clone());
         host.broadcasts.rescans = matches!(flow.operator, Operator::Pipeline(_)).then(|| rescans.for_flow().into());
         let budget = self.budget.clone();
         run_on(&self.host.foreground, async move {

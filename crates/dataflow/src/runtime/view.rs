@@ -20,7 +20,7 @@ use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, 
 use seamline_store::{ArrangementId, State};
 
 use crate::backfill::step::Step;
-use crate::backfill::{Backfill, Lags, RateLimiter};
+use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
 use crate::exchange::Piece;
 use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budget, Budgeted};
@@ -132,10 +132,12 @@ impl View {
         self.build.as_ref()?.overrun
     }
 
-    /// Takes it out of the epochs. If it had joined them, it is whole as of `epoch`.
-    pub fn trail(&mut self, overrun: Overrun, epoch: Epoch, partitions: &[Partition]) {
-        let (stage, flows) = (self.stages() - 1, 0..self.graph.flows.len());
-        let backfills = || flows.map(|flow| (flow, Backfill::covering(epoch, partitions))).collect();
+    /// Takes it out of the epochs. If it had joined them, it is whole as of `epoch`, which the `covering` positions say. Any
+    /// number of views can share those, so that neither the epoch nor its commit takes time for each of their partitions.
+    pub fn trail(&mut self, overrun: Overrun, state: &State, epoch: Epoch, covering: &ScanPositions) {
+        let (stage, flows) = (self.stages() - 1, self.graph.flows.iter().enumerate());
+        let backfill = |flow: &Flow| Backfill::resume(&state.trace(flow.inputs[0]), covering.clone());
+        let backfills = || flows.map(|(index, flow)| (index, backfill(flow))).collect();
         let build = self.build.get_or_insert_with(|| Build { stage, backfills: backfills(), ..Build::default() });
         (build.overrun, build.stopped_in, build.is_joining) = (Some(overrun), epoch.next(), false);
     }

@@ -4,7 +4,6 @@
 //! takes effect only if no vote is an error. If it can change keys, a second vote says whether they are still unique.
 
 use arrow::array::{RecordBatch, UInt32Array};
-use futures::FutureExt;
 use seamline_core::cancel::Cancel;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
@@ -15,6 +14,7 @@ use seamline_store::{ArrangementId, Found, Key, Sorted, Trace, persevere};
 
 use super::outbox::BYTES_PER_ROW;
 use super::put::one_for_each_key;
+use super::rest::{MAX_EDIT_WORK, Turn};
 use super::too_many_rows;
 use crate::exchange::{Exchange, Piece};
 use crate::host::pages;
@@ -22,9 +22,6 @@ use crate::scalar::{Scalar, truth};
 use crate::selection::Selector;
 use crate::{Host, Tuning};
 
-/// The most work, in the units of a cancellation's checkpoints, that an edit's expressions do on one worker: about two
-/// seconds. An edit runs within an epoch, where no client can cancel it and every commit waits for it.
-pub(super) const MAX_EDIT_WORK: usize = 1 << 29;
 const NEW_ROWS_AT_ONCE: usize = 4096;
 
 pub(super) struct Editor<'a> {
@@ -34,8 +31,9 @@ pub(super) struct Editor<'a> {
     pub id: ArrangementId,
     /// This worker's rows, after all earlier writes.
     pub latest: Trace,
-    /// What finds the rows of an `UPDATE` or a `DELETE`.
-    pub selector: Selector,
+    /// What finds the rows of an `UPDATE` or a `DELETE`. No row is found by two.
+    pub selectors: Vec<Selector>,
+    pub turn: Turn,
     /// The size of the changes that earlier edits have made here in this epoch.
     pub earlier_bytes: usize,
 }
@@ -54,8 +52,15 @@ impl Editor<'_> {
     pub async fn apply(&self, action: &Action) -> Result<Result<(u64, Sorted)>> {
         let layout = self.latest.layout();
         let sorted = |rows: &Changes| Sorted::new(layout, rows, self.partition_count());
+        let postponed = || SqlState::POSTPONED.error("the statement waits for an epoch with time for it");
         let too_costly = || SqlState::LIMIT_EXCEEDED.error("the statement's expressions take too long; split it");
-        let propose = || Cancel::after(MAX_EDIT_WORK, too_costly).run(self.propose(action)).map(Result::flatten);
+        let propose = || async {
+            match self.turn {
+                Turn::Whole => Cancel::after(MAX_EDIT_WORK, too_costly).run(self.propose(action)).await?,
+                Turn::Brief(work) => Cancel::after(work, postponed).run(self.propose(action)).await?,
+                Turn::Postponed => Err(postponed()),
+            }
+        };
         let (vote, proposal) = match persevere(propose).await {
             Ok(proposal) => (Ok(proposal.row_count), proposal),
             Err(error) => (Err(error), Proposal::default()),
@@ -106,12 +111,15 @@ impl Editor<'_> {
 
     /// The selected rows, if there is room for this many `copies` of them.
     async fn select(&self, copies: usize) -> Result<Vec<Changes>> {
-        let (mut rows, mut next) = (Vec::new(), Some(Key::default()));
-        while let Some(from) = next {
-            let page = self.selector.page(self.host, &self.latest, from, pages::MOST_BYTES, None).await?;
-            rows.extend(page.rows);
-            self.make_room(copies * rows.iter().map(Changes::bytes).sum::<usize>())?;
-            next = page.next;
+        let mut rows = Vec::new();
+        for selector in self.selectors.iter().filter(|it| it.keys.as_ref().is_none_or(|keys| keys.rows() > 0)) {
+            let mut next = Some(Key::default());
+            while let Some(from) = next {
+                let page = selector.page(self.host, &self.latest, from, pages::MOST_BYTES, None).await?;
+                rows.extend(page.rows);
+                self.make_room(copies * rows.iter().map(Changes::bytes).sum::<usize>())?;
+                next = page.next;
+            }
         }
         Ok(rows)
     }

@@ -13,26 +13,32 @@ mod generated;
 mod outbox;
 mod put;
 mod replay;
+mod rest;
 mod search;
 mod spill;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
-use seamline_core::expr::Expr;
 use seamline_core::write::{Action, Edit, Put, Replay, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
 use seamline_store::{Sorted, State, Trace, persevere};
+use tokio::time::Instant;
 
 use self::edit::Editor;
 use self::outbox::{Outbox, Pass};
+pub(crate) use self::rest::Rest;
+use self::rest::Turn;
+use self::search::Found;
 pub(crate) use self::search::Searches;
 pub(crate) use self::spill::ByTable;
 use self::spill::{Changed, Spill};
 use crate::exchange::Exchange;
 use crate::graph::rows_of;
+use crate::host::quota::Demand;
 use crate::host::run_on;
 use crate::selection::Selector;
 use crate::{Frame, Host, shard};
@@ -58,11 +64,15 @@ pub(crate) struct Written {
     pub outcomes: Vec<Result<u64>>,
     /// The tables whose copy begins anew. Nothing reads their old rows, so those are dropped instead of undone.
     pub restarted: Vec<RelationId>,
+    /// Those of all workers' puts, and one for each edit.
+    pub demands: Vec<Demand>,
+    /// The time until all puts had become changes.
+    pub puts_took: Duration,
 }
 
 /// One worker's writes, on their way out.
 struct Dispatched<'a> {
-    /// With its edits and truncations.
+    /// With its edits, truncations and demands.
     frames: Vec<Frame>,
     outbox: Outbox<'a>,
     /// The puts with generated keys, each with its place in `outcomes`.
@@ -81,12 +91,14 @@ struct Resolved {
 }
 
 impl<'a> Writer<'a> {
-    pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches) -> Result<Written> {
+    pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches, rest: &mut Rest) -> Result<Written> {
+        let began = Instant::now();
         let Dispatched { mut frames, mut outbox, deferred, mut outcomes, edit_places } = self.dispatch(writes);
         self.propose(&deferred, &mut frames).await?;
         let waiting = self.offer(&mut outbox, &mut frames).await?;
         let mut frames = self.exchange.peers.exchange(frames).await?;
         let (mut truncated, mut proposed, mut edits) = (Vec::new(), Vec::new(), Vec::new());
+        let mut demands = Vec::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.demands)));
         for (sender, frame) in frames.iter_mut().enumerate() {
             truncated.append(&mut frame.truncated);
             proposed.append(&mut frame.proposed);
@@ -114,19 +126,26 @@ impl<'a> Writer<'a> {
         self.forget_offsets_of_dropped(&mut changes).await?;
         changes.iter().filter(|(_, it)| !it.spilled.is_empty()).for_each(|(&table, _)| searches.forget_table(table));
 
-        let mut edited_bytes = 0;
+        let (edits_began, count, mut edited_bytes, mut is_overdue) = (Instant::now(), edits.len(), 0, false);
         for (sender, index, edit) in edits {
-            let changes = changes.entry(edit.table).or_default();
-            let outcome = match self.selector(&edit, changes, searches).await? {
-                Ok(selector) => self.edit(&edit, selector, changes, &mut edited_bytes).await?,
+            let (changes, turn) = (changes.entry(edit.table).or_default(), rest.turn(count, is_overdue));
+            let outcome = match self.selectors(&edit, turn, changes, searches).await? {
+                Ok(selectors) => self.edit(&edit, turn, selectors, changes, &mut edited_bytes).await?,
                 Err(error) => Err(error),
             };
+            if let Action::Delete(selection) | Action::Update(selection, _) = &edit.action {
+                searches.conclude(edit.table, &selection.filter, &outcome, self.barrier.at);
+            }
+            demands.extend(outcome.iter().map(|&rows| Demand { table: edit.table, rows, largest: rows }));
             if sender == self.exchange.me {
                 outcomes[edit_places[index]] = outcome;
             }
+            is_overdue = edits_began.elapsed() > self.host.tuning.patience;
         }
+        rest.end_epoch(self.barrier.commit, is_overdue);
         searches.follow(self.host, self.barrier, &changes);
-        Ok(Written { changes, outcomes, restarted })
+        demands.retain(|demand| self.catalog.get(demand.table).is_some());
+        Ok(Written { changes, outcomes, restarted, demands, puts_took: edits_began - began })
     }
 
     /// Applies all workers' puts, given the `first` frame of each. One that has more sends the rest, a pass in each round,
@@ -291,35 +310,42 @@ impl<'a> Writer<'a> {
     }
 
     /// What finds an edit's rows here without a long scan, once all workers have one. The inner result is the statement's.
-    async fn selector(&self, edit: &Edit, changes: &Changed, searches: &mut Searches) -> Result<Result<Selector>> {
+    async fn selectors(
+        &self,
+        edit: &Edit,
+        turn: Turn,
+        changes: &Changed,
+        searches: &mut Searches,
+    ) -> Result<Result<Vec<Selector>>> {
         let (table, before) = (edit.table, self.state.trace(rows_of(edit.table)).plus(&changes.spilled));
         let (layout, partition_count) = (before.layout().clone(), self.exchange.ownership.partition_count());
         if let Action::DeleteAmong { keys, selection } = &edit.action {
             let selector = Selector::new(selection, &layout, partition_count);
-            return Ok(Ok(selector.among(Some(Changes::of(keys, 1)), &layout, partition_count)));
+            return Ok(Ok(vec![selector.among(Some(Changes::of(keys, 1)), &layout, partition_count)]));
         }
         let (Action::Delete(selection) | Action::Update(selection, _)) = &edit.action else {
-            return Ok(Ok(Selector::default()));
+            return Ok(Ok(Vec::new()));
         };
         let (selector, filter) = (Selector::new(selection, &layout, partition_count), &selection.filter);
         if selector.keys.is_some() {
-            return Ok(Ok(selector));
+            return Ok(Ok(vec![selector]));
         }
-        // A search would have a row pass the filter twice.
-        let is_volatile = |code| self.host.compiler.compile(code).is_ok_and(|function| function.is_volatile());
-        let is_large = before.stored_rows() > self.host.tuning.search_rows
-            && !matches!(filter, Some(Expr::Call { code, .. }) if is_volatile(code));
-        let is_ready =
+        let is_large = before.stored_rows() > self.host.tuning.search_rows;
+        let is_found =
             if is_large { searches.is_finished(self.host, (table, before), filter, self.barrier.at) } else { Ok(true) };
-        Ok(match self.exchange.vote(is_ready.map(|is_ready| u64::from(!is_ready)), Vec::new()).await?.0 {
-            Ok(0) => {
-                let keys = is_large.then(|| searches.keys(self.host, table, filter, &changes.held));
-                Ok(selector.among(keys.flatten(), &layout, partition_count))
-            }
-            Ok(_) => {
-                searches.renew(table, filter, self.barrier.at);
-                Err(SqlState::POSTPONED.error("the statement's rows are being searched for"))
-            }
+        let must_wait = is_found.map(|is_found| u64::from(!is_found || turn == Turn::Postponed));
+        Ok(match self.exchange.vote(must_wait, Vec::new()).await?.0 {
+            Ok(0) => match is_large
+                .then(|| searches.found(self.host, table, filter, &changes.held, partition_count))
+                .flatten()
+            {
+                Some(Found { passed, untested }) => Ok(vec![
+                    Selector::default().among(Some(passed), &layout, partition_count),
+                    selector.among(Some(untested), &layout, partition_count),
+                ]),
+                None => Ok(vec![selector]),
+            },
+            Ok(_) => Err(SqlState::POSTPONED.error("the statement's rows are being searched for")),
             Err(error) => {
                 searches.forget(table, filter);
                 Err(error)
@@ -331,12 +357,14 @@ impl<'a> Writer<'a> {
     async fn edit(
         &self,
         edit: &Edit,
-        selector: Selector,
+        turn: Turn,
+        selectors: Vec<Selector>,
         changes: &mut Changed,
         edited_bytes: &mut usize,
     ) -> Result<Result<u64>> {
         let editor = Editor {
-            selector,
+            turn,
+            selectors,
             earlier_bytes: *edited_bytes,
             host: self.host,
             exchange: self.exchange,
@@ -370,6 +398,7 @@ impl<'a> Writer<'a> {
         let first_key = i128::from(self.barrier.epoch.0) << 64 | (self.exchange.me as i128) << 40;
         let mut outbox = Outbox::new(self.catalog, self.state, first_key, self.host.tuning.put_bytes);
         let (mut deferred, is_gone) = (Vec::new(), |table| self.catalog.get(table).is_none());
+        let mut demands = BTreeMap::new();
         for write in writes {
             let table = write.table();
             if let Err(conflict) = write.binding().check(self.catalog) {
@@ -378,6 +407,11 @@ impl<'a> Writer<'a> {
             } else if ![RelationId::OFFSETS, RelationId::CLOCK].contains(&table) && is_gone(table) {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
+            }
+            if let Write::Put(put) | Write::Replay(Replay { put, .. }) = &write {
+                let rows = put.rows.num_rows() as u64;
+                let demand = demands.entry(table).or_insert(Demand { table, rows: 0, largest: 0 });
+                (demand.rows, demand.largest) = (demand.rows + rows, demand.largest.max(rows));
             }
             match write {
                 Write::Put(put) if table == RelationId::OFFSETS && offsets::tables(put.rows.columns()).any(is_gone) => {
@@ -406,6 +440,7 @@ impl<'a> Writer<'a> {
                 }
             }
         }
+        frames.iter_mut().for_each(|frame| frame.demands.extend(demands.values()));
         Dispatched { frames, outbox, deferred, outcomes, edit_places }
     }
 

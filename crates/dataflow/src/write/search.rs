@@ -8,6 +8,9 @@
 //!
 //! Within an epoch the filter runs under a budget. Rows that it has no time for are kept untested, as the invariant
 //! allows, and are left to the statement, which has a budget of its own and on whose outcome the workers vote.
+//!
+//! A *volatile* filter, such as one that calls `random()`, must decide each row once. So the statement takes the scan's word for
+//! the rows that haven't changed since, and tests only the others. Such a search serves one statement.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -21,7 +24,7 @@ use seamline_core::expr::Expr;
 use seamline_core::{Barrier, Changes, RelationId, Result, SqlState};
 use seamline_store::{Cut, Key, Layout, Sorted, Trace, persevere};
 
-use super::edit::MAX_EDIT_WORK;
+use super::rest::MAX_EDIT_WORK;
 use super::spill::ByTable;
 use super::too_many_rows;
 use crate::Host;
@@ -34,6 +37,10 @@ const KEPT_FOR: Duration = Duration::from_secs(3);
 const KEPT_COMMITS: u32 = 4;
 /// The most work that all searches together do to follow one epoch, and that one does for its statement: about half a second.
 const MAX_EPOCH_WORK: usize = MAX_EDIT_WORK / 4;
+
+/// The weights of a sieve's keys. The scan finds a key once at most, so its sum is positive only if it has never been left untested.
+const PASSED: i64 = 1;
+const UNTESTED: i64 = -2;
 
 /// One worker's searches.
 #[derive(Default)]
@@ -52,7 +59,16 @@ struct Search {
 struct Sieve {
     layout: Arc<Layout>,
     filter: Option<Expr>,
+    is_volatile: bool,
+    /// With the weights [`PASSED`] and [`UNTESTED`].
     keys: Arc<Mutex<Vec<Changes>>>,
+}
+
+/// The keys of the rows that an edit is to look at. None is in both.
+pub(super) struct Found {
+    /// Those that its filter is known to pass.
+    pub passed: Changes,
+    pub untested: Changes,
 }
 
 impl Searches {
@@ -65,7 +81,9 @@ impl Searches {
         now: SystemTime,
     ) -> Result<bool> {
         let Some(search) = self.0.iter().find(|search| search.is_for(table, filter)) else {
-            let sieve = Sieve { layout: before.layout().clone(), filter: filter.clone(), keys: Arc::default() };
+            let is_volatile = matches!(filter, Some(Expr::Call { code, .. }) if host.compiler.compile(code).is_ok_and(|it| it.is_volatile()));
+            let sieve =
+                Sieve { layout: before.layout().clone(), filter: filter.clone(), is_volatile, keys: Arc::default() };
             let scan = run_on(&host.background, sieve.clone().scan(host.in_background(), before)).boxed().shared();
             self.0.push(Search { table, sieve, scan, awaited_at: now, commits_since: 0 });
             return Ok(false);
@@ -73,10 +91,14 @@ impl Searches {
         Ok(search.scan.clone().now_or_never().transpose()?.is_some())
     }
 
-    /// Keeps a search for a statement that will be sent again.
-    pub fn renew(&mut self, table: RelationId, filter: &Option<Expr>, now: SystemTime) {
-        for search in self.0.iter_mut().filter(|search| search.is_for(table, filter)) {
-            (search.awaited_at, search.commits_since) = (now, 0);
+    /// Takes a statement's `outcome`. Its search is kept for it if it will be sent again, and else for others if it can serve them.
+    pub fn conclude(&mut self, table: RelationId, filter: &Option<Expr>, outcome: &Result<u64>, now: SystemTime) {
+        if outcome.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) {
+            for search in self.0.iter_mut().filter(|search| search.is_for(table, filter)) {
+                (search.awaited_at, search.commits_since) = (now, 0);
+            }
+        } else {
+            self.0.retain(|search| !(search.is_for(table, filter) && search.sieve.is_volatile));
         }
     }
 
@@ -90,11 +112,24 @@ impl Searches {
     }
 
     /// What a finished search has, and the keys that this epoch's `changes` add to that.
-    pub fn keys(&self, host: &Host, table: RelationId, filter: &Option<Expr>, changes: &[Sorted]) -> Option<Changes> {
+    pub(super) fn found(
+        &self,
+        host: &Host,
+        table: RelationId,
+        filter: &Option<Expr>,
+        changes: &[Sorted],
+        partition_count: usize,
+    ) -> Option<Found> {
         let sieve = &self.0.iter().find(|search| search.is_for(table, filter))?.sieve;
-        let mut keys = vec![sieve.layout.of_key().nothing()];
+        let layout = sieve.layout.of_key();
+        let mut keys = vec![layout.nothing()];
         keys.extend(sieve.keys_within(host, changes, MAX_EPOCH_WORK));
-        Some(Changes::concat(keys.iter().chain(sieve.keys.lock().iter())))
+        let keys = Changes::concat(keys.iter().chain(sieve.keys.lock().iter()));
+        if !sieve.is_volatile {
+            return Some(Found { passed: layout.nothing(), untested: keys.negated() });
+        }
+        let sums = Sorted::new(&layout, &keys, partition_count);
+        Some(Found { passed: inserted(sums.changes()), untested: inserted(&sums.changes().negated()) })
     }
 
     /// Takes the searches through an epoch's changes.
@@ -145,26 +180,36 @@ impl Sieve {
         self.keys.lock().extend((!keys.is_empty()).then_some(keys));
     }
 
-    /// The keys of the new rows that may pass. Once the filter has done this much `work`, that is all the rest.
+    /// The keys of the new rows that may pass. Once the filter has done this much `work`, that is all the rest; and a
+    /// volatile filter sees none.
     fn keys_within(&self, host: &Host, changes: &[Sorted], work: usize) -> Vec<Changes> {
         let (budget, mut keys) =
             (Cancel::after(work, || SqlState::POSTPONED.error("the filter is costly")), Vec::new());
-        let _ = budget.call(|| changes.iter().for_each(|part| keys.push(self.keys_of(host, part.changes()))));
+        if !self.is_volatile {
+            let _ = budget.call(|| changes.iter().for_each(|part| keys.push(self.keys_of(host, part.changes()))));
+        }
         let untested = &changes[keys.len()..];
-        keys.extend(untested.iter().map(|part| inserted(part.changes()).project(&self.layout.key_columns())));
+        keys.extend(untested.iter().map(|part| self.untested(&inserted(part.changes()))));
         keys
     }
 
     /// A row on which the filter fails is kept too: the statement must fail if that row is still there when it runs.
     fn keys_of(&self, host: &Host, rows: &Changes) -> Changes {
         let rows = inserted(rows);
-        let keys = rows.project(&self.layout.key_columns());
+        let mut keys = self.untested(&rows);
         let Some(filter) = self.filter.as_ref().map(Scalar::from) else { return keys };
         let mut has_failed = false;
         let values = filter.test_each(&*host.compiler, &rows, &mut |_, _| has_failed = true);
         let passes = truth(&values);
+        if self.is_volatile {
+            keys.weights = passes.values().iter().map(|passes| if passes { PASSED } else { UNTESTED }).collect();
+        }
         let may_pass = |row| passes.value(row) || values.is_null(row);
         keys.filter(&if has_failed { (0..rows.len()).map(may_pass).collect() } else { passes })
+    }
+
+    fn untested(&self, rows: &Changes) -> Changes {
+        Changes { weights: vec![UNTESTED; rows.len()].into(), ..rows.project(&self.layout.key_columns()) }
     }
 
     fn bytes(&self) -> usize {

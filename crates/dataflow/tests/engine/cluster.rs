@@ -325,6 +325,7 @@ impl Cluster {
             memory_bytes: 1 << 30,
             broadcasts: Default::default(),
             spending: Default::default(),
+            table_costs: Default::default(),
             pages: Default::default(),
             processor_time: || seamline_model::PROCESSOR_TIME.get(),
             tuning: self.tuning,

@@ -1,8 +1,8 @@
 //! The writes that wait for a worker's next epoch, and then for the barrier that commits them.
 //!
 //! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits. So bounding the inbox
-//! bounds the epoch, and gives clients backpressure. Much of an epoch's cost is fixed, so it asks for no intake before it
-//! is full, and it grows for as long as it is full: larger epochs are how a cluster that is behind catches up.
+//! bounds the epoch, and gives clients backpressure. Its [turnstile](super::turnstile) bounds the time, and its capacity the memory.
+//! Much of an epoch's cost is fixed, so it asks for no intake before a write has to wait for either.
 //!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
@@ -11,33 +11,28 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::{Duration, SystemTime};
 
+use arrow::array::RecordBatch;
 use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
 use seamline_core::inlet::{Batch, Offset};
 use seamline_core::write::{Action, Edit, Put, Replay, RowSizes, Write};
-use seamline_core::{Barrier, Epoch, EpochReport, Result, SqlState, batches};
-use seamline_dataflow::offsets;
+use seamline_core::{Barrier, Epoch, EpochReport, RelationId, Result, SqlState, batches};
+use seamline_dataflow::{Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio_util::sync::CancellationToken;
 
 use super::producers::Key;
 use super::recovering;
 use super::reporter::Reporter;
+use super::turnstile::{Ticket, Turnstile};
 
-/// The most bytes of writes in one worker's epoch while the cluster keeps up, for each of its threads and for two at
-/// least, unless one write alone is larger. So an epoch takes about as long on a worker of any size.
-const BASE_BYTES_PER_THREAD: u64 = 8 << 20;
-/// The capacity doubles in this time while intakes find it full, and halves as fast while they find it half empty. That is
-/// slow, as an epoch twice as long also makes every statement wait twice as long, which a short burst isn't worth.
-const DOUBLING_TIME: Duration = Duration::from_secs(20);
-/// The most that it grows to, as a multiple. A 32nd of the worker's memory bounds it too.
-const MAX_GROWTH: u64 = 4;
-/// The same while a view is backfilling or trails. A pause, a cancellation or a drop of it waits for the running epoch.
-const MAX_GROWTH_BESIDE_BACKFILL: usize = 2;
-
+/// The most bytes of writes in one worker's epoch, for each of its threads and for two at least, unless one write alone is
+/// larger. A 64th of the worker's memory bounds them too.
+const MAX_BYTES_PER_THREAD: u64 = 32 << 20;
 /// What a write counts for besides its rows.
 const BYTES_PER_WRITE: usize = 1024;
 
@@ -48,16 +43,33 @@ pub(super) type Receipt = (Result<u64>, Epoch);
 type Writer = (oneshot::Sender<Receipt>, usize);
 
 /// A share of the next epoch.
-pub(super) type Room = OwnedSemaphorePermit;
+pub(super) struct Room {
+    _bytes: OwnedSemaphorePermit,
+    rows: Ticket,
+}
+
+/// A write's call for an early intake, for as long as it waits for one.
+struct Call<'a>(&'a AtomicUsize);
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
 
 pub(super) struct Inbox {
     /// As of the last epoch.
     pub(super) row_sizes: RowSizes,
     leader: Reporter,
     room: Arc<Semaphore>,
-    /// The capacity in bytes while the cluster keeps up, and the most that it grows to.
+    /// In bytes.
     pub(super) capacity: usize,
-    max_capacity: usize,
+    turnstile: Turnstile,
+    /// How many [`Call`]s there are.
+    calls: AtomicUsize,
+    /// The sources here that hold commits back. They can't wait for one, so no table counts as overwhelmed meanwhile.
+    pub(super) open_transactions: AtomicUsize,
+    closed: CancellationToken,
     /// See [`Barrier::congested`].
     congested: watch::Sender<bool>,
     /// None once it is closed.
@@ -70,11 +82,8 @@ struct State {
     taken: Epoch,
     commits: u64,
     next: Admitted,
-    /// The bytes by which the capacity has grown, as of the intake at this time.
-    grown: usize,
-    resized_at: Option<SystemTime>,
-    /// Whether a view was backfilling or trailing at the end of the last epoch.
-    has_backfill: bool,
+    /// That of an oversize write in the epoch being run. Only its end shows whether the table can take another.
+    oversize: Option<Ticket>,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
     running: Vec<Writer>,
     run: Vec<(oneshot::Sender<Receipt>, Result<u64>)>,
@@ -92,14 +101,17 @@ struct Admitted {
 
 impl Inbox {
     pub(super) fn new(start: Epoch, memory_bytes: u64, threads: usize, leader: Reporter) -> Self {
-        let base_bytes = BASE_BYTES_PER_THREAD * threads.max(2) as u64;
-        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, base_bytes) as usize;
+        let max_bytes = (MAX_BYTES_PER_THREAD * threads.max(2) as u64).min(u32::MAX.into());
+        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, max_bytes) as usize;
         Self {
             row_sizes: RowSizes::default(),
             leader,
             room: Arc::new(Semaphore::new(capacity)),
             capacity,
-            max_capacity: capacity.max((memory_bytes / 32).min(MAX_GROWTH * base_bytes) as usize),
+            turnstile: Turnstile::default(),
+            calls: AtomicUsize::new(0),
+            open_transactions: AtomicUsize::new(0),
+            closed: CancellationToken::new(),
             congested: watch::Sender::new(false),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }
@@ -110,26 +122,35 @@ impl Inbox {
         let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
     }
 
-    pub(super) async fn room_for(&self, writes: &[Write]) -> Result<Room> {
-        let bytes: usize = writes.iter().map(|write| self.bytes_of(write)).sum();
-        let bytes = (bytes + BYTES_PER_WRITE).min(self.capacity) as u32;
-        let mut room = pin!(self.room.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
-        if let Poll::Ready(room) = poll!(&mut room) {
-            return room;
+    pub(super) fn set_quotas(&self, mut quotas: BTreeMap<RelationId, Quota>) {
+        if self.open_transactions.load(Relaxed) > 0 {
+            quotas.values_mut().for_each(|quota| quota.is_overwhelmed = false);
         }
-        self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
-        room.await
+        self.turnstile.set(quotas);
     }
 
-    /// The size of a write's rows, or of those that it displaces if that is more.
-    fn bytes_of(&self, write: &Write) -> usize {
-        let (Write::Put(Put { rows, .. })
-        | Write::Replay(Replay { put: Put { rows, .. }, .. })
-        | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. })) = write
-        else {
-            return 0;
-        };
-        self.row_sizes.displaced_by(write.table(), rows.num_rows()).max(batches::charge(rows, 0))
+    pub(super) async fn room_for(&self, writes: &[Write]) -> Result<Room> {
+        let (mut rows_by_table, mut bytes) = (BTreeMap::new(), BYTES_PER_WRITE);
+        for (table, rows) in writes.iter().filter_map(|write| Some((write.table(), rows_of(write)?))) {
+            bytes += self.row_sizes.displaced_by(table, rows.num_rows()).max(batches::charge(rows, 0));
+            *rows_by_table.entry(table).or_default() += rows.num_rows() as u64;
+        }
+        rows_by_table.retain(|_, rows| *rows > 0);
+        let passing = self.turnstile.pass(rows_by_table, || self.call_intake());
+        let rows = self.closed.run_until_cancelled(passing).await.ok_or_else(recovering)?;
+        let bytes = bytes.min(self.capacity) as u32;
+        let mut room = pin!(self.room.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
+        if let Poll::Ready(room) = poll!(&mut room) {
+            return Ok(Room { _bytes: room?, rows });
+        }
+        self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
+        Ok(Room { _bytes: room.await?, rows })
+    }
+
+    fn call_intake(&self) -> Call<'_> {
+        self.calls.fetch_add(1, Relaxed);
+        self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
+        Call(&self.calls)
     }
 
     /// How many barriers that commit have come.
@@ -187,7 +208,8 @@ impl Inbox {
     /// A bulk load should be limited by the work that it causes, not by the timer. A write that waits for room has been
     /// given what there was.
     fn hurry_if_full(&self, State { taken, next, .. }: &mut State) {
-        if self.room.available_permits() == 0 && !next.writes.is_empty() && !replace(&mut next.is_hurried, true) {
+        let is_full = self.room.available_permits() == 0 || self.calls.load(Relaxed) > 0;
+        if is_full && !next.writes.is_empty() && !replace(&mut next.is_hurried, true) {
             self.leader.report(Progress::Needs(Need::Intake, taken.next()));
         }
     }
@@ -196,26 +218,13 @@ impl Inbox {
     pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
         let is_due = barrier.intake || state.next.is_awaited;
-        let Admitted { mut writes, writers, offsets, rooms, is_hurried, .. } =
+        let Admitted { mut writes, writers, offsets, rooms, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
-        if barrier.intake {
-            self.resize(state, barrier.at, is_hurried, rooms);
-        }
+        state.oversize = rooms.into_iter().map(|room| room.rows).find(|rows| rows.is_oversize);
         (state.taken, state.running) = (barrier.epoch, writers);
         state.commits += u64::from(barrier.commit);
         writes.extend(offsets.iter().map(|((table, name), offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
-    }
-
-    /// Frees the `rooms` of an intake, and changes the capacity by how full they had made the inbox.
-    fn resize(&self, state: &mut State, now: SystemTime, was_full: bool, rooms: Vec<Room>) {
-        let elapsed = state.resized_at.replace(now).and_then(|then| now.duration_since(then).ok()).unwrap_or_default();
-        let (capacity, used) = (self.capacity + state.grown, rooms.iter().map(Room::num_permits).sum::<usize>());
-        let most = if state.has_backfill { MAX_GROWTH_BESIDE_BACKFILL * self.capacity } else { usize::MAX };
-        let wanted = next_capacity(capacity, used, was_full, elapsed).clamp(self.capacity, most.min(self.max_capacity));
-        drop(rooms);
-        self.room.add_permits(wanted.saturating_sub(capacity));
-        state.grown = wanted.max(capacity) - self.room.forget_permits(capacity.saturating_sub(wanted)) - self.capacity;
     }
 
     /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
@@ -231,7 +240,7 @@ impl Inbox {
         if barrier.commit {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }
-        state.has_backfill = !report.builds.is_empty();
+        state.oversize = None;
         self.congested.send_replace(barrier.congested || report.is_congested());
         Ok(())
     }
@@ -240,21 +249,19 @@ impl Inbox {
     pub(super) fn close(&self) {
         let _waiting = self.state.lock().take();
         self.room.close();
+        self.closed.cancel();
         self.congested.send_replace(false);
     }
 }
 
-/// The capacity after an intake of `used` bytes, `elapsed` after the one before.
-fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration) -> usize {
-    let doublings = elapsed.div_duration_f64(DOUBLING_TIME);
-    let exponent = if was_full {
-        doublings
-    } else if used < capacity / 2 {
-        -doublings
-    } else {
-        0.0
-    };
-    (capacity as f64 * exponent.exp2()) as usize
+/// The rows that a write brings, if it is of a kind that does.
+fn rows_of(write: &Write) -> Option<&RecordBatch> {
+    match write {
+        Write::Put(Put { rows, .. })
+        | Write::Replay(Replay { put: Put { rows, .. }, .. })
+        | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. }) => Some(rows),
+        Write::Edit(_) => None,
+    }
 }
 
 /// A write that has been admitted.
@@ -263,16 +270,5 @@ pub(super) struct Pending(oneshot::Receiver<Receipt>);
 impl Pending {
     pub(super) async fn receipt(self) -> Result<Receipt> {
         self.0.await.map_err(|_| recovering())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_capacity_grows_while_full_and_stays_until_half_of_it_is_unused() {
-        let after = |used, was_full| next_capacity(1000, used, was_full, DOUBLING_TIME);
-        assert_eq!([after(1000, true), after(600, false), after(400, false)], [2000, 1000, 500]);
     }
 }

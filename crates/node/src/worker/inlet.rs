@@ -15,6 +15,9 @@ use seamline_core::{Epoch, ObjectName, RelationId, Result};
 use super::producers::confirm_home;
 use super::{Seat, Shared, Worker, recovering};
 
+/// The most bytes that a connector is to put into one batch, however large the inbox. No quota can cut a batch.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
 #[derive(Clone)]
 struct Seated {
     worker: Arc<Shared>,
@@ -77,7 +80,7 @@ impl Inlet for Seated {
     }
 
     fn epoch_bytes(&self) -> usize {
-        self.seat.inbox.capacity
+        self.seat.inbox.capacity.min(MAX_BATCH_BYTES)
     }
 
     fn row_sizes(&self) -> RowSizes {
@@ -114,9 +117,11 @@ impl Inlet for Seated {
         self.command(Command::Flush).await?;
         let (this, unfinished) = (self.clone(), Unfinished(Some(self.seat.clone())));
         self.hold(true).await?;
+        self.seat.inbox.open_transactions.fetch_add(1, Ordering::Relaxed);
         Ok(async move {
             // No commit may leave the last of it waiting for a later epoch.
             this.hasten();
+            this.seat.inbox.open_transactions.fetch_sub(1, Ordering::Relaxed);
             this.hold(false).await?;
             unfinished.defuse();
             Ok(())

@@ -22,6 +22,7 @@ mod seat;
 mod sessions;
 mod snapshots;
 mod status;
+mod turnstile;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -150,6 +150,7 @@ impl Seat {
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
     ) -> Result<Infallible> {
         let (mut last, mut has_taken_in) = (self.terms.epoch(), false);
+        self.inbox.set_quotas(dataflow.quotas());
         loop {
             self.inbox.row_sizes.set(dataflow.row_sizes());
             let barrier = tokio::select! {
@@ -173,6 +174,7 @@ impl Seat {
             if let Some(observer) = &hooks.observer {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }
+            self.inbox.set_quotas(dataflow.quotas());
             self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;
             sealed.report.time = Some(self.clock.read());
             *self.scans.lock() = Some(dataflow.scans());

@@ -135,6 +135,7 @@ impl Rig {
             memory_bytes: 64 << 20,
             broadcasts: Default::default(),
             spending: Default::default(),
+            table_costs: Default::default(),
             pages: Default::default(),
             processor_time: || Duration::ZERO,
             tuning: Tuning::default(),

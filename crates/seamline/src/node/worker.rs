@@ -75,6 +75,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         processor_time: process::processor_time,
         broadcasts: Default::default(),
         spending: Default::default(),
+        table_costs: Default::default(),
         pages: Pages::default(),
         tuning,
     };

@@ -67,6 +67,7 @@ impl Audit {
             memory_bytes: u64::MAX,
             broadcasts: Default::default(),
             spending: Default::default(),
+            table_costs: Default::default(),
             pages: Default::default(),
             processor_time: || std::time::Duration::ZERO,
             tuning: Tuning::default(),

@@ -91,7 +91,7 @@ impl Trace {
     /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.
     /// Where rows are wider than usual it takes fewer: no more bytes than twice that many average rows have.
     pub async fn page(&self, store: &Store, range: &Range<Key>, mut max_rows: usize, cut: Cut) -> Result<Page> {
-        let max_bytes = max_rows.saturating_mul(self.row_bytes());
+        let (store, max_bytes) = (&*store.for_scan(), max_rows.saturating_mul(self.row_bytes()));
         loop {
             let mut page = pin!(self.page_of_rows(store, range, max_rows, max_bytes, cut));
             let page = match futures::poll!(&mut page) {

@@ -8,3 +8,4 @@ pub mod store;
 
 mod fetcher;
 mod memory;
+mod waits;

@@ -1,5 +1,6 @@
 //! The bucket behind the memory cache and the disk cache.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,12 +12,14 @@ use parking_lot::Mutex;
 use seamline_core::cluster::CacheStats;
 use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use crate::budget::{Budget, detached};
 use crate::segment::{Address, Part, Stored};
 use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::MemoryCache;
+use crate::storage::waits::ScanWaits;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
 use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Symptom, Trace};
 
@@ -48,6 +51,9 @@ pub struct Store {
     pub(crate) heats: bool,
     /// About the most bytes that one lookup or scan reads at a time.
     fetch_bytes: u64,
+    /// See [`Self::timing_scans`]. Only a handle that `is_scanning` adds to them.
+    scan_waits: Option<Arc<ScanWaits>>,
+    is_scanning: bool,
 }
 
 /// Why parts are read, which decides their place in the memory cache.
@@ -106,6 +112,8 @@ impl Store {
             long_read_lane,
             heats: true,
             fetch_bytes,
+            scan_waits: None,
+            is_scanning: false,
         }
     }
 
@@ -144,6 +152,24 @@ impl Store {
     fn heat(&self, extents: impl Iterator<Item = Extent>) {
         if self.heats {
             self.disk.heat(extents.map(|extent| extent.object));
+        }
+    }
+
+    /// The same, for one piece of work that is to know its [`Self::scan_waits`].
+    pub fn timing_scans(&self) -> Self {
+        Self { scan_waits: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// How long scans have waited for the bucket, since [`Self::timing_scans`].
+    pub fn scan_waits(&self) -> Duration {
+        self.scan_waits.as_ref().map_or(Duration::ZERO, |waits| waits.total())
+    }
+
+    /// The handle that a scan is to read through.
+    pub(crate) fn for_scan(&self) -> Cow<'_, Self> {
+        match self.scan_waits {
+            Some(_) => Cow::Owned(Self { is_scanning: true, ..self.clone() }),
+            None => Cow::Borrowed(self),
         }
     }
 
@@ -368,7 +394,9 @@ impl Store {
 
     /// See [`Fetcher::fetch`].
     fn fetch(&self, segment: Stored, wanted: &[Extent]) -> impl Future<Output = Result<Parts>> + use<'_> {
+        let began = Instant::now();
         self.lane.fetcher.fetch(segment, wanted).inspect_ok(move |_| {
+            self.scan_waits.iter().filter(|_| self.is_scanning).for_each(|waits| waits.add(began));
             let mut reads = self.reads.lock();
             reads.bucket_reads += 1;
             reads.bucket_bytes += segment.extent.len;

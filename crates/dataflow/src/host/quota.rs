@@ -1,0 +1,248 @@
+//! How many rows of each table a worker may let into one intake, so that it takes a bounded time.
+//!
+//! Each table has a measured *cost*: the time that its writes and its readers add to an epoch, as a fixed part and a part
+//! for each row. Only the second counts. The fixed part is paid however few rows are taken, so a cluster that held rows
+//! back for it would fall ever further behind.
+//!
+//! Each pair of a worker and a table is a *queue*, and [`INTAKE_TIME`] is shared among the queues by max-min fairness: all have
+//! the same limit, which is the highest at which the last intake would have fitted. So a flood holds back only its own producers.
+//! Workers tell each other their [`Demand`]s and run an epoch in step, so all come to about the same figures.
+//!
+//! A single write that takes longer than a whole intake is a *bulk change*, and its readers are likely to trail. Their table
+//! is then *overwhelmed* until a commit has them whole again: it takes a fraction of its quota, which leaves them time to catch up.
+//!
+//! A wrong cost does little harm. One that is too high makes the next intake small, and that measures it anew. With one that
+//! is too low, the [budget](super::budget) still bounds the epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use seamline_core::RelationId;
+use serde::{Deserialize, Serialize};
+
+/// The time that all rows of an intake are to take. A change waits for one intake and runs in the next, so twice this, twice
+/// the fixed costs and an upload make up the staleness in a flood.
+const INTAKE_TIME: Duration = Duration::from_millis(1500);
+/// The seconds that a row is taken to need on one thread, for its table and for each view, until an epoch has measured those.
+/// Most take far less, but the first two intakes of a flood go by this figure.
+const UNMEASURED_SECONDS_PER_ROW: f64 = 3e-6;
+/// The most seconds that a row counts for. An epoch that takes more for each of its rows has too few to tell what they cost.
+const MAX_SECONDS_PER_ROW: f64 = 1e-3;
+/// The part of a table's time, up to [`INTAKE_TIME`], that is put down to its rows whatever the samples say. It bounds how
+/// far noise can raise a quota.
+const MIN_VARIABLE_SHARE: f64 = 2.0 / 3.0;
+/// An overwhelmed table has one part in this many of its quota, or of the rows that overwhelmed it if that is less.
+const OVERWHELMED_DIVISOR: u64 = 4;
+
+/// What one worker may let into an intake, for one table.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Quota {
+    /// The rows of all its writes together.
+    pub rows: u64,
+    /// Whether the table's readers trail from a bulk change. A write of more `rows` must then wait for them.
+    pub is_overwhelmed: bool,
+}
+
+/// What one queue has put into an epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    pub table: RelationId,
+    pub rows: u64,
+    /// The rows of its largest write.
+    pub largest: u64,
+}
+
+/// What one epoch's rows of one table took.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample {
+    /// On all workers.
+    pub rows: u64,
+    pub time: Duration,
+}
+
+/// What a worker has learned of its tables. It outlives generations, and clones share it.
+#[derive(Clone, Default)]
+pub struct TableCosts(Arc<Mutex<BTreeMap<RelationId, TableCost>>>);
+
+#[derive(Clone, Copy, Default)]
+struct TableCost {
+    fixed: Duration,
+    seconds_per_row: f64,
+    /// How many views read the table when that was measured.
+    readers: usize,
+    /// The sample to hold against the next one that has half or twice its rows. The line through the two gives `fixed`.
+    anchor: Option<Sample>,
+}
+
+impl TableCost {
+    fn observe(&mut self, sample: Sample) {
+        let anchor = *self.anchor.get_or_insert(sample);
+        let (few, many) = if anchor.rows < sample.rows { (anchor, sample) } else { (sample, anchor) };
+        if many.rows >= 2 * few.rows {
+            let of_few = many.time.saturating_sub(few.time).mul_f64(few.rows as f64 / (many.rows - few.rows) as f64);
+            (self.fixed, self.anchor) = (few.time.saturating_sub(of_few), Some(sample));
+        }
+        let least = sample.time.min(INTAKE_TIME).mul_f64(MIN_VARIABLE_SHARE);
+        self.seconds_per_row = sample.time.saturating_sub(self.fixed).max(least).as_secs_f64() / sample.rows as f64;
+    }
+}
+
+/// One worker's quotas in one generation.
+pub(crate) struct Quotas {
+    costs: TableCosts,
+    workers: usize,
+    /// Those of all workers, if they are like this one.
+    threads: usize,
+    /// For each table, how many ready views read it, however indirectly.
+    readers: BTreeMap<RelationId, usize>,
+    /// The seconds of rows that each queue may take.
+    limit: f64,
+    /// The tables that are overwhelmed, each with the rows of the epoch that made it so.
+    pub overwhelmed: BTreeMap<RelationId, u64>,
+}
+
+impl Quotas {
+    pub fn new(costs: TableCosts, workers: usize, threads_each: usize) -> Self {
+        let (threads, limit) = (workers * threads_each, fair_limit(Vec::new(), workers));
+        Self { costs, workers, threads, readers: BTreeMap::new(), limit, overwhelmed: BTreeMap::new() }
+    }
+
+    /// Takes all tables that there are, with the number of views that read each.
+    pub fn set_readers(&mut self, readers: BTreeMap<RelationId, usize>) {
+        self.costs.0.lock().retain(|table, _| readers.contains_key(table));
+        self.readers = readers;
+    }
+
+    /// The tables to which these demands make bulk changes.
+    pub fn bulk_changes(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
+        let is_bulk = |it: &&Demand| self.seconds(it.table, it.largest) > INTAKE_TIME.as_secs_f64();
+        demands.iter().filter(is_bulk).map(|it| it.table).collect()
+    }
+
+    /// Learns from a table's part in an epoch, which this many of its readers were `absent` from. If readers were stopped for
+    /// its changes, it `is_cut_short`, and would have taken longer.
+    pub fn observe(&mut self, table: RelationId, sample: Sample, absent: usize, is_cut_short: bool) {
+        // The readers that an overwhelmed table lacks are to come back.
+        if sample.rows == 0 || self.overwhelmed.contains_key(&table) {
+            return;
+        }
+        let (expected, mut costs) = (self.seconds(table, 1), self.costs.0.lock());
+        let cost = costs.entry(table).or_default();
+        cost.readers = self.readers.get(&table).map_or(0, |readers| readers.saturating_sub(absent));
+        match is_cut_short {
+            true => cost.seconds_per_row = expected.max(2.0 * sample.time.as_secs_f64() / sample.rows as f64),
+            false => cost.observe(sample),
+        }
+    }
+
+    /// Shares out the next intake by the demands of the last.
+    pub fn share_out(&mut self, demands: &[Demand]) {
+        self.limit = fair_limit(demands.iter().map(|it| self.seconds(it.table, it.rows)).collect(), self.workers);
+    }
+
+    pub fn by_table(&self) -> BTreeMap<RelationId, Quota> {
+        let quota = |&table| {
+            let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.overwhelmed.get(&table));
+            let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / OVERWHELMED_DIVISOR);
+            (table, Quota { rows: rows.max(1), is_overwhelmed: too_many.is_some() })
+        };
+        self.readers.keys().map(quota).collect()
+    }
+
+    /// What this many rows are expected to add to an epoch.
+    fn seconds(&self, table: RelationId, rows: u64) -> f64 {
+        let (cost, readers) =
+            (self.costs.0.lock().get(&table).copied(), self.readers.get(&table).copied().unwrap_or(0));
+        let (measured, unmeasured) =
+            cost.map_or((0.0, readers + 1), |it| (it.seconds_per_row, readers.saturating_sub(it.readers)));
+        let per_row = measured + UNMEASURED_SECONDS_PER_ROW * unmeasured as f64 / self.threads as f64;
+        per_row.min(MAX_SECONDS_PER_ROW) * rows as f64
+    }
+}
+
+/// The seconds that each queue may take in an intake, given those that each took in the last.
+fn fair_limit(mut taken: Vec<f64>, workers: usize) -> f64 {
+    taken.sort_by(f64::total_cmp);
+    let (mut left, largest) = (INTAKE_TIME.as_secs_f64(), taken.last().copied().unwrap_or(0.0));
+    for (smaller, &seconds) in taken.iter().enumerate() {
+        let equal_share = left / (taken.len() - smaller) as f64;
+        if seconds > equal_share {
+            return equal_share;
+        }
+        left -= seconds;
+    }
+    // The time that is left is for the large queues to grow into. A flood may also begin on all workers at once.
+    let large = taken.iter().filter(|&&seconds| 2.0 * seconds >= largest).count().max(1);
+    (largest + left / large as f64).min((2.0 * largest).max(INTAKE_TIME.as_secs_f64() / workers as f64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TABLE: RelationId = RelationId(100);
+
+    fn quotas(readers: usize) -> Quotas {
+        let mut quotas = Quotas::new(TableCosts::default(), 1, 1);
+        quotas.set_readers([(TABLE, readers)].into());
+        quotas
+    }
+
+    /// Runs an intake of `rows` that takes `fixed` seconds and 10 µs for each. Returns the quota after it.
+    fn take_in(quotas: &mut Quotas, rows: u64, fixed: f64) -> u64 {
+        quotas.observe(TABLE, Sample { rows, time: Duration::from_secs_f64(fixed + 1e-5 * rows as f64) }, 0, false);
+        quotas.share_out(&[Demand { table: TABLE, rows, largest: 1 }]);
+        quotas.by_table()[&TABLE].rows
+    }
+
+    #[test]
+    fn a_flood_comes_to_take_the_time_of_an_intake_whatever_the_fixed_cost() {
+        for fixed in [0.0, 0.5, 3.0] {
+            for first in [10, 5_000_000] {
+                let mut quotas = quotas(1);
+                let rows = (0..30).fold(first, |rows, _| take_in(&mut quotas, rows, fixed));
+                assert!((149_000..151_000).contains(&rows), "{rows} rows after {first}, with {fixed} s fixed");
+            }
+        }
+    }
+
+    #[test]
+    fn one_long_epoch_shrinks_a_quota_for_a_few_intakes_and_never_lets_them_run_away() {
+        let mut quotas = quotas(1);
+        take_in(&mut quotas, 1000, 0.0);
+        take_in(&mut quotas, 150_000, 0.0);
+        let mut rows = vec![take_in(&mut quotas, 150_000, 60.0)];
+        (0..8).for_each(|intake| rows.push(take_in(&mut quotas, rows[intake], 0.0)));
+        assert!(rows[8] > 140_000 && rows.iter().all(|&rows| rows < 230_000), "{rows:?}");
+    }
+
+    #[test]
+    fn an_overwhelmed_table_has_no_room_for_another_such_write_however_quick_that_was() {
+        let mut quotas = quotas(1);
+        take_in(&mut quotas, 1000, 0.0);
+        quotas.overwhelmed.insert(TABLE, 1000);
+        assert_eq!(quotas.by_table()[&TABLE], Quota { rows: 250, is_overwhelmed: true });
+    }
+
+    #[test]
+    fn floods_share_equally_what_the_other_queues_leave() {
+        assert_eq!(fair_limit(vec![9.0, 0.25], 1), 1.25);
+        assert_eq!(fair_limit(vec![1.25, 0.25, 0.75], 1), 0.625);
+        assert_eq!(fair_limit(vec![0.5, 0.5, 0.25], 1), 0.5 + 0.25 / 3.0, "a load that fits is not held back");
+        assert_eq!(fair_limit(Vec::new(), 4), 0.375);
+        assert_eq!(fair_limit(vec![0.375], 4), 0.75);
+    }
+
+    #[test]
+    fn new_views_count_before_they_are_measured_and_only_a_single_write_is_a_bulk_change() {
+        let mut quotas = quotas(0);
+        let demand = |largest| [Demand { table: TABLE, rows: 1_000_000, largest }];
+        take_in(&mut quotas, 100_000, 0.0);
+        assert!(quotas.bulk_changes(&demand(100_000)).is_empty());
+        quotas.set_readers([(TABLE, 20)].into());
+        assert_eq!(quotas.bulk_changes(&demand(100_000)), [TABLE].into());
+        assert!(quotas.bulk_changes(&demand(10_000)).is_empty());
+    }
+}

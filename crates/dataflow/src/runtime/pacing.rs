@@ -1,0 +1,123 @@
+//! Puts an epoch's time down to the tables whose writes caused it, which gives the [quotas](crate::host::quota) for the next.
+//!
+//! Phases are timed by the wall clock, so that waits for the store, for peers and for a processor all count. The time of the
+//! puts is shared out by rows. That of the flows goes to the views by their processor time, and from each to its tables by rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_core::{Barrier, Catalog, Overrun, RelationId};
+
+use crate::Host;
+use crate::host::quota::{Demand, Quota, Quotas, Sample};
+use crate::read::with_all_upstream;
+use crate::runtime::round::Stopped;
+use crate::runtime::view::View;
+
+/// What the readers of a smaller write take is mostly their fixed cost.
+const MIN_LARGE_WRITE_ROWS: u64 = 10_000;
+
+pub(super) struct Pacing {
+    quotas: Quotas,
+    /// For each ready view, the tables that it reads, however indirectly.
+    sources: BTreeMap<RelationId, Vec<RelationId>>,
+}
+
+/// What an epoch took in, and what that took.
+pub(super) struct Timed<'a> {
+    /// Those of all workers.
+    pub demands: &'a [Demand],
+    pub puts_took: Duration,
+    pub flows_took: Duration,
+    /// The processor time of each view here.
+    pub view_times: BTreeMap<RelationId, Duration>,
+    pub stopped: &'a Stopped,
+}
+
+impl Pacing {
+    pub fn new(host: &Host, workers: usize) -> Self {
+        Self { quotas: Quotas::new(host.table_costs.clone(), workers, host.threads), sources: BTreeMap::new() }
+    }
+
+    /// Must be called whenever the catalog has changed.
+    pub fn follow(&mut self, catalog: &Catalog) {
+        let tables = catalog.iter().filter(|(_, relation)| relation.view().is_none());
+        let mut readers = BTreeMap::from_iter(tables.map(|(table, _)| (table, 0)));
+        self.sources.clear();
+        for (view, _) in catalog.iter().filter(|(_, relation)| relation.view().is_some() && relation.is_ready()) {
+            let upstream = with_all_upstream(catalog, view).into_iter();
+            let sources = Vec::from_iter(upstream.filter(|id| readers.contains_key(id)));
+            sources.iter().for_each(|table| *readers.entry(*table).or_default() += 1);
+            self.sources.insert(view, sources);
+        }
+        self.quotas.set_readers(readers);
+    }
+
+    pub fn quotas(&self) -> BTreeMap<RelationId, Quota> {
+        self.quotas.by_table()
+    }
+
+    /// The views that read a table to which these demands make a bulk change. A large write that is nearly all of its epoch counts as
+    /// one whatever it is expected to cost: if it takes its readers longer than an intake, then it is one.
+    pub fn bulk_readers(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
+        let (mut bulk, rows) = (self.quotas.bulk_changes(demands), demands.iter().map(|it| it.rows).sum::<u64>());
+        bulk.extend(
+            demands.iter().filter(|it| it.largest >= MIN_LARGE_WRITE_ROWS.max(rows / 10 * 9)).map(|it| it.table),
+        );
+        let readers = self.sources.iter().filter(|(_, tables)| tables.iter().any(|table| bulk.contains(table)));
+        readers.map(|(&view, _)| view).collect()
+    }
+
+    /// Learns from the epoch that has just run, and has left the `views` so.
+    pub fn observe(&mut self, barrier: &Barrier, epoch: Timed, views: &BTreeMap<RelationId, View>) {
+        let samples = self.samples(&epoch);
+        let sources = |view: &RelationId| self.sources.get(view).into_iter().flatten().copied();
+        let costliest_source = |view| sources(view).filter_map(|table| Some((samples.get(&table)?.time, table))).max();
+        let stopped = epoch.stopped.iter().filter(|(_, overrun)| **overrun == Overrun::BulkChange);
+        let cut_short = BTreeSet::from_iter(stopped.filter_map(|(view, _)| Some(costliest_source(view)?.1)));
+        let (mut absent, mut awaited) = (BTreeMap::new(), BTreeSet::new());
+        for (id, overrun) in views.iter().filter_map(|(id, view)| Some((id, view.overrun()?))) {
+            sources(id)
+                .filter(|_| !epoch.stopped.contains_key(id))
+                .for_each(|table| *absent.entry(table).or_insert(0) += 1);
+            awaited.extend(sources(id).filter(|_| overrun == Overrun::BulkChange));
+        }
+
+        for (table, &sample) in &samples {
+            self.quotas.observe(*table, sample, absent.get(table).copied().unwrap_or(0), cut_short.contains(table));
+        }
+        if barrier.intake || !epoch.demands.is_empty() {
+            self.quotas.share_out(epoch.demands);
+        }
+        // Readers that trail already, as after a recovery, are not stopped again.
+        for table in self.quotas.bulk_changes(epoch.demands).union(&cut_short).filter(|table| awaited.contains(table)) {
+            self.quotas.overwhelmed.entry(*table).or_insert(samples[table].rows);
+        }
+        // Readers that the next bulk change detached again before a commit would never be read.
+        if barrier.commit {
+            self.quotas.overwhelmed.retain(|table, _| awaited.contains(table));
+        }
+    }
+
+    /// One for each table that was written to.
+    fn samples(&self, epoch: &Timed) -> BTreeMap<RelationId, Sample> {
+        let mut samples = BTreeMap::new();
+        for &Demand { table, rows, .. } in epoch.demands.iter().filter(|demand| demand.rows > 0) {
+            samples.entry(table).or_insert(Sample { rows: 0, time: Duration::ZERO }).rows += rows;
+        }
+        let written = Vec::from_iter(samples.keys().copied());
+        let mut charge = |tables: &[RelationId], time: Duration| {
+            let rows: u64 = tables.iter().filter_map(|table| Some(samples.get(table)?.rows)).sum();
+            for table in tables {
+                samples.entry(*table).and_modify(|it| it.time += time.mul_f64(it.rows as f64 / rows as f64));
+            }
+        };
+        charge(&written, epoch.puts_took);
+        let all_views: Duration = epoch.view_times.values().sum();
+        for (view, time) in epoch.view_times.iter().filter(|(_, time)| !time.is_zero()) {
+            let sources = self.sources.get(view).map_or(&[][..], Vec::as_slice);
+            charge(sources, epoch.flows_took.mul_f64(time.div_duration_f64(all_views)));
+        }
+        samples
+    }
+}

@@ -1,0 +1,63 @@
+//! The time that edits may take of the epochs, however many there are.
+//!
+//! An edit runs inside an epoch, where every commit waits for it. So an epoch's edits share [`Tuning::patience`](crate::Tuning) by the
+//! wall clock: one that has begun may finish, and those after it are postponed. The next few commits are then a *rest*, in which
+//! only cheap edits run. So two long epochs never follow each other, and costly edits don't keep cheap ones waiting for long.
+//!
+//! Each worker goes by its own clock. They vote on every edit, and one vote to postpone it is enough.
+
+/// The most work, in the units of a cancellation's checkpoints, that an edit's expressions do on one worker: about two
+/// seconds. An edit runs within an epoch, where no client can cancel it and every commit waits for it.
+pub(super) const MAX_EDIT_WORK: usize = 1 << 29;
+/// The length of a rest. Its first commit may have been due before any postponed edit could be sent again.
+const COMMITS_OF_REST: u32 = 2;
+
+/// The commits that are left of a rest.
+#[derive(Default)]
+pub(crate) struct Rest(u32);
+
+/// How much an edit may do in this epoch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Turn {
+    /// All that an edit ever may. If it needs more, it fails.
+    Whole,
+    /// This much work, in the units of [`MAX_EDIT_WORK`]. If it needs more, it is postponed.
+    Brief(usize),
+    /// Nothing.
+    Postponed,
+}
+
+impl Rest {
+    /// The turn of one of an epoch's `edits`, given whether those before it have used up their time.
+    pub(super) fn turn(&self, edits: usize, is_overdue: bool) -> Turn {
+        match (is_overdue, self.0) {
+            (true, _) => Turn::Postponed,
+            (false, 0) => Turn::Whole,
+            (false, _) => Turn::Brief(MAX_EDIT_WORK / 4 / edits),
+        }
+    }
+
+    /// Notes the end of an epoch, and whether its edits used up their time.
+    pub(super) fn end_epoch(&mut self, commits: bool, is_overdue: bool) {
+        self.0 = match self.0 {
+            0 if is_overdue => COMMITS_OF_REST,
+            left => left.saturating_sub(commits.into()),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_epoch_is_followed_by_two_commits_of_brief_edits_and_then_costly_ones_have_a_turn_again() {
+        let mut rest = Rest::default();
+        assert_eq!([rest.turn(2, false), rest.turn(2, true)], [Turn::Whole, Turn::Postponed]);
+        let is_whole = [true, false, true, true].map(|commits| {
+            rest.end_epoch(commits, true);
+            rest.turn(2, false) == Turn::Whole
+        });
+        assert_eq!(is_whole, [false, false, false, true]);
+    }
+}

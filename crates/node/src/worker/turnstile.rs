@@ -1,0 +1,155 @@
+//! Holds the writes that an inbox admits to their tables' [`Quota`]s, which bounds the time of the next epoch.
+//!
+//! Each table's writes pass in the order that they came, and wait for no other table's. A write that exceeds its quota by itself is
+//! *oversize*. It has its table to itself in an epoch, and an epoch has one such write at most; or none for a table that is overwhelmed.
+//!
+//! A write takes the turn of the oversize, and then its tables in the order of their ids. So no two wait for each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use seamline_core::RelationId;
+use seamline_dataflow::Quota;
+use tokio::sync::{Mutex as Fifo, OwnedMutexGuard, watch};
+
+#[derive(Default)]
+pub(super) struct Turnstile {
+    state: watch::Sender<State>,
+    /// The writes that wait for each table, and with `None` for the turn of the oversize.
+    lines: Mutex<BTreeMap<Option<RelationId>, Arc<Fifo<()>>>>,
+}
+
+#[derive(Default)]
+struct State {
+    quotas: BTreeMap<RelationId, Quota>,
+    /// The rows of all [`Ticket`]s, and whether one is oversize.
+    rows: BTreeMap<RelationId, u64>,
+    has_oversize: bool,
+}
+
+/// Some rows' share of their tables' quotas, until it is dropped.
+pub(super) struct Ticket {
+    state: watch::Sender<State>,
+    rows: Vec<(RelationId, u64)>,
+    pub(super) is_oversize: bool,
+}
+
+impl State {
+    fn is_overwhelmed(&self, table: RelationId) -> bool {
+        self.quotas.get(&table).is_some_and(|quota| quota.is_overwhelmed)
+    }
+
+    fn exceeds_quota(&self, table: RelationId, rows: u64) -> bool {
+        self.quotas.get(&table).is_some_and(|quota| rows > quota.rows)
+    }
+}
+
+impl Turnstile {
+    pub(super) fn set(&self, quotas: BTreeMap<RelationId, Quota>) {
+        self.state.send_modify(|state| state.quotas = quotas);
+    }
+
+    /// Waits until the next epoch can take these `rows`. While it waits for an early intake, it holds what `call_intake` returns.
+    pub(super) async fn pass<T>(&self, rows: BTreeMap<RelationId, u64>, call_intake: impl Fn() -> T) -> Ticket {
+        let oversize =
+            |state: &State| Vec::from_iter(rows.iter().filter(|(table, rows)| state.exceeds_quota(**table, **rows)));
+        let must_wait = |state: &State| oversize(state).into_iter().any(|(&table, _)| state.is_overwhelmed(table));
+        loop {
+            // It holds nothing during this wait, which is long.
+            let _ = self.state.subscribe().wait_for(|state| !must_wait(state)).await;
+            let mut ticket = Ticket { state: self.state.clone(), rows: Vec::new(), is_oversize: false };
+            if !oversize(&self.state.borrow()).is_empty() {
+                let _first = self.first_in_line(None, |state| !state.has_oversize, &call_intake).await;
+                self.state.send_modify(|state| state.has_oversize = true);
+                ticket.is_oversize = true;
+            }
+            for (&table, &rows) in &rows {
+                let fits = |state: &State| {
+                    state.rows.get(&table).is_none_or(|taken| !state.exceeds_quota(table, taken + rows))
+                };
+                let _first = self.first_in_line(Some(table), fits, &call_intake).await;
+                self.state.send_modify(|state| *state.rows.entry(table).or_default() += rows);
+                ticket.rows.push((table, rows));
+            }
+            if !must_wait(&self.state.borrow()) {
+                return ticket;
+            }
+        }
+    }
+
+    /// Waits to be the first in a line, and then until it `may_go`. An overwhelmed table calls for no early intake.
+    async fn first_in_line<T>(
+        &self,
+        table: Option<RelationId>,
+        may_go: impl Fn(&State) -> bool,
+        call_intake: impl Fn() -> T,
+    ) -> OwnedMutexGuard<()> {
+        let line = self.lines.lock().entry(table).or_default().clone();
+        let (first, mut state) = (line.lock_owned().await, self.state.subscribe());
+        while !may_go(&state.borrow_and_update()) {
+            let is_overwhelmed = table.is_some_and(|table| state.borrow().is_overwhelmed(table));
+            let _call = (!is_overwhelmed).then(&call_intake);
+            let _ = state.changed().await;
+        }
+        first
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.state.send_modify(|state| {
+            state.has_oversize &= !self.is_oversize;
+            self.rows.iter().for_each(|(table, rows)| *state.rows.entry(*table).or_default() -= rows);
+            state.rows.retain(|_, rows| *rows > 0);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::pin::pin;
+
+    use futures::{FutureExt, poll};
+
+    use super::*;
+
+    const FLOODED: RelationId = RelationId(100);
+    const OTHER: RelationId = RelationId(101);
+
+    /// Of a hundred rows each.
+    fn quotas(is_overwhelmed: bool) -> BTreeMap<RelationId, Quota> {
+        [(FLOODED, is_overwhelmed), (OTHER, false)]
+            .map(|(table, is_overwhelmed)| (table, Quota { rows: 100, is_overwhelmed }))
+            .into()
+    }
+
+    #[tokio::test]
+    async fn a_full_table_calls_for_an_intake_and_holds_back_only_its_own_writes_in_their_order() {
+        let (turnstile, is_called) = (Turnstile::default(), Cell::new(false));
+        let pass = |table, rows| turnstile.pass([(table, rows)].into(), || is_called.set(true));
+        turnstile.set(quotas(false));
+        let admitted = pass(FLOODED, 60).await;
+        let (mut second, mut third) = (pin!(pass(FLOODED, 60)), pin!(pass(FLOODED, 1)));
+        assert!(poll!(&mut second).is_pending() && poll!(&mut third).is_pending() && is_called.get());
+        assert!(pass(OTHER, 100).now_or_never().is_some());
+        drop(admitted);
+        futures::join!(second, third);
+    }
+
+    #[tokio::test]
+    async fn a_table_takes_no_second_bulk_change_until_its_readers_are_back_but_takes_small_writes() {
+        let turnstile = Turnstile::default();
+        let pass = |table, rows| turnstile.pass([(table, rows)].into(), || ());
+        turnstile.set(quotas(false));
+        let (first, mut second) = (pass(FLOODED, 1000).await, pin!(pass(FLOODED, 1000)));
+        assert!(poll!(&mut second).is_pending() && pass(OTHER, 1000).now_or_never().is_none());
+        turnstile.set(quotas(true));
+        drop(first);
+        assert!(poll!(&mut second).is_pending());
+        assert!(pass(FLOODED, 10).now_or_never().is_some() && pass(OTHER, 1000).now_or_never().is_some());
+        turnstile.set(quotas(false));
+        second.await;
+    }
+}
