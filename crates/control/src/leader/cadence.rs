@@ -132,9 +132,9 @@ impl Cadence {
         self.must_take_in = true;
     }
 
-    /// Asks for an intake now, unless the last was so recent that they would take over a third of the time.
+    /// Asks for an intake now, unless the last was so recent that they would take over half of the time.
     pub(crate) fn offer_intake(&mut self, now: Duration) {
-        if now >= self.last.intake_at + (3 * self.intake_took).max(self.settings.barrier_interval / 2) {
+        if now >= self.last.intake_at + (2 * self.intake_took).max(self.settings.barrier_interval / 2) {
             self.ask(Need::Intake, self.next_epoch());
         }
     }
