@@ -14,6 +14,8 @@ use super::load::MAX_LOAD;
 const MAX_WAIT: Duration = Duration::from_secs(50);
 /// An obstacle that has held a view for this long is shown in place of its rate limit.
 const LASTING: Duration = Duration::from_secs(5);
+/// How long a view's measured maintenance stands once its tables seem quiet, as they do for a while after a recovery.
+const REMEMBERED_FOR: Duration = Duration::from_secs(6);
 /// How long a view may trail. Meanwhile it keeps an old commit's objects, as the longest transaction may.
 const MAX_TRAILING: Duration = Duration::from_secs(600);
 /// The least time between two attempts to rejoin, as each that fails delays all views by about a second.
@@ -77,6 +79,8 @@ pub(super) struct Admission {
     pub obstacle: Option<Obstacle>,
     waited: Duration,
     next_attempt: Duration,
+    /// Its last maintenance above zero, and how long ago that was reported.
+    measured: (f64, Duration),
 }
 
 impl Admission {
@@ -91,6 +95,14 @@ impl Admission {
         let limit = Some(if is_new { MAX_WAIT } else { MAX_TRAILING }).filter(|&limit| self.waited >= limit)?;
         let reason = self.obstacle.unwrap_or(Obstacle::Behind).explain();
         Some(SqlState::REFUSED.error(format!("for {} s {reason}", limit.as_secs())))
+    }
+
+    /// What the view would add to the load of the worker where it costs most, once all have measured that.
+    pub fn maintenance(&mut self, elapsed: Duration, parts: &[&BuildProgress]) -> Option<f64> {
+        let worst = parts.iter().try_fold(0.0, |worst: f64, part| Some(worst.max(part.maintenance?)))?;
+        self.measured =
+            if worst > 0.0 { (worst, Duration::ZERO) } else { (self.measured.0, self.measured.1 + elapsed) };
+        Some(if self.measured.1 < REMEMBERED_FOR { self.measured.0 } else { 0.0 })
     }
 
     pub fn lasting_obstacle(&self) -> Option<Obstacle> {

@@ -219,7 +219,7 @@ impl Builds {
             let hopeless = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
             let (stop, load) = (conditions.stop.filter(|_| !is_ready), self.load.average());
             let would_enter = is_last && is_done && !is_ready && hopeless.is_none() && conditions.keeps_reserve;
-            let maintenance = parts.iter().try_fold(0.0, |worst: f64, part| Some(worst.max(part.maintenance?)));
+            let maintenance = build.admission.maintenance(conditions.elapsed, &parts);
             build.admission.obstacle = match stop {
                 _ if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
                     Some(Obstacle::Upstream)

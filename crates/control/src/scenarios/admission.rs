@@ -85,6 +85,15 @@ fn a_view_enters_only_once_it_is_measured_and_intakes_are_brought_forward_for_th
 }
 
 #[test]
+fn a_recovery_does_not_let_in_a_view_that_does_not_fit_but_the_end_of_its_load_does() {
+    let mut story = backfilling(true);
+    story.symptoms(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.9)));
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(5000).lose("b").symptoms(|_, _| {});
+    assert_eq!(committed_state(story.wait(5000)), "stage1");
+    assert_eq!(committed_state(story.wait(3000)), "ready");
+}
+
+#[test]
 fn a_view_waits_out_a_bulk_load_that_ends() {
     let mut story = backfilling(true);
     story.live(10, true, |_| 300).finish_stages("a", 2).finish_stages("b", 2).live(40, true, |_| 300);
