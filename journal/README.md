@@ -22,7 +22,7 @@ One file for each decision: the problem, the options with their numbers, and the
 
 | keeping the other views fresh | |
 | --- | --- |
-| [five-seconds](five-seconds.md) | **decided, not yet built:** epochs bounded in time, admission on measured load, and rebuilding what can't catch up |
+| [five-seconds](five-seconds.md) | epochs bounded in time, admission on measured load, and rebuilding what can't catch up |
 | [commit-clock](commit-clock.md) | when commits come, the one controller, and larger epochs for a cluster that is behind |
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
 | [governor](governor.md) | how backfills were first slowed, and views refused |

@@ -1,8 +1,7 @@
 # The five seconds: measure, keep a reserve, say no
 
-> **Decided, and not yet built.** The engine still works as [ARCHITECTURE.md](../ARCHITECTURE.md#keeping-the-five-seconds) says.
-> `tests/test_freshness.py` and `tests/test_catching_up.py` show what is wrong, as expected failures. Only [one section](#what-a-prototype-showed)
-> has measurements; the rest is argument, and says where it is weak.
+> Each rule says how it was built, or that it wasn't. [The promise still breaks](#what-admission-came-to) where the live load alone is too much, and
+> `tests/test_freshness.py` shows that as an expected failure. Two sections have measurements; the rest is argument, and says where it is weak.
 
 ## The problem
 
@@ -36,6 +35,28 @@ over 4 s in all six at once, so that round says little. Runs were interrupted af
    cadence *shortens* the period as intakes grow, until from about 1.2 s they run back to back whatever the load.
 4. **Refusing must be quick.** Eight refusals in turn took about two minutes, probably because each view first entered the catalog, waited, and left again. By then the load alone was too much.
 
+## What admission came to
+
+Each run is `seamline bench --workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60` with a fresh seed, on a 32-core EPYC VM with rules 1, 5 and 6, and without rules 2, 3, 4 and 7. In three rounds, six, seven and six clusters ran side by side, on five, four
+and four cores each, most with their data in memory. Their capacities, 327,000 to 569,000 changes a second, show that they disturbed each other. In the second and third round large merges were paced (rule 8), but where the table says not.
+An asterisk marks a run that was interrupted, after 190 to 370 s. All others were exact.
+
+| most staleness, s | first round | second | third | views refused |
+| --- | --: | --: | --: | --- |
+| `heavy-load-control --seconds 130`, not paced | **7.49** | **9.14** | 4.44 | |
+| the same, paced | | **8.16** | 4.57 | |
+| `heavy-load --views region_daily --copies 8 --private` | **6.78**, and a new view trailed | **9.15** | **5.45**\* | 1, 8 and 0 of 8 |
+| the same at 250,000, 203,000 and 203,000 a second: 73, 43 and 36% of capacity | **8.33** | 4.09 | **5.21** | none |
+| `load-steps --copies 2 --together` | **7.77** | **6.88** | **5.93**\* | none |
+| `--copies 4 --private` | **9.13**\* | **5.49**\* | | none, but only 19 of 32 were ready |
+| `--copies 2 --private --scenario slow-store` | **8.91** | **5.65**\* | | none; 16 and 12 of 16 were ready |
+
+**So these commands don't keep the five seconds.** Views that don't fit are refused, but the control fails by itself: its intakes go from 1.3 s to 3 s for ten seconds or more while the views' own time stays the same, and the store's folder grows as it does
+in a large merge. No rule of admission can help that, and pacing those merges didn't. In the first two rounds the clusters were late at about the same time, and in the third neither control was, so the machine may have had a part. The other runs' peaks were not traced.
+
+The standard run, on 16 cores, refused no view and was at most 1.54 and 1.63 s stale. Its views took 13.5 s in all, against 8.5 s for `ea64f08` beside it, since each now waits for changes to be measured on. With an intake brought forward after
+twice the length of the last, in place of three times, they took 10.2 s.
+
 ## The bound
 
 Let *P* be the time from one intake to the next, *T* an intake's length, and *U* the time from its end until it is committed. A change waits for one intake and runs in the next, so
@@ -50,8 +71,8 @@ They can't bound *U* when the store stalls, or help a table whose own writes and
 
 | | what it is | where |
 | --- | --- | --- |
-| **load** | *T* / max(*P*, 1 s), as a moving average over 4 s. It is 1 while a worker is congested, or has merge debt (rule 8). The floor keeps a run of short statements from counting as a full cluster. | the leader, from its own clock |
-| a view's **upkeep** | The time of its last whole catch-up, waits for the store included, over the seconds of changes that it covered and the worker's threads. The worst worker's counts. | `Pass`, reported in `BuildProgress` |
+| **load** | *T* / *P*, as a moving average over 4 s, with *P* taken as 2 s at most. An intake that a `FLUSH` or a setting has brought forward counts as if it had come on time, so that statements don't fill a cluster; an epoch of statements counts for its length over 2 s. It is 1 while a worker is congested. | the leader, from its own clock |
+| a view's **maintenance** | The processor time of a catch-up after its scan, for each change, times the rate at which its tables change, over the worker's threads. The worst worker's counts. If the first changes show over 0.05, it lets about 2 s of them gather and is timed again, so that a fixed cost counts as it would on a busy cluster. It is 0 unless its tables have been changing for 2.5 s, by 250 rows a second on that worker. | `runtime/maintenance.rs`, reported in `BuildProgress` |
 | a table's **cost** | Seconds for an intake, as fixed + rows × per-row. The wall time of the puts is shared out by rows, and that of the flows by the views' processor time. | each worker, in `runtime/pacing.rs` |
 
 A cost's fixed part comes from the line through two samples, of which one has at least twice the other's rows; until then it is zero. Against noise, two thirds of the time, up to 1.5 s, count as
@@ -85,21 +106,20 @@ Bytes remain a bound on memory alone, and the inbox no longer grows.
 
 The first plan was one deadline by the wall clock, after which a view had four times its own cost. It lost on paper: after a pause, or a long wait for a peer, a view whose cost varies, as with a rescan, would trail; and four times a full intake is 6 s.
 
-**5. The governor reaches zero, and covers all background work.** Scans, catch-ups, shipments and the merges of unfinished views draw on one allowance. The share is zero while load is over 0.8, or staleness is over 4.5 s. Otherwise it follows staleness as now, around a set point
-of 4 s, and starts again from a sixteenth. Backpressure on one table (rule 2) shows as load, and no longer as staleness. Ready views that trail come first, and keep a sixteenth as long as staleness allows.
-- **A view that is behind doesn't scan,** and the oldest such view catches up first. So scanning is progress only for a view that keeps up, and the backlog of one that doesn't is bounded by the 50 s after which it is refused.
-  A catch-up that leaves it less behind than the last counts as progress too.
+**5. The governor reaches zero.** New views take no steps, to scan or to catch up, while load is over 0.8 or staleness is over 4.5 s. Their shipments and merges then end for want of input. Otherwise the scans' share follows
+staleness, around a set point of 4 s, and starts again from a sixteenth. Backpressure shows as load, and no longer as staleness.
+- A stop for staleness lasts 10 s at most. If that hasn't helped, the store is slow by itself, which is no reason to refuse every view.
+- Catch-ups are stopped, but not throttled: a view that needs a tenth of a core could never be built on a sixteenth. Ready views that trail are not stopped at all, as the promise is about them too.
+- **A view that is 10 s behind doesn't scan.** So scanning is progress only for a view that keeps up, and the backlog of one that doesn't is bounded by the 50 s after which it is refused.
+  Of the views that have only to catch up, the oldest goes first, so that some get in when not all can.
 - **The disk cache has two classes.** An object is *hot* for 600 commits after an epoch has read or written it, or a merge of a ready relation, or a second home. Other objects have the free room, or an eighth of the cache, and evict only each other.
 
-*Deletes* the floor of `MIN_SHARE` for new views, `SCAN_TIME_PER_CATCH_UP`, `scan_time_owed`, and the step that is kept free (`scanned_turn`).
-
-**6. A view enters only if load + upkeep is at most 0.8.** The leader adds the upkeep of each view that it lets in to the load at once, so forty can't all be given the same room. A replacement is credited with the upkeep of the view that it replaces.
-- If the sum is at most 0.5, the view is ready at once, as today. A cluster at ease makes no view wait, and takes any number in one barrier.
-- Otherwise it enters **on probation**, one view at a time: it runs in three intakes, while it is still unreadable. If load passes 0.8 or staleness 4.5 s, it leaves again, and waits. No reader has seen it, so nobody's view trails.
-- A view waits for room, with `throttled_by` = `live load`, for as long as it has worked so far, but between 15 and 50 s. Then it gets `53000`, with the load, its upkeep, and what to do. **Until load is under 0.8 again, each further `CREATE` is refused at once,** before it enters the catalog.
-- A trailing view rejoins by the same test of its upkeep, without probation.
-
-*Deletes* `has_slack`, `UPLOAD_RESERVE`, `BULK_LOAD`, `Budget::for_joining`, `BETWEEN_ATTEMPTS`, and one of the two ways to have caught up.
+**6. A view enters only if load + maintenance is at most 0.8.** The leader adds the maintenance of each view that it lets in to the load at once, so forty can't all be given the same room. Any number that fit enter in one barrier.
+- A view whose tables are changing has to meet some changes first. If intakes are short, one is brought forward for that.
+- A view waits for room for 50 s, with `throttled_by` = `live load`. Then it gets `53000`, with the load, its maintenance, and what to do. **If the cluster is full, each further `CREATE` is refused at once** until it no longer is, before it enters the catalog.
+- A trailing view had its room, and rejoins as before. A replacement gets no credit for the view that it replaces, as both run for a while.
+- **Probation was not built.** The plan was to run a view on a busy cluster in three intakes while it is unreadable, and take it out again if load passed 0.8. It would catch what processor time doesn't show: waits for the store, and the
+  view's flushes and merges. The reserve has to cover those. A client that calls `FLUSH` without pause also makes the load seem lower than it is.
 
 **7. A view starts again when that is cheaper than going on.** The leader creates a replacement, as `CREATE OR REPLACE` does, in three cases.
 - It trails, and more changes wait for it than its inputs now have rows. Its own catching up stops. A view that a bulk change has detached takes no step before the next barrier, which says so.
@@ -109,7 +129,7 @@ of 4 s, and starts again from a sixteenth. Backpressure on one table (rule 2) sh
 
 The readers of a view that a user replaces are built anew on the replacement, and all are swapped in one commit. If a replacement of the leader's own is refused, the old view goes on, and the next try waits until the figure that caused it has doubled.
 
-**8. Large merges are paced.** Fuel still says how much they may do at the epochs' priority, but they take at most an eighth of the threads' time for it. An arrangement with twice the fan-in in one tier is in *debt*: its merges are not paced, and load counts as 1.
+**8. Large merges are paced** (tried, [without a clear gain](#what-admission-came-to), and not kept). Fuel still says how much they may do at the epochs' priority, but they take at most an eighth of the threads' time for it. An arrangement with twice the fan-in in one tier is in *debt*: its merges are not paced, and load counts as 1.
 So the argument in `store/state/fuel.rs` that merges keep up still holds, and no view enters a cluster that looks idle only because it has put its merges off. The evidence for this rule is thin: build it last, and keep it only if the control gains.
 
 **9. Partitions go only to a warm worker.** A worker is warm when a pass of prefetching takes under a second. Then the barriers pause merges, whose output would be cold, and it must be warm once more within 8 s; if not, merges go on for 16 s, and it starts over.
@@ -124,9 +144,9 @@ Worked by hand, from the tests' own figures. Names are shortened.
 
 | test | rule | why it passes |
 | --- | --- | --- |
-| `new_views_that_are_each_affordable` | 5, 6 | Each has an upkeep of 4 µs × 60,000 a second / 2 threads = 0.12. Six at most enter, at a *T* of 1.6 s. The rest are refused. |
+| `new_views_that_are_each_affordable` | 5, 6 | Each has a maintenance of 4 µs × 60,000 a second / 2 threads = 0.12. Six at most enter, at a *T* of 1.6 s. The rest are refused. |
 | `a_backfill_leaves_the_disk_cache` | 5 | The live table's 100 MB or so are hot after the control, and the scan has the rest of 192 MiB. |
-| `a_limited_view_that_cannot_keep_up` | 5 | It needs three cores and has one. It is behind 5 s after its keys change, scans no more, and is refused 50 s later; the test allows 70. |
+| `a_limited_view_that_cannot_keep_up` | 5 | It needs three cores and has one. It is 10 s behind soon after its keys change, scans no more, and is refused 50 s later; the test allows 70. |
 | `one_large_insert` | 3 | 4M rows × 20 views × 1 µs is far over an intake. The table's own part is under a second, and its views trail after 1.5 s. |
 | `a_drop_gets_through_an_overload` | 3 | Each batch costs 4 s, and so is a bulk change. Epochs stay short, and the stream waits for its views. |
 | `a_rescan_from_the_store` | 4, 7 | The join has been replaced as its table passed half of the memory. If not yet, it trails after 1.5 s of waits. |
@@ -140,7 +160,7 @@ Worked by hand, from the tests' own figures. Names are shortened.
 | `a_broadcast_join_whose_table_has_grown` | 7 | **The closest.** A rescan takes 0.4 s from the start, so the replacement begins with the view's life and is ready early in the fill. One that began only when the view trailed would be too late. |
 | `a_drain_...`, `a_join_...` | 9 | The drain falls back on the second homes. The newcomer gets partitions only with under a second left to fetch. |
 | the standard run refuses no view | 6 | Its staleness of under 2 s means short intakes, which rule 1 spaces to a load of a quarter. So each view is ready at once. |
-| half of the capacity refuses none | 1, 6 | **Not shown.** The longest intakes of its first minute took 1.5 to 2.1 s, and the limit is on their mean, at 1.6 s. Measure this first. |
+| half of the capacity refuses none | 1, 6 | [Measured](#what-admission-came-to), at 36, 43 and 73%. |
 | `a_heavy_load_alone` | 1, 7, 8 | **Not shown, and it may well still fail.** See below. |
 
 **The control at 70% is the open risk.** No rule of admission helps a cluster with no new view. What may help is that rule 7 replaces the standing views' broadcast joins, whose rescans are a fixed cost that grows with the tables (30% of the views' time in
@@ -156,8 +176,8 @@ In `control/src/scenarios`, unless another place is named.
 | 2 | Beside the quota, as a pure function: a flood leaves another table its whole share; a fixed cost of 3 s doesn't shrink the quota; a cluster that is behind catches up. |
 | 3 | A table takes no second bulk change while readers trail from the first. In the simulation, under faults: a staged write appears whole at one commit, or not at all. |
 | 4 | In `budget.rs`: 900 runaway views take about 2 s; waits are charged; a view at its usual cost survives them, and any a pause. In `rest.rs`: the turns of edits. |
-| 5 | The share is zero at a load of 0.85, and comes back; a trailing view keeps its sixteenth; a limited view that is behind is refused; one that gains is not. These replace `lasting_backpressure_throttles_a_backfill_and_never_stops_it`. |
-| 6 | Of forty views at 0.12, six enter; at ease, all enter in one barrier; probation ends in readiness, or in leaving; a bulk load gets a view refused, and the next at once; one that has ended doesn't; a recovery during probation. These replace `a_view_waits_while_epochs_are_too_long_for_the_promise_unless_that_is_a_bulk_load`. |
+| 5 | A full cluster stops a backfill, until it has room; intakes of 1.5 s, a short flood and flushes don't; staleness does, but not for good. |
+| 6 | Of forty views at 0.12, six enter; cheap ones all enter in one barrier; none enters unmeasured, or by a recovery; a full cluster refuses a view, and the next at once; a bulk load that ends doesn't. In `maintenance.rs`: the samples. |
 | 7 | Each of the three cases makes one replacement; its refusal leaves the old view; readers swap in the same commit; a `DROP` or a user's replacement cancels it. |
 | 8 | Debt keeps a view out. In `fuel.rs`, on a paused clock: the eighth holds, and doesn't in debt. |
 | 9 | A cold newcomer never gains partitions; a late drain goes to the second homes; paused merges resume. |
@@ -174,13 +194,13 @@ In `control/src/scenarios`, unless another place is named.
 | **C. Starting again** | rule 7 for waiting changes; for outgrown joins; readers before the swap | `control`: a new `builds/rebuild.rs`, `catalog/commands.rs` (`replace`, `swaps`). `core/plan.rs`. `dataflow`: `runtime/evolve.rs` (`swap`), `View::report` |
 | **D. Neighbours** | the readers' pool; rule 9; the cache's classes; staging; rule 8 | `dataflow/selection.rs`, `Host`. `control/leader/{handover,mod}.rs`, `node/worker/prefetch.rs`. `store/storage/disk.rs`, `store/state/fuel.rs`. For staging: `core/inlet.rs`, `connectors/postgres/spool.rs`, `dataflow/write/mod.rs`, `store/state/replace.rs` |
 
-Probation needs no new state of a view. The catalog has it ready, and the commit lists it as trailing with no earlier whole result, as it does a view that overran its first epoch. Such a view has no scan positions in that commit, so `resume` must
-give it `Backfill::covering` as of the commit's epoch. Staging is the largest single step, and goes to whoever is free first. To measure, run at most two clusters on a disk, and pass one `--capacity`.
+Probation would need no new state of a view. The catalog has it ready, and the commit lists it as trailing with no earlier whole result, as it does a view that overran its first epoch. Such a view has no scan positions in that commit, so `resume` must
+give it `Backfill::covering` as of the commit's epoch. To measure, run at most two clusters on a machine, and pass one `--capacity`.
 
 ## What it will cost
 
-- **Refusals.** A cluster over 0.8 takes no new view, and that includes any beside a bulk load that doesn't end. At 70% of capacity most will be refused.
-- **Time to ready.** Six seconds of probation for each view on a busy cluster, in turn; none on one at ease. `CREATE OR REPLACE` also builds the view's readers, and holds their state twice meanwhile.
+- **Refusals.** A cluster over 0.8 takes no new view, and that includes any beside a bulk load of over 50 s, however far its backfill had come.
+- **Time to ready.** One more intake for each view on changing tables, or about three for a costly one; up to 2.5 s just after a long bulk load. `CREATE OR REPLACE` also builds the view's readers, and holds their state twice meanwhile.
 - **Usual staleness** on a busy cluster goes from about 2.7 s to 3.5 s, so one sudden long epoch has less room than it had.
 - **Throughput in a flood** is lower, as epochs no longer grow to 3 s. A `DROP` then waits for up to 1.5 s plus the fixed cost, which is close to the 2 s that `--scenario jam` allows.
 - **A large write** makes its own table's views trail, where they used to hold up all others; and a staged one holds up that table's other writers.
