@@ -345,6 +345,7 @@ impl Leader {
             ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),
             ToLeader::Checked(outcomes) => {
                 self.roster.checked(link, &outcomes, now);
+                self.roster.begin_checks(now, out);
                 self.change_members(now, &self.roster.candidates(), out);
             }
             ToLeader::Drain => node.draining = true,

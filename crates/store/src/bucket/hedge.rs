@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{Bucket, FORMAT, PROBE, unavailable};
 use crate::budget::Budget;
@@ -240,7 +240,12 @@ impl Bucket {
 
 /// Makes a small request that is not worth a hedge.
 pub(super) async fn unhedged<T>(request: impl Future<Output = object_store::Result<T>>) -> object_store::Result<T> {
-    timeout(TIMEOUT, request).await.unwrap_or_else(|_| Err(no_answer()))
+    tokio::select! {
+        biased;
+        answer = request => answer,
+        // No timer is made for a store that answers at once, so one in memory needs no runtime.
+        () = async { sleep(TIMEOUT).await } => Err(no_answer()),
+    }
 }
 
 fn no_answer() -> object_store::Error {
