@@ -174,7 +174,7 @@ def test_nobody_sees_part_of_a_large_transaction_though_a_worker_goes_in_its_mid
     with cluster.connect() as connection:
         since = next(row[0] for row in connection.cursor().stream("SUBSCRIBE v") if not row[1])
     upstream.sql(f"INSERT INTO a SELECT i, repeat(md5(i::text), 6) FROM generate_series(1, {rows}) i")
-    until(lambda: cluster.logged("commits wait for a large transaction"), "it is being applied")
+    until(lambda: cluster.logged("a large transaction is being staged"), "it is being applied")
     cluster.stop(cluster.workers[2], how)
 
     def is_there():

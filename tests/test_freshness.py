@@ -252,7 +252,6 @@ def test_slow_reads_keep_no_view_from_catching_up_or_being_built(launch):
     assert are_prompt("beside") == [True, True]
 
 
-@known_issue("nothing commits while a large transaction from upstream is applied")
 def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
     """One transaction in PostgreSQL inserts 2M rows. The control has such rows in small transactions."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "512MiB"})
@@ -272,7 +271,6 @@ def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
         pulse.assert_fresh(60, [in_background(insert, range(500_000, 2_500_000), 2_000_000)])
 
 
-@known_issue("nothing commits while a TRUNCATE from upstream deletes its table's rows", strict=False)
 def test_a_truncation_upstream_leaves_unrelated_views_fresh(launch):
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     with Upstream() as upstream:

@@ -143,7 +143,7 @@ impl Rows {
         }
         let put = self.target.put(columns, incomplete).map_err(|(_, error)| error)?;
         let deletes = if deletes.contains(&true) { deletes } else { Vec::new() };
-        Ok(Replay { truncates: false, put: Put { deletes, ..put }, unchanged })
+        Ok(Replay { unchanged, ..Put { deletes, ..put }.into() })
     }
 
     fn column(&self, index: usize, faults: &mut Faults) -> ArrayRef {

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
 
 use crate::cluster::{Acknowledgement, Command, Snapshot};
 use crate::write::{RowSizes, Write};
@@ -63,9 +62,9 @@ pub trait Inlet: Send + Sync {
     /// If the call is dropped, or [`Self::try_write`] fails for one of its writes, the batch has none.
     async fn admit(&self, batch: Batch) -> Result<Acknowledgement>;
 
-    /// After one more commit, lets epochs pass but none commit, until the future that this returns is awaited. So a commit
-    /// has all that is admitted in between, or none of it. Dropping that future, or this call, may end the generation.
-    async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>>;
+    /// Ends the generation, which is the only way to take back [staged](crate::write::Replay::is_staged) writes. Nothing that is
+    /// admitted after this call will commit.
+    fn break_off(&self);
 
     /// A new name for an object in the bucket that no commit will name. It is kept until the generation has ended.
     fn scratch_object(&self) -> ObjectName;

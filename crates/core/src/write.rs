@@ -99,11 +99,20 @@ impl Put {
 pub struct Replay {
     /// Whether all rows are removed first.
     pub truncates: bool,
+    /// Whether nobody is to see it until the table's next replay that isn't staged, and then in that one's epoch. A recovery
+    /// before that undoes it. It must not share an epoch with an earlier write to the table that isn't staged.
+    pub is_staged: bool,
     /// The rows.
     pub put: Put,
     /// The values that were not sent, by row and column, in order. The row before such a row is a deletion, and the
     /// value is that of the row that it removes. If it removes none, neither is this one written.
     pub unchanged: Vec<(usize, usize)>,
+}
+
+impl From<Put> for Replay {
+    fn from(put: Put) -> Self {
+        Self { truncates: false, is_staged: false, put, unchanged: Vec::new() }
+    }
 }
 
 /// A statement that is evaluated against the latest rows, by their owners.

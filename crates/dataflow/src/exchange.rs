@@ -147,6 +147,8 @@ pub struct Frame {
     pub(crate) demands: Vec<Demand>,
     /// The tables that are emptied before any put.
     pub(crate) truncated: Vec<RelationId>,
+    /// The tables whose writes are staged, or with `false` released: see `write::staging`.
+    pub(crate) staging: Vec<(RelationId, bool)>,
     /// Whether the sender has puts left, for a later pass.
     pub(crate) has_more: bool,
     /// Keys whose rows the sender needs to complete its next puts. If it wants any, a round of answers follows.

@@ -1,24 +1,38 @@
 //! A transaction on its way into the cluster. One that is too large for an epoch waits, in parts, in scratch space.
 //!
-//! Commits are held while those parts are applied. As they are all here by then, commits never wait for upstream.
+//! Once it has ended upstream, those parts are [staged](seamline_core::write::Replay::is_staged) while commits go on. The last batch has the offsets, and
+//! releases the stages of all tables at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::path::Path;
+use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use futures::future::Shared;
-use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::cluster::{Acknowledgement, Read};
-use seamline_core::expr::Selection;
-use seamline_core::inlet::Batch;
+use seamline_core::cluster::Acknowledgement;
+use seamline_core::inlet::{Batch, Inlet};
 use seamline_core::source::rejects_of;
-use seamline_core::write::Write;
-use seamline_core::{Changes, Error, RelationId, Result, SqlState};
-use seamline_sql::Target;
+use seamline_core::write::{Put, Write};
+use seamline_core::{Error, Overrun, RelationId, Result, SqlState};
+use tokio::time::{Instant, sleep};
 
 use super::log::Misfit;
 use super::scratch::{Entry, Scratch};
 use crate::job::Job;
+
+/// The longest that a transaction waits for views that trail from an earlier one, and how often it looks.
+const READERS_PATIENCE: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Ends the generation if it is dropped with its inlet, so that no later write releases a part of a transaction.
+struct Unfinished<'a>(Option<&'a dyn Inlet>);
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        self.0.into_iter().for_each(Inlet::break_off);
+    }
+}
 
 pub struct Spool<'a> {
     job: &'a Job,
@@ -46,20 +60,21 @@ impl<'a> Spool<'a> {
     /// Takes a part that is not the last. Returns what [`Self::prepare`] does.
     pub async fn push(&mut self, part: Batch) -> Result<Option<Misfit>> {
         let harmed = self.prepare(&part).await?;
-        self.write(&part.writes).await.map(|()| harmed)
+        let file = self.file.get_or_insert_with(|| Scratch::new(self.job, self.folder));
+        self.parts.push(file.append(&part.writes).await?);
+        Ok(harmed)
     }
 
     /// Must be called for the last part, before it is applied. If that would meet damaged rows, it returns their table,
     /// which must stop so that the slot's others can go on.
     pub async fn prepare(&mut self, part: &Batch) -> Result<Option<Misfit>> {
         for write in &part.writes {
-            let tried = if matches!(write, Write::Replay(replay) if replay.truncates) {
+            if matches!(write, Write::Replay(replay) if replay.truncates) {
                 self.overtaken.insert(write.table(), self.parts.len());
-                self.thin_out(write.table()).await
-            } else {
-                self.job.inlet.try_write(write).await
-            };
-            match tried {
+            } else if self.overtaken.contains_key(&write.table()) {
+                continue;
+            }
+            match self.job.inlet.try_write(write).await {
                 // Only a new copy undoes a stop, and the store may yet relent.
                 Err(error) if error.state == SqlState::UNREADABLE => return Err(error),
                 Err(error) if error.is_damage() => return self.blame(write.table(), error).await.map(Some),
@@ -77,53 +92,49 @@ impl<'a> Spool<'a> {
         Ok(Misfit::stop(table, format!("its stored rows can't be read: {}", damage.message)))
     }
 
-    /// Admits all parts and then the `last`, with no commit in between.
-    pub async fn apply(&mut self, last: Batch) -> Result<Shared<Acknowledgement>> {
+    /// Stages all parts, and admits the `last`, with which they appear.
+    pub async fn apply(&mut self, mut last: Batch) -> Result<Shared<Acknowledgement>> {
         let overtaken = take(&mut self.overtaken);
         let Some(file) = self.file.take() else { return self.job.admit(last).await };
-        let release = self.job.inlet.hold_commits().await?;
-        tracing::info!(
-            bytes = self.parts.iter().map(|part| part.bytes.len()).sum::<usize>(),
-            "commits wait for a large transaction"
-        );
+        // Earlier writes come with offsets, so they must not be staged along with the first part.
+        self.job.settled().await?;
+        let bytes: usize = self.parts.iter().map(|part| part.bytes.len()).sum();
+        tracing::info!(bytes, "a large transaction is being staged");
+        let (mut unfinished, mut releases) = (Unfinished(Some(&*self.job.inlet)), BTreeMap::new());
         for (number, part) in take(&mut self.parts).iter().enumerate() {
             let mut writes: Vec<Write> = file.read(part).await?;
             writes.retain(|write| overtaken.get(&write.table()).is_none_or(|&until| number >= until));
+            for write in &mut writes {
+                let Write::Replay(replay) = write else { unreachable!("a log is only replayed") };
+                replay.is_staged = true;
+                let nothing = || {
+                    Write::Replay(Put::new(replay.put.table, RecordBatch::new_empty(replay.put.rows.schema())).into())
+                };
+                releases.entry(replay.put.table).or_insert_with(nothing);
+            }
             drop(self.job.admit(Batch { writes, offsets: Vec::new() }).await?);
         }
+        self.await_readers(&releases.keys().copied().collect()).await?;
+        last.writes.extend(releases.into_values());
         let acknowledgement = self.job.admit(last).await?;
-        release.await?;
-        // Or else large transactions in a row could keep everybody's commits waiting for good.
-        self.job.settled().await.map(|_| acknowledgement)
+        unfinished.0 = None;
+        self.job.inlet.hasten();
+        Ok(acknowledgement)
     }
 
-    /// A truncation undoes all rows in one epoch. So if a table has many, parts that delete most of them go first.
-    async fn thin_out(&mut self, table: RelationId) -> Result<()> {
-        let snapshot = self.job.inlet.snapshot().await?;
-        // A first copy's rows are dropped, and not undone.
-        let Some(relation) = snapshot.catalog().get(table).filter(|relation| !relation.is_in_first_copy()) else {
-            return Ok(());
-        };
-        let target = Target::new(table, relation.clone());
-        // Whole rows, so that a part is as large as what it undoes.
-        let read = Read { relation: table, selection: Selection::default(), columns: target.columns.clone() };
-        let (mut batches, mut part, mut bytes) =
-            (stream::iter(snapshot.read_unchecked(read).await?).flatten(), Vec::new(), 0);
-        while let Some(rows) = batches.try_next().await? {
-            bytes += Changes::of(&rows, 1).bytes();
-            let deletion = target.put(rows.columns().to_vec(), vec![true; rows.num_rows()]);
-            part.push(Write::Put(deletion.map_err(|(_, error)| error)?));
-            if bytes >= self.part_bytes() {
-                self.write(&take(&mut part)).await?;
-                bytes = 0;
+    /// Waits until no view trails from a bulk change to these tables. Large transactions in a row would else keep it trailing.
+    async fn await_readers(&self, tables: &BTreeSet<RelationId>) -> Result<()> {
+        let deadline = Instant::now() + READERS_PATIENCE;
+        loop {
+            let snapshot = self.job.inlet.snapshot().await?;
+            let trails = |view| snapshot.trailing().and_then(|it| it.cause(view)) == Some(Overrun::BulkChange);
+            let is_awaited = (snapshot.catalog().iter().filter(|(view, _)| trails(*view)))
+                .any(|(_, view)| view.upstream().into_iter().any(|table| tables.contains(&table)));
+            if !is_awaited || Instant::now() >= deadline {
+                return Ok(());
             }
+            drop(snapshot);
+            sleep(LOOK_EVERY).await;
         }
-        Ok(())
-    }
-
-    async fn write(&mut self, writes: &[Write]) -> Result<()> {
-        let file = self.file.get_or_insert_with(|| Scratch::new(self.job, self.folder));
-        self.parts.push(file.append(&writes).await?);
-        Ok(())
     }
 }

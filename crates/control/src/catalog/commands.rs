@@ -154,7 +154,7 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                 Ok((vec![Definition::SetSerialCounter(table, SerialCounter { next: to, ..from })], Outcome::default()))
             }
         },
-        Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
+        Command::Flush | Command::HoldCommits(_) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
     }
 }

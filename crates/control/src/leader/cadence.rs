@@ -73,8 +73,6 @@ pub(crate) struct Cadence {
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
     must_commit: bool,
     pub(crate) held: bool,
-    /// The sources that are in the middle of a transaction, which not even a forced commit may cut in two.
-    pub(crate) open_transactions: usize,
 }
 
 impl Cadence {
@@ -103,7 +101,6 @@ impl Cadence {
             must_take_in: false,
             must_commit: true,
             held: false,
-            open_transactions: 0,
             settings,
         }
     }
@@ -195,7 +192,7 @@ impl Cadence {
         let is_regular = self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at();
         let commit = is_regular || self.is_commit_urgent();
         let is_wanted = if !commit {
-            self.is_asked(Need::Intake) || is_timed && (!early_commit || self.held || self.open_transactions > 0)
+            self.is_asked(Need::Intake) || is_timed && (!early_commit || self.held)
         } else {
             // An intake that has only just ended is committed by itself, instead of waiting for another as long.
             let is_recent =
@@ -246,7 +243,7 @@ impl Cadence {
     }
 
     fn may_commit(&self) -> bool {
-        self.committing_since.is_none() && self.open_transactions == 0 && (self.must_commit || !self.held)
+        self.committing_since.is_none() && (self.must_commit || !self.held)
     }
 
     fn is_commit_urgent(&self) -> bool {

@@ -265,19 +265,15 @@ impl LiveGeneration {
     }
 
     pub(crate) fn command(&mut self, asker: Asker, command: Command, roster: &Roster, out: &mut Vec<Action>) {
-        // What was sent before a `FLUSH`, or before the end of a source's transaction, belongs in the next commit.
-        if matches!(command, Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..)) {
+        // What was sent before a `FLUSH` belongs in the next commit.
+        if matches!(command, Command::Flush | Command::HoldCommits(_)) {
             self.cadence.force_intake();
         }
-        if matches!(command, Command::HoldForSource(of, _) | Command::Fenced(of, _) if of != self.terms.generation) {
+        if matches!(command, Command::Fenced(of, _) if of != self.terms.generation) {
             return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
         }
-        if let Command::HoldCommits(held) | Command::HoldForSource(_, held) = command {
-            match command {
-                Command::HoldForSource(_, true) => self.cadence.open_transactions += 1,
-                Command::HoldForSource(_, false) => self.cadence.open_transactions -= 1,
-                _ => self.cadence.held = held,
-            }
+        if let Command::HoldCommits(held) = command {
+            self.cadence.held = held;
             return match &mut self.committing {
                 Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),
                 _ => out.push(answer(asker, Ok(Outcome::default()))),

@@ -140,8 +140,6 @@ pub enum Command {
     Flush,
     /// Stops or resumes commits while barriers go on, as a stalled store would. For drills; a recovery resumes them.
     HoldCommits(bool),
-    /// Begins or ends a source's transaction that spans epochs. While any is open, nothing at all commits.
-    HoldForSource(Generation, bool),
     /// Adds, changes or removes the user with this name.
     User(String, UserChange),
 }
@@ -229,9 +227,7 @@ impl Command {
             | Self::Recopy(..)
             | Self::Fenced(..)
             | Self::User(..) => Role::Admin,
-            Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
-                Role::Admin
-            }
+            Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) => Role::Admin,
         }
     }
 }

@@ -23,6 +23,7 @@ impl Dataflow {
                 self.searches.forget_table(id);
                 self.graphs.forget(id);
                 self.state.evolve(rows_of(id), self.graphs.get(&self.catalog, id).layout().clone());
+                self.stages.evolve(&mut self.state, id);
                 self.lower_again();
             }
             Definition::Truncate(id) => self.state.truncate(rows_of(id), epoch),
@@ -126,6 +127,7 @@ impl Dataflow {
         self.views.remove(&id);
         self.graphs.forget(id);
         self.host.spending.forget(id);
+        self.stages.forget(id);
         self.state.remove(id);
     }
 

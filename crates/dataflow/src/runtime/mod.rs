@@ -20,6 +20,7 @@ mod split;
 mod view;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -49,7 +50,7 @@ use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::shipment::Shipper;
 use crate::runtime::view::View;
-use crate::write::{ByTable, Rest, Searches, Writer, Written};
+use crate::write::{ByTable, Rest, Searches, Stages, Writer, Written};
 use crate::{Caller, Host, Peers, Witness};
 
 /// A worker's place in a generation.
@@ -88,6 +89,7 @@ pub struct Dataflow {
     searches: Searches,
     rest: Rest,
     pacing: Pacing,
+    stages: Stages,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
     scheduler: Scheduler,
@@ -121,6 +123,7 @@ impl Dataflow {
             searches: Searches::default(),
             rest: Rest::default(),
             pacing: Pacing::new(&host, workers.len()),
+            stages: Stages::default(),
             views: BTreeMap::new(),
             failed: None,
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
@@ -262,13 +265,14 @@ impl Dataflow {
         let write_count = writes.len();
         writes.extend(self.tick(barrier));
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let writer = Writer { host, exchange, catalog: &self.catalog, state, barrier };
+        let writer = Writer { host, exchange, catalog: &self.catalog, state, stages: &self.stages, barrier };
         let mut written = writer.apply(writes, &mut self.searches, &mut self.rest).await?;
         written.outcomes.truncate(write_count);
         for &table in &written.restarted {
             self.remove(table);
             self.create_arrangements(table);
         }
+        self.stages.divert(&mut self.state, barrier.epoch, &written.staging, &mut written.changes);
         Ok(written)
     }
 
@@ -278,7 +282,7 @@ impl Dataflow {
     async fn run_flows(
         &mut self,
         barrier: &Barrier,
-        changes: ByTable,
+        mut changes: ByTable,
         row_count: u64,
         demands: &[Demand],
     ) -> Result<(Stopped, BTreeMap<RelationId, Duration>)> {
@@ -299,14 +303,13 @@ impl Dataflow {
                 Err(overrun) => overruns.push((id, overrun)),
             }
         }
-        let (mut delta, mut spilled) = (Delta::new(), Vec::new());
-        for (table, changed) in changes {
-            if !changed.spilled.is_empty() {
+        let mut delta = Delta::new();
+        for (&table, changed) in &mut changes {
+            if changed.is_bulk() {
                 let readers = self.views.iter().filter(|(_, view)| view.is_in_epoch() && view.reads(rows_of(table)));
                 overruns.extend(readers.map(|(&id, _)| (id, Overrun::BulkChange)));
             }
-            delta.insert(rows_of(table), changed.held);
-            spilled.extend(changed.spilled.into_iter().map(|runs| (rows_of(table), runs)));
+            delta.insert(rows_of(table), take(&mut changed.held));
         }
         let (views, failed) = (&self.views, &mut self.failed);
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
@@ -326,8 +329,11 @@ impl Dataflow {
         if !stopped.is_empty() {
             self.keep_backlogs(previous);
         }
+        for (table, changed) in changes {
+            changed.move_runs(&mut self.state, table, barrier.epoch);
+            changed.spilled.into_iter().for_each(|runs| self.state.ingest(rows_of(table), barrier.epoch, runs));
+        }
         appends.into_iter().for_each(|(id, block)| self.state.append(id, barrier.epoch, block));
-        spilled.into_iter().for_each(|(id, runs)| self.state.ingest(id, barrier.epoch, runs));
         Ok((stopped, view_times))
     }
 

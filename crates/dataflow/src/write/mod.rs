@@ -16,6 +16,7 @@ mod replay;
 mod rest;
 mod search;
 mod spill;
+mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -36,6 +37,8 @@ use self::search::Found;
 pub(crate) use self::search::Searches;
 pub(crate) use self::spill::ByTable;
 use self::spill::{Changed, Spill};
+pub(crate) use self::staging::Stages;
+use self::staging::Staging;
 use crate::exchange::Exchange;
 use crate::graph::rows_of;
 use crate::host::quota::Demand;
@@ -53,6 +56,7 @@ pub(crate) struct Writer<'a> {
     pub catalog: &'a Catalog,
     /// The tables as they were before this epoch.
     pub state: &'a State,
+    pub stages: &'a Stages,
     pub barrier: &'a Barrier,
 }
 
@@ -68,6 +72,8 @@ pub(crate) struct Written {
     pub demands: Vec<Demand>,
     /// The time until all puts had become changes.
     pub puts_took: Duration,
+    /// The tables whose `changes` are still to be [diverted](Stages::divert).
+    pub staging: Staging,
 }
 
 /// One worker's writes, on their way out.
@@ -99,6 +105,7 @@ impl<'a> Writer<'a> {
         let mut frames = self.exchange.peers.exchange(frames).await?;
         let (mut truncated, mut proposed, mut edits) = (Vec::new(), Vec::new(), Vec::new());
         let mut demands = Vec::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.demands)));
+        let staging = Staging::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.staging)));
         for (sender, frame) in frames.iter_mut().enumerate() {
             truncated.append(&mut frame.truncated);
             proposed.append(&mut frame.proposed);
@@ -114,17 +121,17 @@ impl<'a> Writer<'a> {
                     let message = "another row has just taken the serial number of a new one; try again";
                     outcomes[place] = Err(SqlState::CONFLICT.error(message));
                 } else {
-                    outbox.push(Replay { truncates: false, put, unchanged: Vec::new() });
+                    outbox.push(put.into());
                 }
             }
             let mut frames = self.exchange.frames();
             let waiting = self.offer(&mut outbox, &mut frames).await?;
             self.take_turns(self.exchange.peers.exchange(frames).await?, &mut outbox, waiting, &mut resolved).await?;
         }
-        let restarted = self.truncate(&mut resolved).await?;
+        let restarted = self.truncate(&staging, &mut resolved).await?;
         let mut changes = resolved.changes;
         self.forget_offsets_of_dropped(&mut changes).await?;
-        changes.iter().filter(|(_, it)| !it.spilled.is_empty()).for_each(|(&table, _)| searches.forget_table(table));
+        changes.iter().filter(|(_, it)| it.is_bulk()).for_each(|(&table, _)| searches.forget_table(table));
 
         let (edits_began, count, mut edited_bytes, mut is_overdue) = (Instant::now(), edits.len(), 0, false);
         for (sender, index, edit) in edits {
@@ -144,8 +151,9 @@ impl<'a> Writer<'a> {
         }
         rest.end_epoch(self.barrier.commit, is_overdue);
         searches.follow(self.host, self.barrier, &changes);
-        demands.retain(|demand| self.catalog.get(demand.table).is_some());
-        Ok(Written { changes, outcomes, restarted, demands, puts_took: edits_began - began })
+        // No view works on staged rows, so their time says nothing of what the table can take.
+        demands.retain(|demand| self.catalog.get(demand.table).is_some() && !staging.contains_key(&demand.table));
+        Ok(Written { changes, outcomes, restarted, demands, staging, puts_took: edits_began - began })
     }
 
     /// Applies all workers' puts, given the `first` frame of each. One that has more sends the rest, a pass in each round,
@@ -213,7 +221,7 @@ impl<'a> Writer<'a> {
 
     /// This worker's rows of a table, after the puts so far.
     fn latest(&self, table: RelationId, resolved: &Resolved) -> Trace {
-        let before = self.state.trace(rows_of(table));
+        let before = self.stages.applied_to(self.state, table);
         let before = if resolved.truncated.contains(&table) { before.blank() } else { before };
         resolved.changes.get(&table).map(|changed| changed.applied_to(&before)).unwrap_or(before)
     }
@@ -287,12 +295,20 @@ impl<'a> Writer<'a> {
     }
 
     /// Takes away the tables' old rows. Returns those that are left to be [restarted](Written::restarted) instead.
-    async fn truncate(&self, resolved: &mut Resolved) -> Result<Vec<RelationId>> {
-        let is_copying = |table: &RelationId| self.catalog.get(*table).is_some_and(|table| table.is_in_first_copy());
-        let (restarted, truncated): (Vec<_>, Vec<_>) = resolved.truncated.iter().copied().partition(is_copying);
-        for table in truncated {
-            let undone = replay::undo(self.host, &self.state.trace(rows_of(table)), &resolved.spill).await?;
-            resolved.changes.entry(table).or_default().extend(undone);
+    async fn truncate(&self, staging: &Staging, resolved: &mut Resolved) -> Result<Vec<RelationId>> {
+        let mut restarted = Vec::new();
+        for &table in &resolved.truncated {
+            let (changed, rows) = (resolved.changes.entry(table).or_default(), self.state.trace(rows_of(table)));
+            if staging.contains_key(&table) {
+                changed.truncates = true;
+            } else if self.catalog.get(table).is_some_and(|table| table.is_in_first_copy()) {
+                restarted.push(table);
+            } else {
+                match replay::undo(self.host, &rows).await? {
+                    Some(undone) => changed.held.push(undone),
+                    None => changed.truncates = true,
+                }
+            }
         }
         Ok(restarted)
     }
@@ -399,6 +415,7 @@ impl<'a> Writer<'a> {
         let mut outbox = Outbox::new(self.catalog, self.state, first_key, self.host.tuning.put_bytes);
         let (mut deferred, is_gone) = (Vec::new(), |table| self.catalog.get(table).is_none());
         let mut demands = BTreeMap::new();
+        let mut staging = Staging::new();
         for write in writes {
             let table = write.table();
             if let Err(conflict) = write.binding().check(self.catalog) {
@@ -406,6 +423,9 @@ impl<'a> Writer<'a> {
                 continue;
             } else if ![RelationId::OFFSETS, RelationId::CLOCK].contains(&table) && is_gone(table) {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
+                continue;
+            } else if self.stages.has(table) && !matches!(write, Write::Replay(_)) {
+                outcomes.push(Err(SqlState::CONFLICT.error("the table's source is in a transaction; try again")));
                 continue;
             }
             if let Write::Put(put) | Write::Replay(Replay { put, .. }) = &write {
@@ -423,12 +443,15 @@ impl<'a> Writer<'a> {
                 }
                 Write::Put(put) => {
                     outcomes.push(Ok(put.rows.num_rows() as u64));
-                    outbox.push(Replay { truncates: false, put, unchanged: Vec::new() });
+                    outbox.push(put.into());
                 }
                 Write::Replay(replay) => {
                     outcomes.push(Ok(replay.put.rows.num_rows() as u64));
                     if replay.truncates && !frames[0].truncated.contains(&table) {
                         frames.iter_mut().for_each(|frame| frame.truncated.push(table));
+                    }
+                    if replay.is_staged || self.stages.has(table) || staging.contains_key(&table) {
+                        staging.insert(table, replay.is_staged);
                     }
                     outbox.push(replay);
                 }
@@ -441,6 +464,7 @@ impl<'a> Writer<'a> {
             }
         }
         frames.iter_mut().for_each(|frame| frame.demands.extend(demands.values()));
+        frames.iter_mut().for_each(|frame| frame.staging.extend(staging.clone()));
         Dispatched { frames, outbox, deferred, outcomes, edit_places }
     }
 

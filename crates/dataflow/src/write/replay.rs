@@ -9,9 +9,8 @@ use std::cell::LazyCell;
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use seamline_core::{Changes, Result};
-use seamline_store::{Cut, Key, Layout, Trace, persevere, sort};
+use seamline_store::{Cut, Key, Layout, Sorted, Trace, persevere, sort};
 
-use super::spill::{Changed, Spill};
 use crate::Host;
 
 /// One worker's puts to one table in one pass, at +1 to write a row and -1 to delete its key.
@@ -67,15 +66,15 @@ impl Puts {
     }
 }
 
-/// The changes that leave `table` empty.
-pub(super) async fn undo(host: &Host, table: &Trace, spill: &Spill) -> Result<Changed> {
-    let (mut changed, mut rest, page_rows) =
-        (Changed::default(), Key::everything(), table.rows_in(host.tuning.batch_bytes));
-    while rest.start < rest.end {
-        let page = persevere(|| table.page(&host.store, &rest, page_rows, Cut::Anywhere)).await?;
-        let rows = page.sorted(None);
-        spill.add(table.layout(), &mut changed, rows.reweighed(rows.changes().negated())).await?;
-        rest.start = page.end;
+/// The changes that leave `table` empty, unless its rows are too many for its readers to take in an epoch, or can't be read.
+pub(super) async fn undo(host: &Host, table: &Trace) -> Result<Option<Sorted>> {
+    if table.stored_rows() > host.tuning.vector_rows().min(table.rows_in(host.tuning.batch_bytes)) as u64 {
+        return Ok(None);
     }
-    Ok(changed)
+    let everything = Key::everything();
+    let rows = match persevere(|| table.page(&host.store, &everything, usize::MAX, Cut::Anywhere)).await {
+        Err(error) if error.is_damage() => return Ok(None),
+        page => page?.sorted(None),
+    };
+    Ok(Some(rows.reweighed(rows.changes().negated())))
 }

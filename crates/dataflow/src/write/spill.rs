@@ -30,12 +30,22 @@ pub(crate) struct Changed {
     pub held: Vec<Sorted>,
     /// Those in the store.
     pub spilled: Vec<Trace>,
+    /// Whether all of the table's earlier rows go first, unread.
+    pub truncates: bool,
+    /// Whether the table's [stage](super::staging) comes with them.
+    pub releases: bool,
 }
 
 impl Changed {
     /// The table after these changes.
     pub fn applied_to(&self, before: &Trace) -> Trace {
+        let before = if self.truncates { &before.blank() } else { before };
         self.held.iter().fold(before.plus(&self.spilled), |trace, rows| trace.with(rows))
+    }
+
+    /// Whether the table's readers can't be given them in an epoch.
+    pub fn is_bulk(&self) -> bool {
+        !self.spilled.is_empty() || self.truncates || self.releases
     }
 
     pub fn extend(&mut self, other: Self) {

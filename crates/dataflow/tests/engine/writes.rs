@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use seamline_core::catalog::Definition;
+use rand::Rng;
+use seamline_core::catalog::{Definition, Placement};
 use seamline_core::cluster::Read;
 use seamline_core::expr::{Expr, Pin, Selection};
-use seamline_core::write::{Action, ConflictUpdate, Edit, Write};
+use seamline_core::plan::Plan;
+use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Replay, Write};
 use seamline_core::{RelationId, SqlState};
 use seamline_dataflow::offsets;
 use seamline_model::{Op, Row, batch_of};
@@ -143,5 +145,43 @@ fn a_dropped_table_takes_its_offsets_with_it_even_those_of_its_last_epoch() {
         cluster.commit().await;
         let read = Read { relation: RelationId::OFFSETS, selection: Selection::default(), columns: vec![0] };
         assert_eq!(cluster.rows(read).await.unwrap(), [[Some(kept.0.into())]]);
+    });
+}
+
+/// Each commit compares the table and its view with `cluster.tables`, which takes staged writes only with their release.
+#[test]
+fn staged_writes_appear_whole_with_their_release_and_a_recovery_forgets_them() {
+    for_seeds(30, |seed| async move {
+        let (mut cluster, table) = ten_rows(seed).await;
+        cluster.create_view(Plan::Scan { relation: table, columns: vec![1] }, None, Placement::Owner);
+        cluster.finish_backfills().await;
+        let mut upstream = cluster.tables[&table].clone();
+        for _ in 0..40 {
+            let rng = &mut cluster.rng;
+            let (is_staged, truncates, count) = (rng.random_bool(0.7), rng.random_bool(0.15), rng.random_range(0..60));
+            let written = rows((0..count).map(|_| (rng.random_range(0..80), rng.random_range(0..9))));
+            let deletes = Vec::from_iter(written.iter().map(|_| rng.random_bool(0.3)));
+            upstream.retain(|_, _| !truncates);
+            for (row, &deletes) in written.iter().zip(&deletes) {
+                let _ =
+                    if deletes { upstream.remove(&row[..1]) } else { upstream.insert(row[..1].into(), row.clone()) };
+            }
+            let put = Put { deletes, ..Put::new(table, batch_of(&written, 2)) };
+            cluster.write(Write::Replay(Replay { truncates, is_staged, ..put.into() }));
+            if !is_staged {
+                cluster.tables.insert(table, upstream.clone());
+            }
+            let _ = match cluster.rng.random_range(0..3) {
+                0 => cluster.epoch().await,
+                1 => cluster.begin_commit().await,
+                _ => cluster.commit().await,
+            };
+            if cluster.rng.random_bool(0.1) {
+                let workers = cluster.rng.random_range(1..4);
+                cluster.restart(workers).await;
+                upstream = cluster.tables[&table].clone();
+            }
+        }
+        cluster.finish_backfills().await;
     });
 }

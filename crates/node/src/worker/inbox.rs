@@ -67,8 +67,6 @@ pub(super) struct Inbox {
     turnstile: Turnstile,
     /// How many [`Call`]s there are.
     calls: AtomicUsize,
-    /// The sources here that hold commits back. They can't wait for one, so no table counts as overwhelmed meanwhile.
-    pub(super) open_transactions: AtomicUsize,
     closed: CancellationToken,
     /// See [`Barrier::congested`].
     congested: watch::Sender<bool>,
@@ -110,7 +108,6 @@ impl Inbox {
             capacity,
             turnstile: Turnstile::default(),
             calls: AtomicUsize::new(0),
-            open_transactions: AtomicUsize::new(0),
             closed: CancellationToken::new(),
             congested: watch::Sender::new(false),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
@@ -122,10 +119,7 @@ impl Inbox {
         let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
     }
 
-    pub(super) fn set_quotas(&self, mut quotas: BTreeMap<RelationId, Quota>) {
-        if self.open_transactions.load(Relaxed) > 0 {
-            quotas.values_mut().for_each(|quota| quota.is_overwhelmed = false);
-        }
+    pub(super) fn set_quotas(&self, quotas: BTreeMap<RelationId, Quota>) {
         self.turnstile.set(quotas);
     }
 

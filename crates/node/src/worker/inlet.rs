@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
-use futures::{FutureExt, Stream, stream};
+use futures::{Stream, stream};
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
@@ -40,27 +39,6 @@ impl Worker {
 impl Seated {
     async fn command(&self, command: Command) -> Result<()> {
         self.worker.command(command).await.map(drop).map_err(|_| recovering())
-    }
-
-    async fn hold(&self, held: bool) -> Result<()> {
-        self.command(Command::HoldForSource(self.seat.terms.generation, held)).await
-    }
-}
-
-/// Ends the generation unless it is defused: that is the only way to take back what has been admitted.
-struct Unfinished(Option<Arc<Seat>>);
-
-impl Unfinished {
-    fn defuse(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for Unfinished {
-    fn drop(&mut self) {
-        if let Some(seat) = &self.0 {
-            seat.leader.report(Progress::Failed("a source broke off in the middle of a transaction".into()));
-        }
     }
 }
 
@@ -112,21 +90,8 @@ impl Inlet for Seated {
         }))
     }
 
-    async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>> {
-        // What is read during the pause should be as fresh as it can be.
-        self.command(Command::Flush).await?;
-        let (this, unfinished) = (self.clone(), Unfinished(Some(self.seat.clone())));
-        self.hold(true).await?;
-        self.seat.inbox.open_transactions.fetch_add(1, Ordering::Relaxed);
-        Ok(async move {
-            // No commit may leave the last of it waiting for a later epoch.
-            this.hasten();
-            this.seat.inbox.open_transactions.fetch_sub(1, Ordering::Relaxed);
-            this.hold(false).await?;
-            unfinished.defuse();
-            Ok(())
-        }
-        .boxed())
+    fn break_off(&self) {
+        self.seat.leader.report(Progress::Failed("a source broke off in the middle of a transaction".into()));
     }
 
     fn scratch_object(&self) -> ObjectName {

@@ -376,7 +376,8 @@ impl State {
     pub fn checkpoint(&mut self, scans: Bytes, failing: Vec<RelationId>) -> BoxFuture<'static, Result<Upload>> {
         self.settle_ingested();
         let (done, upload) = oneshot::channel();
-        let arrangements = self.shared.arrangements.lock().clone();
+        let mut arrangements = self.shared.arrangements.lock().clone();
+        arrangements.retain(|id, _| id.index != ArrangementId::TRANSIENT);
         self.shared.objects.is_committing.send_replace(true);
         let chapters = self.close_chapters();
         let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());

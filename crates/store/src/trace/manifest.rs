@@ -36,6 +36,11 @@ pub struct ArrangementId {
     pub index: u32,
 }
 
+impl ArrangementId {
+    /// The index of an arrangement that is stored and merged like any other, but that no manifest lists.
+    pub const TRANSIENT: u32 = u32::MAX;
+}
+
 /// Lists the stored runs of each of a worker's arrangements, all as of one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
