@@ -91,8 +91,8 @@ Bytes remain a bound on memory alone, and the inbox no longer grows.
 
 **3. What exceeds a whole intake is a bulk change.** Its table's readers trail, as after a `TRUNCATE`, and no other view waits.
 - If the table's own part fits, the write is applied in one epoch. Its readers get 1.5 s of each thread in all, and those that haven't finished by then trail. So a cost that was overestimated makes no view trail.
-- If not, it is **staged**. Its parts are resolved, a quota at a time, against the table and a staging arrangement, and the resulting *changes* go to the latter. Other writes to those tables wait. One definition then moves the runs and the offsets
-  (`State::move_rows`). Changes add, so this works with keys too. An upstream `TRUNCATE` is a flag of that definition. A failure drops the staging arrangement, as it does a load's.
+- A source's transaction of more than one batch is [**staged**](sources.md#staging). Its parts are resolved, one at a time, against the table and its *stage*, an arrangement that no manifest lists, and the resulting *changes* go to the latter.
+  The batch with the offsets then moves the runs (`State::move_rows`). Changes add, so this works with keys too. An upstream `TRUNCATE` swaps runs as well. A failure forgets the stage. Clients' writes are not staged.
 - Until a commit has those readers whole again, the table is *overwhelmed*: it has a quarter of its quota, calls for no intake, and takes no larger write. That is what pushes back on a stream of bulk changes.
 
 *Deletes* `Inlet::hold_commits`, `Command::HoldForSource` and `open_transactions`.
@@ -134,7 +134,8 @@ So the argument in `store/state/fuel.rs` that merges keep up still holds, and no
 
 **9. Partitions go only to a warm worker.** A worker is warm when a pass of prefetching takes under a second. Then the barriers pause merges, whose output would be cold, and it must be warm once more within 8 s; if not, merges go on for 16 s, and it starts over.
 One that could fetch all its gain in a second needs no pause.
-A newcomer stays `joining` until then, with the reason in `seamline.nodes`, and after a minute others join without it. A drain that isn't warm after 6 of its 10 s warms the second homes instead, and goes to them, as a failure does. *Deletes* `JOIN_PATIENCE`, and the test of halving in `catch_up`.
+A newcomer stays `joining` until then, with the reason in `seamline.nodes`, and after a minute others join without it. A drain that isn't warm after 6 of its 10 s, or that won't be at the rate so far, warms the second homes instead, and goes to them, as a failure does.
+A handover's fetches start small: at full size they filled a slow path for 20 s, and the second homes went cold behind them. *Deletes* `JOIN_PATIENCE`, and the test of halving in `catch_up`.
 
 In all, eleven named constants go, with five special cases, and about fifteen figures come. So the loop gets no smaller. The gain is that its main figures are times, which follow from the bound.
 
@@ -174,7 +175,7 @@ In `control/src/scenarios`, unless another place is named.
 | --- | --- |
 | 1 | In `cadence.rs`: intakes of 0.9 and 1.5 s come 2 s apart; short ones keep to `--freshness`. This replaces `costly_intakes_are_spaced_out_as_far_as_half_of_the_promise`. |
 | 2 | Beside the quota, as a pure function: a flood leaves another table its whole share; a fixed cost of 3 s doesn't shrink the quota; a cluster that is behind catches up. |
-| 3 | A table takes no second bulk change while readers trail from the first. In the simulation, under faults: a staged write appears whole at one commit, or not at all. |
+| 3 | A table takes no second bulk change while readers trail from the first. In `dataflow/tests/engine`, under recoveries: a staged write appears whole at one commit, or not at all. |
 | 4 | In `budget.rs`: 900 runaway views take about 2 s; waits are charged; a view at its usual cost survives them, and any a pause. In `rest.rs`: the turns of edits. |
 | 5 | A full cluster stops a backfill, until it has room; intakes of 1.5 s, a short flood and flushes don't; staleness does, but not for good. |
 | 6 | Of forty views at 0.12, six enter; cheap ones all enter in one barrier; none enters unmeasured, or by a recovery; a full cluster refuses a view, and the next at once; a bulk load that ends doesn't. In `maintenance.rs`: the samples. |
@@ -203,9 +204,9 @@ give it `Backfill::covering` as of the commit's epoch. To measure, run at most t
 - **Time to ready.** One more intake for each view on changing tables, or about three for a costly one; up to 2.5 s just after a long bulk load. `CREATE OR REPLACE` also builds the view's readers, and holds their state twice meanwhile.
 - **Usual staleness** on a busy cluster goes from about 2.7 s to 3.5 s, so one sudden long epoch has less room than it had.
 - **Throughput in a flood** is lower, as epochs no longer grow to 3 s. A `DROP` then waits for up to 1.5 s plus the fixed cost, which is close to the 2 s that `--scenario jam` allows.
-- **A large write** makes its own table's views trail, where they used to hold up all others; and a staged one holds up that table's other writers.
+- **A large write** makes its own table's views trail, where they used to hold up all others; and a staged one holds up the other tables of its slot.
 - **A broadcast join** that is replaced stores its large side, even if its small side never changes. `region_daily` [has taken 230 ms](busy-cluster.md#where-the-time-went) for a rescan, so watch for replacements that slow the standard run.
-- **Formats:** barriers, reports, `Overrun` in commits, and the definition that ends a staged write.
+- **Formats:** barriers, reports, `Overrun` in commits, and the flag of a staged write.
 
 ## Options that lost
 

@@ -40,8 +40,8 @@ before it, or a digest of the message at it. A session reads that again before i
 
 ## A transaction is in one commit, not one epoch
 
-Only commits can be read. So a large transaction goes to a file as it arrives, and is then applied over many epochs while the
-leader commits none. The other way is to gather it in memory for one epoch, which is this code with `PART_BYTES` unbounded.
+A large transaction goes to a file as it arrives, and is then applied over many epochs. At first the leader committed none of those; [now they are staged](#staging).
+The other way is to gather it in memory for one epoch.
 Two workers of 2 threads and 512 MiB, rows of 100 bytes, one run each, on a busy machine:
 
 | one `INSERT` of | in one epoch | in one commit |
@@ -52,25 +52,23 @@ Two workers of 2 threads and 512 MiB, rows of 100 bytes, one run each, on a busy
 The run that never ended had outgrown the 256 MiB that one column of a batch may hold. Either way everybody waits, so the fourth
 promise does not hold through such a transaction.
 
-`TRUNCATE` has the same problem backwards, which the first version overlooked: a few bytes of log undo a whole table in one
-epoch. Now deletions of the committed rows go first, in parts. For the 8M rows that took 385 MiB, and 8.7 s between commits.
+`TRUNCATE` has the same problem backwards: a few bytes of log undo a whole table. Deleting the committed rows in parts took 8.7 s between commits for the 8M rows.
 
-### Why the pause stays
+### Staging
 
-The pause is the time that the tables and their views take to absorb the transaction; waiting for upstream is no part of it. We looked for a
-way to stage that work and reveal it at once. None was built.
+The parts are resolved as any writes are, but their changes go to an arrangement that no flow reads and no manifest lists (`dataflow/write/staging.rs`). The last batch, which has the
+offsets, moves its runs into the table. The table's views then trail, as after a bulk load, and no other view waits. A truncation swaps runs in the same way, and reads no rows.
+Nothing of it is in the catalog or in a commit, so a recovery has nothing to undo. These ways lost:
 
 | way | why not |
 | --- | --- |
-| Stage the table's rows, and reveal them in one epoch. | That moves only the table's share. Every view above it still has all its work to do in that epoch, and now all at once, in memory. |
+| Hold all commits meanwhile. | It breaks the fourth promise for every view. |
+| Stage the table's rows, and run its views in the epoch that reveals them. | That moves only the table's share. Every view above it still has all its work to do in that epoch, and now all at once, in memory. |
 | Commit on, but leave the table and its views as they were. | A view that joins it with another table would be behind that one, against the first promise. So all that views connect must stand still, with its offsets, acknowledgements and clock. That is a second commit protocol, which helps only those who share no table. |
 | Commit the parts, and refuse reads of the table and its views meanwhile. | Reads fail that now only lag. After a crash, half a transaction is durable, and they fail until upstream is back. |
 | Build second copies of the table and its views by backfill, and swap them in. | It is the one that keeps every promise, but it costs a backfill of all those views, for a transaction of 17 MiB too; and a swap ends subscriptions. |
 
-One thing did help: a commit just before the pause, which until then came on top of up to 2.5 s since the last. Through six transactions of 1M rows,
-reads were at worst 1.3 to 2.7 s old without it, and 0.4 to 1.0 s with it (two workers of 2 threads, a dev build).
-
-Beyond that the bound is upstream's to set, by the size of its transactions. What is checked is that nothing sees a part: not a read, a subscriber,
+What is checked is that nothing sees a part: not a read, a subscriber,
 a `FLUSH`, another table's write, nor the commit that a leaving worker forces (`tests/test_cdc.py`).
 
 ## Values that the log leaves out

@@ -152,18 +152,32 @@ def test_a_transaction_of_many_epochs_is_in_one_commit(launch, upstream):
     counts = "SELECT (SELECT count(*) FROM a) AS a, (SELECT count(*) FROM b) AS b"
     assert until(lambda: [it for it in cluster.sql("FLUSH", counts) if it != (0, 0)], "it has come") == [(500000, 2)]
     writer.result()
-    epochs = [it.epoch for it in cluster.sql("SELECT epoch FROM seamline.commits ORDER BY epoch")]
-    assert max(later - earlier for earlier, later in zip(epochs, epochs[1:])) > 4
+    assert cluster.logged("a large transaction is being staged")
 
-    # To undo as much takes as many.
+    # A truncation undoes both the table's rows and those that are staged.
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(id) FROM a")
     more = "INSERT INTO a SELECT -i, repeat('x', 200) FROM generate_series(1, 100000) i"
     writer = in_background(upstream.sql, f"{more}; INSERT INTO b VALUES (3); TRUNCATE a; INSERT INTO a VALUES (7)")
     assert until(lambda: [it for it in cluster.sql("FLUSH", counts) if it != (500000, 2)], "it has come") == [(1, 3)]
     assert cluster.sql("SELECT * FROM v") == [(1, 7)]
     writer.result()
-    epochs = [it.epoch for it in cluster.sql(f"SELECT epoch FROM seamline.commits WHERE epoch > {epochs[-1]} ORDER BY 1")]
-    assert max(later - earlier for earlier, later in zip(epochs, epochs[1:])) > 4
+
+
+def test_large_transactions_change_rows_that_they_have_staged_and_one_outlasts_a_dropped_table(launch, upstream):
+    cluster = launch(commit_every=1, memory="256MiB")
+    mirror(cluster, upstream, "a", "id int PRIMARY KEY, n int, note text")
+    mirror(cluster, upstream, "b", "n int")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM a GROUP BY n")
+    rows = "INSERT INTO a SELECT i, 0, repeat(md5(i::text), 6) FROM generate_series({}, {}) i".format
+    upstream.sql(
+        f"{rows(1, 60000)}; UPDATE a SET n = id % 7; DELETE FROM a WHERE id % 3 = 0; INSERT INTO b VALUES (1)",
+        "UPDATE a SET n = 100 WHERE id = 1",
+        f"INSERT INTO b VALUES (2); UPDATE a SET id = -id, n = n + 1; {rows(1, 30000)}; DELETE FROM a WHERE id % 5 = 0",
+    )
+    until(lambda: cluster.logged("a large transaction is being staged"), "it is being applied")
+    patiently(cluster.sql, "DROP TABLE b")
+    agree(cluster, upstream, "SELECT n, count(*), sum(id) FROM a GROUP BY n")
+    assert sorted(cluster.sql("SELECT * FROM v")) == sorted(upstream.sql("SELECT n, count(*) FROM a GROUP BY n"))
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])

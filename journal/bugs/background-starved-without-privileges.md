@@ -6,6 +6,7 @@
   They move back once the stand-ins no longer wait for a core, or epochs need the threads. A merely nice background lost, as it
   [slows the epochs](../near-capacity.md) on every machine.
 - **Also checked.** Steps, shipments, the searches of edits, merges of unfinished views, second homes and long reads all move. Large merges
-  have their fuel. A task moves between two polls, and what it has spawned stays, so the work in hand when the crowding begins still ends slowly.
+  have their fuel. A task moves between two polls, and one poll can take a minute there, so steps and the storing of their output start again instead.
+  The page that a search or a long read has in hand when the crowding begins still ends slowly.
 - **Cost.** More threads, once they have been needed. While they stand in, backfills compete with the epochs, as raised threads do.
 - **Tests.** `test_a_backfill_competes_with_other_programs_without_privileges_too`, `running_work_moves_to_the_stand_in_and_back`.

@@ -4,10 +4,11 @@
 - **Cause.** A worker called itself warm once its fetches stopped halving, or failed, and a join went ahead after five minutes anyway. A drain that
   ran out of time kept its even shares, although only the second homes were warm.
 - **Fix.** A worker is warm when a fetch of the latest commit takes under a second. Unless it could fetch all its gain in that time, merges then pause,
-  and it must be warm once more. A join has no deadline. A drain turns to the second homes after 6 s (`control/leader/handover.rs`).
+  and it must be warm once more. A join has no deadline. A drain turns to the second homes after 6 s, or once an heir expects to be late. A handover's fetches start small,
+  so that the second homes don't go cold behind them (`control/leader/handover.rs`).
 - **Also checked.** A rebalance is a handover too. A newcomer that stays cold holds up another for a minute at most. Damaged segments keep nobody
   from joining. With `--second-homes off`, or if a worker and its second home leave together, a late drain still goes to cold workers.
 - **Cost.** A worker that can't keep up with the commits stays `joining`, and `seamline.nodes` says why. Merges pause for up to 8 s in 24. After a late drain
   shares are uneven for a minute or more. `Barrier` and `Warmed` have a new field each.
-- **Tests.** `test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow`, `test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow`; five
-  in `control/scenarios/membership.rs`, and one in `node/worker/prefetch.rs`.
+- **Tests.** `test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow`, `test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow`; six
+  in `control/scenarios/membership.rs`, and two in `node/worker/prefetch.rs`.

@@ -65,7 +65,7 @@ pub enum ToLeader {
     Status(Ticket),
     /// It wants to hand its partitions over.
     Drain,
-    /// It has the partitions of a [`FromLeader::Warm`] in its cache. It says so again each time that it has kept up.
+    /// How far it has the partitions of a [`FromLeader::Warm`] in its cache. It says so after each fetch that shows anything.
     Warmed(Ticket, Warmth),
 }
 
@@ -76,6 +76,15 @@ pub enum Warmth {
     AsOf(Epoch),
     /// No merge can make it cold: it could fetch all their runs anew in a second.
     Lasting,
+    /// At the present rate, it needs this much longer.
+    ColdFor(Duration),
+}
+
+impl Warmth {
+    /// Whether it has all that it was told to fetch.
+    pub fn is_warm(self) -> bool {
+        !matches!(self, Self::ColdFor(_))
+    }
 }
 
 /// A request by which a worker shows that it can use something. It is the same for all, however much each has to do.

@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use seamline_core::cluster::Sample;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
 use seamline_store::{History, persevere};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Host;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
-use crate::host::run_on;
+use crate::host::run_anew_if_starved;
 use crate::profile::Profile;
 use crate::sample::SampleRead;
 use crate::selection::{HistoryRead, PageRead, Selected};
@@ -60,15 +61,32 @@ pub async fn serve(host: &Host, request: Request) -> Result<Response> {
         Ask::Profile(view, manifest) => Reply::Profile(Profile::of_worker(host, view, manifest).await?),
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
-            let lent = host.in_background();
-            Reply::Stepped(run_on(&host.background, async move { contain(step.run(&lent)).await }).await?)
+            let shared = Arc::new((step, host.in_background()));
+            let attempt = move || {
+                let shared = shared.clone();
+                async move { contain(shared.0.run(&shared.1)).await }
+            };
+            Reply::Stepped(run_anew_if_starved(&host.background, attempt).await?)
         }
     };
     Ok(Response(reply))
 }
 
+/// Starts [`step_at`] in the background.
+pub(crate) fn start_step(
+    host: &Host,
+    step: Step,
+    scanner: Option<(Arc<dyn Caller>, Scanner)>,
+) -> BoxFuture<'static, Result<Stepped>> {
+    let lent = host.clone();
+    run_anew_if_starved(&host.background, move || {
+        let (host, step, scanner) = (lent.clone(), step.clone(), scanner.clone());
+        async move { step_at(&host, step, scanner).await }
+    })
+}
+
 /// Runs a step at `scanner`, if there is one and it answers, and otherwise here.
-pub(crate) async fn step_at(host: &Host, step: Step, scanner: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Stepped> {
+async fn step_at(host: &Host, step: Step, scanner: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Stepped> {
     if let Some((caller, Scanner { name, address, .. })) = scanner {
         match caller.call(&address, Request(Ask::Step(step.with_replicas()))).await.map(|response| response.0) {
             Ok(Reply::Stepped(stepped)) => return Ok(Stepped { scanner: Some(name), ..stepped }),

@@ -34,6 +34,22 @@ impl Pool {
         &self.home
     }
 
+    /// Resolves when its work next has to leave its own threads, which is never for most pools.
+    pub fn starved(&self) -> impl Future<Output = ()> + use<> {
+        let mut stand_in = self.stand_in.clone();
+        stand_in.iter_mut().for_each(watch::Receiver::mark_unchanged);
+        async move {
+            while let Some(stand_in) = &mut stand_in
+                && stand_in.changed().await.is_ok()
+            {
+                if stand_in.borrow().is_some() {
+                    return;
+                }
+            }
+            std::future::pending().await
+        }
+    }
+
     /// Starts `work` at once. Dropping the future stops it.
     pub fn run<T, F>(&self, work: F) -> impl Future<Output = Result<T, JoinError>> + use<T, F>
     where

@@ -187,7 +187,6 @@ impl LiveGeneration {
             (Some(it), _) if running.is_none_or(|(epoch, _)| epoch > it.epoch) => {
                 Some((it.barrier_at.elapsed, Awaited::Uploads(all_but(&|worker| it.uploads.contains_key(worker)))))
             }
-            (None, _) if self.cadence.open_transactions > 0 => Some((self.last_uptime.0, Awaited::Transaction)),
             (_, running) => {
                 running.map(|(_, at)| (at, Awaited::Epoch(all_but(&|worker| self.reports.contains_key(worker)))))
             }

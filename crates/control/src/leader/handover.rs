@@ -4,7 +4,7 @@
 //! > Partitions go to a worker that is warm, or else to where a failure would send them.
 //!
 //! An heir is warm when it keeps up with the commits. But one merge can make much of its cache useless, so once all are warm
-//! merges pause, and each must be warm once more. Only a drain has a deadline. If that draws near, it falls back on the second homes.
+//! merges pause, and each must be warm once more. Only a drain has a deadline. If that would be missed, it falls back on the second homes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -48,7 +48,9 @@ struct Heir {
     gain: Vec<Partition>,
     is_newcomer: bool,
     has_been_warm: bool,
-    /// Its last report, unless merges have resumed since.
+    /// When it expects to be warm, if it has said.
+    warm_at: Duration,
+    /// Its last report, unless it is cold, or merges have resumed since.
     warmth: Option<Warmth>,
 }
 
@@ -86,7 +88,8 @@ impl Handover {
 
     /// Whether it is time to [fall back](Self::fall_back).
     pub(crate) fn is_late(&self, now: Duration) -> bool {
-        !self.is_due && !self.has_fallen_back && self.deadline.is_some_and(|deadline| now + FALLBACK >= deadline)
+        let is_missed = |deadline| now + FALLBACK >= deadline || self.heirs.values().any(|it| it.warm_at > deadline);
+        !self.is_due && !self.has_fallen_back && self.deadline.is_some_and(is_missed)
     }
 
     /// Warms the second homes instead, who have the shares `after`.
@@ -107,9 +110,11 @@ impl Handover {
         self.heirs = heirs;
     }
 
-    pub(crate) fn warmed(&mut self, link: LinkId, ticket: Ticket, warmth: Warmth) {
+    pub(crate) fn warmed(&mut self, now: Duration, link: LinkId, ticket: Ticket, warmth: Warmth) {
         if let Some(heir) = self.heirs.get_mut(&link).filter(|_| ticket == self.ticket) {
-            (heir.warmth, heir.has_been_warm) = (Some(warmth), true);
+            heir.warm_at = if let Warmth::ColdFor(time) = warmth { now.saturating_add(time) } else { now };
+            heir.warmth = Some(warmth).filter(|it| it.is_warm());
+            heir.has_been_warm |= warmth.is_warm();
         }
     }
 

@@ -350,7 +350,7 @@ impl Leader {
             }
             ToLeader::Drain => node.draining = true,
             ToLeader::Warmed(ticket, warmth) => {
-                self.handover.warmed(link, ticket, warmth);
+                self.handover.warmed(now, link, ticket, warmth);
                 self.change_members(now, &self.roster.candidates(), out);
             }
             // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.

@@ -18,8 +18,6 @@ pub(crate) enum Awaited {
     Epoch(Vec<LinkId>),
     /// These members, which have yet to store their parts.
     Uploads(Vec<LinkId>),
-    /// The end of a source's transaction.
-    Transaction,
     /// The leader's own write to the log, and to the store before that.
     Log,
 }
@@ -74,7 +72,6 @@ impl Stall {
             Awaited::Workers => format!("workers, of which {} can take part", roster.candidates().len()),
             Awaited::Epoch(workers) => describe_workers(workers, "to finish an epoch", roster),
             Awaited::Uploads(workers) => describe_workers(workers, "to write to the store", roster),
-            Awaited::Transaction => "the end of a source's transaction".into(),
             Awaited::Log => {
                 let why = self.own_symptom.as_deref().unwrap_or("they are slow");
                 format!("the leader's requests to the store and the commit log: {why}")

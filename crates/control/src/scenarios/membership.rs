@@ -308,6 +308,17 @@ fn a_newcomer_that_stays_cold_keeps_no_other_from_joining() {
 }
 
 #[test]
+fn a_drain_turns_to_the_second_homes_as_soon_as_an_heir_expects_to_miss_its_deadline() {
+    let mut story = Story::running(true);
+    story.connect("c").wait(1_000).connect("d").wait(1_000).warmed.clear();
+    story.stall(NONE_WARM_AT_ONCE).say("b", ToLeader::Drain).wait(1_000);
+    let (heir, even) = (story.warmed[0].0, story.warming);
+    let cold_for = |seconds| ToLeader::Warmed(even, Warmth::ColdFor(Duration::from_secs(seconds)));
+    assert_eq!(story.say(heir, cold_for(8)).warming, even);
+    assert!(story.say(heir, cold_for(10)).warming > even);
+}
+
+#[test]
 fn a_drain_that_is_late_warms_the_second_homes_and_goes_to_them() {
     let mut story = Story::running(true);
     story.connect("c").wait(1_000).connect("d").wait(1_000).skip().warmed.clear();

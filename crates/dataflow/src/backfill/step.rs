@@ -39,7 +39,7 @@ fn page_bytes(tuning: &Tuning) -> usize {
     PAGE_BYTES.min(tuning.output_bytes as usize / 64)
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Step {
     pub flow: Arc<Flow>,
     /// As of S.
@@ -60,7 +60,7 @@ pub(crate) struct Step {
 }
 
 /// A step's part in one [`Stretch`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Leg {
     pub uncovered: Vec<(Partition, Range<Key>)>,
     /// For each input, its changes in (V, S].

@@ -152,6 +152,27 @@ impl Tuning {
     }
 }
 
+/// [`run_on`], for work that can start again. It does if its thread starves, on which even one poll could take a minute.
+pub(crate) fn run_anew_if_starved<T, F>(
+    pool: &Pool,
+    work: impl Fn() -> F + Send + 'static,
+) -> BoxFuture<'static, Result<T>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let (pool, account, starved) = (pool.clone(), Account::current(), pool.starved());
+    let first = run_on(&pool, work());
+    Box::pin(async move {
+        tokio::select! {
+            biased;
+            outcome = first => return outcome,
+            () = starved => {}
+        }
+        account.call(move || run_on(&pool, work())).await
+    })
+}
+
 /// Starts `work` on `pool` at once, for the current account. Dropping the future stops it, even within an expression.
 pub(crate) fn run_on<T, F>(pool: impl Into<Pool>, work: F) -> BoxFuture<'static, Result<T>>
 where

@@ -25,7 +25,7 @@ use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
-use crate::request::step_at;
+use crate::request::start_step;
 use crate::runtime::split;
 use crate::runtime::view::View;
 use crate::{Caller, Host, Tuning};
@@ -360,7 +360,7 @@ impl Scheduler {
             let places = places.take(self.part_count()).collect();
             run_on(&self.host.background, async move { split::run(&host, step, max_rows, places).await }).boxed()
         } else {
-            run_on(&self.host.background, async move { step_at(&host, step, other).await }).boxed()
+            start_step(&host, step, other)
         };
         let scanner = scanner.map(|scanner| scanner.name);
         self.running.push(Running { view: id, flow, ticket, scanner, reserved, is_scan, is_split, result });

@@ -24,7 +24,7 @@ use crate::backfill::Lags;
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus, ShipmentStatus};
 use crate::graph::Graph;
 use crate::host::budget::Budget;
-use crate::host::run_on;
+use crate::host::{run_anew_if_starved, run_on};
 use crate::runtime::view::View;
 use crate::{Host, shard};
 
@@ -198,8 +198,12 @@ impl Transfer {
             let sizes = blocks.iter().flat_map(Block::partitions).map(|(partition, rows)| (partition, rows.len()));
             Bulk { layout: self.layout(id).clone(), shards: shard::ranges(sizes, count), blocks }
         });
-        let (writer, sums) = (self.writer.clone(), sums.collect());
-        let stored = run_on(&self.host.background, async move { writer.write(sums).await }).await?;
+        let (writer, sums) = (self.writer.clone(), Vec::from_iter(sums));
+        let attempt = move || {
+            let (writer, sums) = (writer.clone(), sums.clone());
+            async move { writer.write(sums).await }
+        };
+        let stored = run_anew_if_starved(&self.host.background, attempt).await?;
         Ok(ids.into_iter().zip(stored).collect())
     }
 

@@ -11,8 +11,7 @@ use seamline_core::{Result, Scanner};
 use seamline_store::{Cut, Trace, persevere};
 
 use crate::backfill::step::{Leg, Step, Stepped};
-use crate::host::run_on;
-use crate::request::step_at;
+use crate::request::start_step;
 use crate::{Caller, Host};
 
 /// Where a part runs: on another worker, or with `None` on this one.
@@ -45,8 +44,7 @@ pub(super) async fn run(host: &Host, step: Step, part_rows: usize, places: Vec<P
             max_rows: 4 * part_rows,
             ..step
         };
-        let lent = host.clone();
-        run_on(&host.background, async move { step_at(&lent, part, place).await })
+        start_step(host, part, place)
     });
     let mut parts = try_join_all(parts).await?.into_iter();
     let mut whole = parts.next().expect("a range that is not empty");

@@ -25,6 +25,8 @@ const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const QUICK: Duration = Duration::from_secs(1);
 /// A fetch of no more bytes takes as long as the bucket's latency makes it, which no warming would shorten.
 const FEW_BYTES: u64 = 512 << 10;
+/// The most by which a handover's fetch is larger than the one before.
+const MAX_GROWTH: f64 = 8.0;
 
 impl Shared {
     /// Follows the partitions of a handover until the generation changes, and tells the leader whenever it is warm.
@@ -37,23 +39,28 @@ impl Shared {
         let (mut prefetcher, mut gauge) = (Prefetcher::new(self.host.store.in_background()), Gauge::default());
         loop {
             let began = Instant::now();
-            let warmth = match self.prefetch(&mut prefetcher, &partitions).await {
+            let warmth = match self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes).await {
                 Ok((commit, fetched)) => {
-                    let (mib, count) = (fetched.cold_bytes >> 20, partitions.len());
-                    if mib > 0 || gauge.is_new() {
-                        tracing::info!("it has fetched {mib} MiB of the {count} partitions that it gains");
+                    let (mib, left_mib) = (fetched.cold_bytes >> 20, fetched.left_bytes >> 20);
+                    if mib > 0 {
+                        tracing::info!(
+                            "it has fetched {mib} MiB of the partitions that it gains, and lacks {left_mib}"
+                        );
                     }
-                    let Some(warmth) = gauge.read(commit, fetched, began.elapsed()) else { continue };
-                    Some(warmth)
+                    gauge.read(commit, fetched, began.elapsed())
                 }
+                // No wait would mend that.
+                Err(error) if error.is_damage() => Some(Warmth::Lasting),
                 Err(error) => {
                     tracing::info!("its cache stays cold: {error}");
-                    // No wait would mend that.
-                    error.is_damage().then_some(Warmth::Lasting)
+                    sleep(PAUSE).await;
+                    None
                 }
             };
             warmth.into_iter().for_each(|warmth| leader.post(&ToLeader::Warmed(ticket, warmth)));
-            sleep(PAUSE).await;
+            if warmth.is_some_and(Warmth::is_warm) {
+                sleep(PAUSE).await;
+            }
         }
     }
 
@@ -76,7 +83,7 @@ impl Shared {
         sleep(FIRST_PAUSE).await;
         loop {
             let began = Instant::now();
-            match self.prefetch(prefetcher, partitions).await {
+            match self.prefetch(prefetcher, partitions, u64::MAX).await {
                 Ok((_, Fetched { cold_bytes: bytes, .. })) => {
                     tracing::debug!(bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len())
                 }
@@ -88,33 +95,53 @@ impl Shared {
 
     /// Fetches `partitions` as of the latest commit, whose epoch it returns. Unfinished views are left out,
     /// as no epoch waits for those.
-    async fn prefetch(&self, prefetcher: &mut Prefetcher, partitions: &[Partition]) -> Result<(Epoch, Fetched)> {
+    async fn prefetch(
+        &self,
+        prefetcher: &mut Prefetcher,
+        partitions: &[Partition],
+        max_bytes: u64,
+    ) -> Result<(Epoch, Fetched)> {
         let latest = self.snapshots.latest().await?;
         let is_wanted = |id| latest.catalog.get(id).is_none_or(|relation| relation.is_ready());
-        Ok((latest.commit.epoch, prefetcher.fetch(&latest.commit, partitions, is_wanted).await?))
+        Ok((latest.commit.epoch, prefetcher.fetch(&latest.commit, partitions, is_wanted, max_bytes).await?))
     }
 }
 
-/// Judges from a worker's fetches whether it is warm.
-#[derive(Default)]
+/// Sizes a handover's fetches, and judges from them whether the worker is warm.
+///
+/// They start small, and grow to take twice [`QUICK`]. More in flight would fill the queues of a slow path for a long time, and
+/// the second homes, which are what a drain falls back on, would go cold behind them.
 struct Gauge {
-    /// The most bytes that it has been seen to fetch in [`QUICK`], once it has fetched at all.
-    quick_bytes: Option<u64>,
+    next_bytes: u64,
+    /// The bytes and the time of all fetches so far.
+    total: (u64, Duration),
+    /// The most bytes that those have shown it to fetch in [`QUICK`].
+    quick_bytes: u64,
+}
+
+impl Default for Gauge {
+    fn default() -> Self {
+        Self { next_bytes: FEW_BYTES, total: Default::default(), quick_bytes: FEW_BYTES }
+    }
 }
 
 impl Gauge {
-    fn is_new(&self) -> bool {
-        self.quick_bytes.is_none()
-    }
-
-    /// What a fetch of a commit shows. After a slow one, later commits have as much again that is cold.
+    /// What a fetch of a commit shows, if anything. After a slow one, later commits have as much again that is cold.
     fn read(&mut self, commit: Epoch, fetched: Fetched, took: Duration) -> Option<Warmth> {
-        let shown = (fetched.cold_bytes as f64 / took.div_duration_f64(QUICK).max(1.0)) as u64;
-        let quick_bytes = *self.quick_bytes.insert(self.quick_bytes.unwrap_or(FEW_BYTES).max(shown));
-        if fetched.wanted_bytes <= quick_bytes {
-            return Some(Warmth::Lasting);
+        let Fetched { wanted_bytes, cold_bytes, left_bytes } = fetched;
+        self.total = (self.total.0 + cold_bytes, self.total.1 + took);
+        let shown = self.total.0 as f64 / self.total.1.div_duration_f64(QUICK).max(1.0);
+        self.quick_bytes = self.quick_bytes.max(shown as u64);
+        let is_quick = took <= QUICK || cold_bytes <= FEW_BYTES;
+        if left_bytes > 0 {
+            let growth = (2 * QUICK).div_duration_f64(took).min(MAX_GROWTH);
+            self.next_bytes = FEW_BYTES.max((cold_bytes as f64 * growth) as u64);
+            (took > QUICK).then(|| Warmth::ColdFor(took.mul_f64(left_bytes as f64 / cold_bytes as f64)))
+        } else if wanted_bytes <= self.quick_bytes {
+            Some(Warmth::Lasting)
+        } else {
+            is_quick.then_some(Warmth::AsOf(commit))
         }
-        (took <= QUICK || fetched.cold_bytes <= FEW_BYTES).then_some(Warmth::AsOf(commit))
     }
 }
 
@@ -122,20 +149,27 @@ impl Gauge {
 mod tests {
     use super::*;
 
-    /// What each of some fetches shows, given its MiB and its seconds, if the partitions have 100 MiB.
-    fn warmths<const N: usize>(fetches: [(u64, f64); N]) -> [Option<Warmth>; N] {
-        let mut gauge = Gauge::default();
-        fetches.map(|(mib, seconds)| {
-            let fetched = Fetched { wanted_bytes: 100 << 20, cold_bytes: mib << 20 };
-            gauge.read(Epoch(7), fetched, Duration::from_secs_f64(seconds))
-        })
+    const MIB: u64 = 1 << 20;
+
+    /// What a fetch shows that took `mib` in so many `seconds`, of partitions that have 100 MiB.
+    fn read(gauge: &mut Gauge, (mib, left_mib): (u64, u64), seconds: f64) -> Option<Warmth> {
+        let fetched = Fetched { wanted_bytes: 100 * MIB, cold_bytes: mib * MIB, left_bytes: left_mib * MIB };
+        gauge.read(Epoch(7), fetched, Duration::from_secs_f64(seconds))
     }
 
     #[test]
-    fn a_worker_is_warm_once_a_fetch_is_quick_and_for_good_if_a_fetch_of_all_would_be() {
-        let warm = Some(Warmth::AsOf(Epoch(7)));
-        assert_eq!(warmths([(100, 50.0), (90, 45.0), (1, 0.5), (20, 10.0)]), [None, None, warm, None]);
-        assert_eq!(warmths([(100, 0.9)]), [Some(Warmth::Lasting)]);
-        assert_eq!(warmths([(0, 0.1), (0, 3.0)]), [warm, warm], "a cache that was warm, and a distant bucket");
+    fn a_worker_is_warm_once_a_fetch_of_all_that_it_lacks_is_quick() {
+        let (gauge, warm) = (&mut Gauge::default(), Some(Warmth::AsOf(Epoch(7))));
+        assert_eq!(read(gauge, (2, 98), 4.0), Some(Warmth::ColdFor(Duration::from_secs(196))));
+        assert_eq!(gauge.next_bytes, MIB);
+        assert_eq!([read(gauge, (1, 0), 2.0), read(gauge, (1, 0), 0.5)], [None, warm]);
+        assert_eq!(read(gauge, (0, 0), 3.0), warm, "a distant bucket");
+    }
+
+    #[test]
+    fn and_for_good_if_it_has_fetched_everything_that_quickly() {
+        let gauge = &mut Gauge::default();
+        assert_eq!((read(gauge, (20, 80), 0.1), gauge.next_bytes), (None, 160 * MIB));
+        assert_eq!(read(gauge, (80, 0), 0.5), Some(Warmth::Lasting));
     }
 }

@@ -19,6 +19,7 @@ use crate::{ArrangementId, Block, Key, Layout, Trace, joined};
 pub struct RunWriter(Arc<Shared>);
 
 /// Rows to be added up and stored.
+#[derive(Clone)]
 pub struct Bulk {
     /// That of the blocks.
     pub layout: Arc<Layout>,

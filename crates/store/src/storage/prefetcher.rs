@@ -24,6 +24,8 @@ pub struct Fetched {
     pub wanted_bytes: u64,
     /// Those that came from the bucket.
     pub cold_bytes: u64,
+    /// Those that it has left for a later fetch.
+    pub left_bytes: u64,
 }
 
 impl Prefetcher {
@@ -34,11 +36,13 @@ impl Prefetcher {
 
     /// Fetches what some relations have in `partitions` at a commit.
     /// It takes half of the cache at most, and prefers small runs, as they serve the most lookups for their size.
+    /// It stops once `max_bytes` have come from the bucket.
     pub async fn fetch(
         &mut self,
         commit: &Commit,
         partitions: &[Partition],
         is_wanted: impl Fn(RelationId) -> bool,
+        max_bytes: u64,
     ) -> Result<Fetched> {
         let store = &self.store;
         let owners = BTreeSet::from_iter(partitions.iter().map(|&partition| commit.ownership.owner(partition)));
@@ -57,12 +61,18 @@ impl Prefetcher {
         runs.sort_by_cached_key(|run| run.iter().map(|(extent, _)| extent.len).sum::<u64>());
 
         let (mut free_bytes, mut spared, mut cold) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
+        let (mut cold_bytes, mut left_bytes) = (0, 0);
         for (extent, entry) in runs.into_iter().flatten() {
             let Some(left) = free_bytes.checked_sub(extent.len) else { break };
             free_bytes = left;
             spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
-            if !store.is_local(entry) {
+            if store.is_local(entry) {
+                continue;
+            } else if cold_bytes < max_bytes {
                 cold.extend(entry.segment());
+                cold_bytes += extent.len;
+            } else {
+                left_bytes += extent.len;
             }
         }
         self.spared = spared;
@@ -72,7 +82,6 @@ impl Prefetcher {
         let fetches =
             Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
         stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
-        let cold_bytes = cold.iter().map(|segment| segment.extent.len).sum();
-        Ok(Fetched { wanted_bytes: store.disk.capacity_bytes / 2 - free_bytes, cold_bytes })
+        Ok(Fetched { wanted_bytes: store.disk.capacity_bytes / 2 - free_bytes, cold_bytes, left_bytes })
     }
 }
