@@ -159,7 +159,7 @@ Worked by hand, from the tests' own figures. Names are shortened.
 | `the_reader_of_a_replaced_or_truncated_relation` | 7 | Replaced: the reader is built before the swap. Truncated: both views are built anew over no rows, in turn, which takes about four early commits. |
 | `a_window_over_a_long_partition`, `catching_up_on_one_large_key`, `truncating_the_small_side` | 7 | More changes wait than rows are left, so nothing catches up. A deletion of under half of one large key still does, and still has to be loaded in slices. |
 | `a_broadcast_join_whose_table_has_grown` | 7 | **The closest.** A rescan takes 0.4 s from the start, so the replacement begins with the view's life and is ready early in the fill. One that began only when the view trailed would be too late. |
-| `a_drain_...`, `a_join_...` | 9 | The drain falls back on the second homes. The newcomer gets partitions only with under a second left to fetch. |
+| `a_drain_...`, `a_join_...` | 9 | The drain falls back on the second homes, and **still misses at times**. The newcomer gets partitions only with under a second left to fetch. |
 | the standard run refuses no view | 6 | Its staleness of under 2 s means short intakes, which rule 1 spaces to a load of a quarter. So each view is ready at once. |
 | half of the capacity refuses none | 1, 6 | [Measured](#what-admission-came-to), at 36, 43 and 73%. |
 | `a_heavy_load_alone` | 1, 7, 8 | **Not shown, and it may well still fail.** See below. |

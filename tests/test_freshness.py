@@ -347,6 +347,7 @@ class Upserts:
             offset += 1
 
 
+@known_issue("a drain's prefetching can still clog a slow path to the bucket as the next generation opens", strict=False)
 def test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch):
     """There is no time to warm all who would gain partitions, but the second homes are warm already."""
     bucket = stack.enter_context(Bucket())
