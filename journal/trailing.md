@@ -19,7 +19,7 @@ The wall clock alone would blame a slow store, and processor time alone a bulk l
 
 **The last whole result is an old commit.** We first meant to copy the view's list of runs when it is stopped. But that is the state of
 the previous *epoch*, which may never be a commit: it can hold half of a source's transaction, and batches that are acknowledged with a
-later number. So the runs of all views would have to be copied at every commit, in case. Instead each commit carries the record of the last
+later number. So the runs of all views would have to be copied at every commit, in case. Instead each commit names the record of the last
 one that had the view whole, and the collector spares it. Errors, `now()`, indexes and ownership are then right with no code. The price is
 that all of that commit's objects stay, as for a long transaction; hence the same limit of ten minutes. Only this was built.
 

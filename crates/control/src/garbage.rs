@@ -70,18 +70,20 @@ pub struct Garbage(BTreeMap<ObjectName, Epoch>);
 
 impl Garbage {
     /// Condemns those of `objects` that are of no use from `commit` on. Those of its chapters must have been left out.
-    /// All that its earlier commits may name, for the views that trail, is still of use.
-    pub fn condemn(&mut self, commit: &Commit, holdings: &Holdings, objects: Vec<ObjectName>) {
-        let named =
-            holdings.0.iter().map(|upload| &upload.manifest).chain(&commit.catalog).map(|extent| &extent.object);
+    /// All that is within the horizons of its `earlier` commits, for the views that trail, is still of use.
+    pub fn condemn(&mut self, commit: &Commit, earlier: &[Horizon], holdings: &Holdings, objects: Vec<ObjectName>) {
+        let records = Vec::from_iter(commit.trailing.records());
+        let manifests = holdings.0.iter().map(|upload| &upload.manifest);
+        let named = manifests.chain(&commit.catalog).chain(&records).map(|extent| &extent.object);
         let wanted: BTreeSet<_> = holdings.0.iter().flat_map(|upload| &upload.held).chain(named).collect();
-        let kept = Vec::from_iter(commit.trailing.earlier().map(Horizon::of));
-        for object in objects.into_iter().filter(|&object| !kept.iter().any(|earlier| earlier.includes(object))) {
+        for object in objects.into_iter().filter(|&object| !earlier.iter().any(|it| it.includes(object))) {
             let accounted_for = match object.generation.cmp(&commit.generation) {
                 Ordering::Less => true,
                 Ordering::Greater => false,
-                // A catalog's sequence number is its epoch.
-                Ordering::Equal if object.writer == ObjectName::COORDINATOR => object.sequence < commit.epoch.0,
+                // The sequence number of a catalog or a record is the epoch that first named it.
+                Ordering::Equal if [ObjectName::COORDINATOR, ObjectName::RECORDER].contains(&object.writer) => {
+                    object.sequence < commit.epoch.0
+                }
                 Ordering::Equal => {
                     holdings.0.get(object.writer as usize).is_some_and(|upload| object.sequence < upload.next_sequence)
                 }
@@ -158,7 +160,7 @@ mod tests {
         let useless = names("1-1-99 1-c-40 2-0-0 2-c-10");
 
         let mut garbage = Garbage::default();
-        garbage.condemn(&commit, &Holdings(vec![upload]), [wanted, too_new, useless.clone()].concat());
+        garbage.condemn(&commit, &[], &Holdings(vec![upload]), [wanted, too_new, useless.clone()].concat());
         assert_eq!(garbage.take(&from(29)), []);
         assert_eq!(garbage.take(&from(30)), useless);
         assert_eq!(garbage.take(&from(99)), []);

@@ -150,7 +150,8 @@ pub struct Proposal {
     uptime: Uptime,
     confirmed_time: SystemTime,
     scanned: BTreeMap<RelationId, RowsScanned>,
-    trailing: Trailing,
+    /// See [`Commit::trailing`]. It may [lack](Trailing::lacks) the record of the commit before, which has to be stored first.
+    pub trailing: Trailing,
     holdings: Holdings,
 }
 

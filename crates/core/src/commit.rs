@@ -29,6 +29,8 @@ impl ObjectName {
     pub const COORDINATOR: u32 = u32::MAX;
     /// The writer of what connectors set aside. No worker accounts for it, so it is garbage only in a later generation.
     pub const CONNECTOR: u32 = u32::MAX - 1;
+    /// The writer of [earlier commits' records](Trailing::records), which is the coordinator too.
+    pub const RECORDER: u32 = u32::MAX - 3;
 
     /// The name of an object that only shows that a node can store one. It is garbage from the start.
     pub fn of_probe(sequence: u64) -> Self {
@@ -148,32 +150,49 @@ pub struct Commit {
 /// couldn't afford them.
 ///
 /// The commit's rows of such a view are of no single epoch, so they are never read. Its *last whole result* is in the
-/// last commit that had it in step. Each later commit carries that one's record, which keeps its objects from being
-/// collected, until the view has rejoined the epochs or is gone.
+/// last commit that had it in step. That one's record is copied to the bucket. Each later commit names the copy, which keeps
+/// its objects from being collected, until the view has rejoined the epochs or is gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trailing {
     /// Each with its cause, and the epoch of its last whole result, unless it has trailed ever since it became ready.
     views: BTreeMap<RelationId, (Overrun, Option<Epoch>)>,
-    /// The commits of those epochs, each without any earlier ones of its own.
-    earlier: BTreeMap<Epoch, Commit>,
+    /// For each of those epochs, when its barrier was sent, and where its commit's record is.
+    earlier: BTreeMap<Epoch, (SystemTime, Extent)>,
+}
+
+/// The commit that has a view's last whole result.
+#[derive(Clone, Copy, Debug)]
+pub struct LastWhole {
+    /// See [`Commit::epoch`].
+    pub epoch: Epoch,
+    /// See [`Commit::barrier_at`].
+    pub barrier_at: SystemTime,
+    /// Where its record is, unless it is the commit that was asked.
+    pub record: Option<Extent>,
 }
 
 impl Trailing {
-    /// For the commit that follows `previous`, whose catalog was `catalog`, if these views trail at it.
+    /// For the commit that follows `previous`, whose catalog was `catalog`, if these views trail at it. It is complete
+    /// unless it [lacks](Self::lacks) the record of `previous`.
     pub fn after(previous: Option<&Commit>, catalog: &Catalog, causes: BTreeMap<RelationId, Overrun>) -> Self {
         let mut trailing = Self::default();
         for (view, cause) in causes {
             let was_ready = catalog.get(view).is_some_and(|view| view.is_ready());
             let whole = previous.filter(|_| was_ready).and_then(|previous| previous.last_whole(view));
             trailing.views.insert(view, (cause, whole.map(|commit| commit.epoch)));
-            if let Some(whole) = whole {
-                trailing.earlier.entry(whole.epoch).or_insert_with(|| {
-                    let trailing = Self { views: whole.trailing.views.clone(), earlier: BTreeMap::new() };
-                    Commit { trailing, ..whole.clone() }
-                });
-            }
+            trailing.earlier.extend(whole.and_then(|it| Some((it.epoch, (it.barrier_at, it.record?)))));
         }
         trailing
+    }
+
+    /// Whether some view was last whole at `commit`, whose record has yet to be [added](Self::add).
+    pub fn lacks(&self, commit: &Commit) -> bool {
+        !self.earlier.contains_key(&commit.epoch) && self.views.values().any(|(_, whole)| *whole == Some(commit.epoch))
+    }
+
+    /// Notes where the `record` of `commit` has been stored.
+    pub fn add(&mut self, commit: &Commit, record: Extent) {
+        self.earlier.insert(commit.epoch, (commit.barrier_at, record));
     }
 
     /// Why the view trails, if it does.
@@ -191,18 +210,21 @@ impl Trailing {
         matches!(self.views.get(&view), Some((_, None)))
     }
 
-    /// The commits that hold their last whole results.
-    pub fn earlier(&self) -> impl Iterator<Item = &Commit> {
-        self.earlier.values()
+    /// Where the records are of the commits that hold their last whole results.
+    pub fn records(&self) -> impl Iterator<Item = Extent> {
+        self.earlier.values().map(|(_, record)| *record)
     }
 }
 
 impl Commit {
     /// The latest commit that has a ready view's whole result: this one, unless the view trails.
-    pub fn last_whole(&self, view: RelationId) -> Option<&Self> {
+    pub fn last_whole(&self, view: RelationId) -> Option<LastWhole> {
         match self.trailing.views.get(&view) {
-            None => Some(self),
-            Some((_, epoch)) => self.trailing.earlier.get(&(*epoch)?),
+            None => Some(LastWhole { epoch: self.epoch, barrier_at: self.barrier_at, record: None }),
+            Some(&(_, epoch)) => {
+                let (barrier_at, record) = self.trailing.earlier[&epoch?];
+                Some(LastWhole { epoch: epoch?, barrier_at, record: Some(record) })
+            }
         }
     }
 }

@@ -177,7 +177,12 @@ async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> R
 /// All that a commit names, however indirectly, by object.
 async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<Extents> {
     let (mut extents, mut manifests) = (BTreeSet::new(), Vec::new());
-    for commit in commit.trailing.earlier().chain([commit]) {
+    let mut earlier = Vec::<Commit>::new();
+    for record in commit.trailing.records() {
+        earlier.push(bucket.get_document(record).await?);
+        extents.insert(record);
+    }
+    for commit in earlier.iter().chain([commit]) {
         Catalogs::default().read(bucket, &commit.catalog).await?;
         extents.extend(&commit.catalog);
         manifests.extend(commit.members.iter().map(|member| member.manifest));

@@ -287,7 +287,10 @@ impl Story {
                 Action::Warn(message) => self.warnings.push(message),
                 Action::FreeReserve => self.trace.push("free reserve".into()),
                 Action::Raise(_) => events.push(Event::Raised),
-                Action::Publish(proposal) => {
+                Action::Publish(mut proposal) => {
+                    if let Some(last) = self.commit.as_ref().filter(|last| proposal.trailing.lacks(last)) {
+                        proposal.trailing.add(last, NOWHERE);
+                    }
                     self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();
                     self.commit = Some(proposal.complete(vec![NOWHERE], Default::default()).0);
                     events.extend(self.commit.clone().map(Event::Published));

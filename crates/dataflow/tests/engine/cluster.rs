@@ -216,7 +216,12 @@ impl Cluster {
 
     /// Completes a commit, and checks that every relation that it makes readable equals its recomputation.
     pub async fn finish_commit(&mut self) {
-        let Some((epoch, catalog, tables, uploads, trailing)) = self.uploading.take() else { return };
+        let Some((epoch, catalog, tables, uploads, mut trailing)) = self.uploading.take() else { return };
+        let bucket = Bucket::new(self.objects.clone());
+        if let Some((last, ..)) = self.committed.as_ref().filter(|(last, ..)| trailing.lacks(last)) {
+            let name = ObjectName { generation: self.generation, writer: ObjectName::RECORDER, sequence: epoch.0 };
+            trailing.add(last, bucket.put_document(name, last).await.unwrap());
+        }
         let member = |(worker, upload): (usize, Upload)| Member {
             name: worker.to_string(),
             address: address_of(worker),
@@ -229,7 +234,7 @@ impl Cluster {
             generation: self.generation,
             epoch,
             lineage: self.committed.as_ref().map(|it| it.0.lineage.clone()).unwrap_or_default().then(position),
-            catalog: Catalogs::default().write(&Bucket::new(self.objects.clone()), name, &catalog).await.unwrap(),
+            catalog: Catalogs::default().write(&bucket, name, &catalog).await.unwrap(),
             ownership: self.ownership.clone(),
             members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
             barrier_at: SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * epoch.0 as u32,
@@ -242,7 +247,8 @@ impl Cluster {
         self.committed = Some((commit.clone(), catalog.clone(), tables.clone()));
         for (id, relation) in catalog.iter() {
             let trails = commit.trailing.cause(id).is_some();
-            if let Some(whole) = commit.last_whole(id).filter(|_| trails) {
+            if let Some(record) = commit.last_whole(id).and_then(|whole| whole.record) {
+                let whole: &Commit = &bucket.get_document(record).await.unwrap();
                 let (catalog, tables) = &self.history[&whole.epoch];
                 let all = Read {
                     relation: id,

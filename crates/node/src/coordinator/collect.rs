@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_control::{Garbage, Holdings, Reads};
+use seamline_control::{Garbage, Holdings, Horizon, Reads};
 use seamline_core::{Commit, Epoch, Extent, ObjectName, Result, Timeline};
 use seamline_store::{Bucket, Manifest, log};
 use tokio::sync::watch;
@@ -43,7 +43,7 @@ impl Collector {
         reads: watch::Receiver<Reads>,
     ) -> Infallible {
         let (mut garbage, mut chapters, mut next_listing) = (Garbage::default(), BTreeMap::new(), Instant::now());
-        let mut judged_by = Epoch::default();
+        let (mut judged_by, mut horizons) = (Epoch::default(), BTreeMap::new());
         loop {
             sleep(PAUSE).await;
             let round = async {
@@ -52,7 +52,8 @@ impl Collector {
                     let latest = published.borrow_and_update().clone().expect("a commit has been published");
                     let objects = self.objects_outside(latest.1.chapters(), &mut chapters).await?;
                     next_listing = started + PAUSE_PER_OBJECT * objects.len() as u32;
-                    garbage.condemn(&latest.0, &latest.1, objects);
+                    let earlier = self.earlier_horizons(&latest.0, &mut horizons).await?;
+                    garbage.condemn(&latest.0, &earlier, &latest.1, objects);
                     judged_by = latest.0.epoch;
                 }
                 let reads = reads.borrow().clone();
@@ -79,6 +80,18 @@ impl Collector {
         let needed = BTreeSet::from_iter(known.values().flatten());
         let objects = [self.bucket.list().await?, self.bucket.list_half_written().await?].concat();
         Ok(objects.into_iter().filter(|object| !needed.contains(object)).collect())
+    }
+
+    /// The horizons of the earlier commits that `commit` names. Each record is read only once, into `known`.
+    async fn earlier_horizons(&self, commit: &Commit, known: &mut BTreeMap<Extent, Horizon>) -> Result<Vec<Horizon>> {
+        let records = BTreeSet::from_iter(commit.trailing.records());
+        known.retain(|record, _| records.contains(record));
+        for record in records {
+            if let Entry::Vacant(unread) = known.entry(record) {
+                unread.insert(Horizon::of(&self.bucket.get_document(record).await?));
+            }
+        }
+        Ok(known.values().cloned().collect())
     }
 
     /// Whatever this fails to delete is condemned again after the next listing.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use seamline_control::message::{FromLeader, Progress, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
-use seamline_core::{Catalog, Extent, Generation, ObjectName, Position, Timeline, epochs_to_skip};
+use seamline_core::{Catalog, Commit, Extent, Generation, ObjectName, Position, Timeline, epochs_to_skip};
 use seamline_store::Catalogs;
 use seamline_store::log::Entry;
 use tokio::sync::{mpsc, watch};
@@ -128,7 +128,11 @@ impl Coordinator {
             let mut commit = None;
             match record {
                 Record::Generation(generation) => entry.generation = generation,
-                Record::Commit(proposal) => {
+                Record::Commit(mut proposal) => {
+                    if let Some(last) = entry.commit.as_ref().filter(|last| proposal.trailing.lacks(last)) {
+                        let record = self.store_record(last, &proposal).await;
+                        proposal.trailing.add(last, record);
+                    }
                     let catalog = self.store_catalog(&mut catalogs, &proposal, &entry).await;
                     let lineage = entry.commit.take().map(|last| last.lineage).unwrap_or_default();
                     let lineage = lineage.then(Position { timeline: entry.timeline, epoch: proposal.epoch });
@@ -176,6 +180,19 @@ impl Coordinator {
         loop {
             match catalogs.write(&self.bucket, name, catalog).await {
                 Ok(layers) => return layers,
+                Err(error) => tracing::warn!("epoch {epoch} can't commit yet: {error}"),
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Copies the record of the `last` commit to the bucket, for a `proposal` at which views have begun to trail.
+    async fn store_record(&self, last: &Commit, proposal: &Proposal) -> Extent {
+        let Proposal { generation, epoch, .. } = *proposal;
+        let name = ObjectName { generation, writer: ObjectName::RECORDER, sequence: epoch.0 };
+        loop {
+            match self.bucket.put_document(name, last).await {
+                Ok(record) => return record,
                 Err(error) => tracing::warn!("epoch {epoch} can't commit yet: {error}"),
             }
             sleep(RETRY_AFTER).await;

@@ -245,7 +245,14 @@ impl Snapshot for Pinned {
 
     async fn last_whole(&self, view: RelationId) -> Result<Option<Arc<dyn Snapshot>>> {
         let (snapshots, generation) = (&self.pin.snapshots, self.generation);
-        let Some(commit) = self.commit.last_whole(view).cloned() else { return Ok(None) };
+        let Some(whole) = self.commit.last_whole(view) else { return Ok(None) };
+        let commit: Commit = match whole.record {
+            Some(record) => {
+                let reading = snapshots.host.store.bucket().get_document(record);
+                reading.or_else(|error| snapshots.judge(self.commit.epoch, error)).await?
+            }
+            None => self.commit.clone(),
+        };
         let pin = Arc::new(snapshots.pin(Some(&commit)));
         let mut catalogs = Catalogs::default();
         let reading = catalogs.read(snapshots.host.store.bucket(), &commit.catalog);

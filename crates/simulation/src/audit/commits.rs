@@ -87,7 +87,12 @@ impl Audit {
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
         let bases = manifests.iter().filter_map(|manifest| Some(manifest.base?.object));
-        let earlier = commit.trailing.earlier().flat_map(|earlier| self.at(earlier.epoch).own_objects.clone());
+        let earlier = commit.trailing.records().flat_map(|record| {
+            let stored: Commit = at_once(store.bucket().get_document(record)).expect("an earlier commit's record");
+            let earlier = self.at(stored.epoch);
+            assert_eq!(stored, earlier.commit, "the record of an earlier commit");
+            earlier.own_objects.clone().into_iter().chain([record.object])
+        });
         let own_objects: BTreeSet<_> = traces.flat_map(|trace| trace.objects()).chain(documents).chain(bases).collect();
         let objects = earlier.chain(own_objects.iter().copied()).collect();
         self.objects.named_by_commit(&objects);
