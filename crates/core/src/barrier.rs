@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::Definition;
 use crate::clock::Uptime;
+use crate::index::Want;
 use crate::{Epoch, Error, PeerAddress, RelationId};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
@@ -71,6 +72,10 @@ pub struct EpochReport {
     pub row_count: u64,
     /// One entry for each view that is backfilling or trails.
     pub builds: Vec<BuildProgress>,
+    /// If the epoch is to be committed, the views whose broadcast joins have become too large.
+    pub outgrown: Vec<Outgrown>,
+    /// While there are any [shadows](crate::catalog::Shadow), the views for which it holds rows that may be errors.
+    pub failing: Vec<RelationId>,
     /// How many threads it runs epochs on.
     pub threads: usize,
     /// The room that is left in the store, if it has an end.
@@ -86,6 +91,19 @@ impl EpochReport {
     pub fn is_congested(&self) -> bool {
         self.memory_used > 1.0
     }
+}
+
+/// A ready view whose broadcast joins have become too large on one worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outgrown {
+    /// The view.
+    pub view: RelationId,
+    /// How many times too large they are.
+    pub excess: f32,
+    /// The key of its stored rows.
+    pub key: Vec<usize>,
+    /// The wants that it would have [without them](crate::catalog::View::without_broadcasts).
+    pub wants: Vec<Want>,
 }
 
 /// Why a view's part of an epoch was discarded.
@@ -150,4 +168,16 @@ pub struct BuildProgress {
     pub stored_bytes: u64,
     /// Why its scan can't come to an end, if so.
     pub hopeless: Option<Error>,
+    /// If it trails, about how many changes wait for it; none, while they are few and recent.
+    pub waiting_rows: u64,
+    /// If it trails, about how many rows its flows' inputs have now.
+    pub input_rows: u64,
+}
+
+impl BuildProgress {
+    /// Whether a backfill over `input_rows` costs less than catching up on `waiting_rows`. A load into an empty table is a tie,
+    /// so there is a margin of a quarter.
+    pub fn is_cheaper_anew(waiting_rows: u64, input_rows: u64) -> bool {
+        waiting_rows > input_rows + input_rows / 4
+    }
 }

@@ -37,7 +37,7 @@ mod id;
 mod identity;
 mod partition;
 
-pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Overrun, Scanner};
+pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Outgrown, Overrun, Scanner};
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{Addresses, Commit, Extent, LastWhole, Member, ObjectName, RowsScanned, Trailing, Upload};

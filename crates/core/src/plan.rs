@@ -6,6 +6,8 @@
 //! A column is `Boolean`, `Utf8`, `Binary`, `LargeBinary`, a float, or a signed fixed-width type of 2 to 16 bytes:
 //! an integer, a date, a time, a timestamp or a `Decimal128`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::RelationId;
@@ -170,6 +172,24 @@ impl Plan {
             Self::Union(inputs) => inputs.iter_mut().collect(),
             Self::RangeJoin(join) => join.inputs.iter_mut().collect(),
         }
+    }
+
+    /// Has it read each relation's stand-in instead of that relation.
+    pub(crate) fn redirect(&mut self, stand_ins: &BTreeMap<RelationId, RelationId>) {
+        if let Self::Scan { relation, .. } = self {
+            *relation = *stand_ins.get(relation).unwrap_or(relation);
+        }
+        self.inputs_mut().into_iter().for_each(|input| input.redirect(stand_ins));
+    }
+
+    /// Turns its broadcast joins into partitioned ones; but for those without a key, whose rows would all meet on one worker.
+    pub(crate) fn partition_joins(&mut self) {
+        if let Self::Join { on, strategy: strategy @ JoinStrategy::Broadcast, .. } = self
+            && !on.is_empty()
+        {
+            *strategy = JoinStrategy::ToOne;
+        }
+        self.inputs_mut().into_iter().for_each(Self::partition_joins);
     }
 
     /// The tables and views that it reads, each once.

@@ -20,8 +20,8 @@ pub struct Seed {
     pub arrangement: u32,
     /// The donor, and which of its arrangements is read.
     pub donor: (RelationId, u32),
-    /// The donor's [version](crate::catalog::Evolution::version), which a replacement of its query changes.
-    pub version: u32,
+    /// The donor's [version](crate::catalog::Relation::state_version).
+    pub version: (u32, u32),
     /// The tests that the donor's rows must pass, over its columns. None can fail.
     pub filters: Vec<Expr>,
     /// What is then computed from them.

@@ -67,6 +67,8 @@ impl Shape {
             patience: Duration::ZERO,
             // With so few pairs for a step, the changes to joins are swept.
             max_pairs: dice::pick(&[16, 1 << 30, 1 << 30]),
+            // With so little time for a rescan, broadcast joins over ten rows or so are outgrown.
+            max_rescan: if step_rows == 10 { Duration::from_nanos(10) } else { Duration::MAX },
             ..Tuning::default()
         };
         // The least memory lets one write at a time into an epoch.

@@ -32,6 +32,8 @@ marks! {
 
     BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost HotKeySpread
 
+    RebuiltForBacklog RebuiltWhenOutgrown RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
+
     BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 
     ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects

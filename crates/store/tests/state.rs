@@ -604,7 +604,7 @@ async fn no_row_is_lost_or_doubled_as_partitions_move_amid_merges_truncations_an
                     if step == 0 && is_swapped {
                         state.create(NEW, Arc::new(layout()));
                         state.append(NEW, epoch, block);
-                        state.succeed(NEW.relation, ID.relation, epoch);
+                        state.succeed(NEW.relation, ID.relation, Some(epoch));
                     } else {
                         if step == 0 && is_truncated {
                             state.truncate(ID, epoch);

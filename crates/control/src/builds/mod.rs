@@ -245,7 +245,7 @@ impl Builds {
             let counts = conditions.counts && !is_excused;
             let overdue = counts.then(|| build.admission.wait(conditions.elapsed, build.is_new)).flatten();
             self.has_refused |= overdue.is_some() && stop == Some(Stop::Full);
-            if let Some(error) = hopeless.or(overdue) {
+            if let Some(error) = hopeless.filter(|_| !catalog.superseded().any(|view| view == id)).or(overdue) {
                 build.admission = Admission::default();
                 stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
             } else if !is_done || build.admission.obstacle.is_some() {
@@ -281,6 +281,11 @@ impl Builds {
             }
         }
         due
+    }
+
+    /// Whether a view was seen backfilling, and no commit has had it whole since.
+    pub(crate) fn is_new(&self, view: RelationId) -> bool {
+        self.builds.get(&view).is_some_and(|build| build.is_new)
     }
 
     /// Forgets the views that `catalog` doesn't have.

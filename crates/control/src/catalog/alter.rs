@@ -1,6 +1,6 @@
 //! What changing a table's columns, or replacing a view that has readers, does to the catalog.
 //!
-//! Readers are never rebuilt. So a change is refused, naming them, if it touches a column that they use.
+//! Readers are never planned again. So a change is refused, naming them, if it touches a column that they use.
 
 use std::collections::BTreeSet;
 

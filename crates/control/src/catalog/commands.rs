@@ -12,7 +12,7 @@ use seamline_core::subscription::Retention;
 use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
-use super::{alter, size, validate};
+use super::{alter, shadows, size, validate};
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
 
@@ -183,25 +183,32 @@ fn check_may_drop(catalog: &Catalog, login: &Login, definitions: &[Definition]) 
     })
 }
 
-/// Puts each view that a commit has had whole in the place of the one that it replaces. Until then it may yet be
+/// Puts a view that a commit has had whole in the place of the one that it replaces. Until then it may yet be
 /// refused. Both steps go in one barrier, so every commit has the old view or the new, and never neither.
-pub(crate) fn swaps(catalog: &Catalog, is_whole: impl Fn(RelationId) -> bool) -> Vec<Definition> {
+pub(crate) fn swap(
+    catalog: &Catalog,
+    trailing: &BTreeSet<RelationId>,
+    is_whole: impl Fn(RelationId) -> bool,
+) -> Vec<Definition> {
     let ready = catalog.iter().filter(|(id, view)| view.is_ready() && is_whole(*id));
     let pairs = ready.filter_map(|(new, view)| Some((new, view.view()?.replaces?)));
     let swap = |(new, old)| {
         if catalog.get(new).and_then(|it| it.view()).is_some_and(|view| view.inherited_key.is_some()) {
-            return vec![Definition::Swap(old, new)];
+            return shadows::swap(catalog, trailing, (old, new), &is_whole);
         }
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
         vec![Definition::Drop(old), Definition::Rename(new, name)]
     };
-    pairs.flat_map(swap).collect()
+    pairs.map(swap).find(|definitions| !definitions.is_empty()).unwrap_or_default()
 }
 
 /// Keeps subscribers from resuming across those `swaps` that change a view's columns. The barrier after `last` carries them.
 pub(crate) fn outdate_subscribers(catalog: &Catalog, swaps: &[Definition], last: Epoch) -> Vec<Definition> {
     let outdate = |swap: &Definition| {
-        let &Definition::Swap(old, new) = swap else { return None };
+        let (old, new) = match *swap {
+            Definition::Swap(old, new) => (old, new),
+            _ => *swap.swapped_together().first()?,
+        };
         let held = catalog.retentions().get(&old)?;
         let retention = held.renewed(Retention { outdated_through: last, ..*held });
         (catalog.get(old)?.visible() != catalog.get(new)?.visible()).then_some(Definition::Retain(old, retention))
@@ -478,11 +485,12 @@ fn remove(
     // A view comes after all that it reads, so one pass finds views on views too.
     for (id, view) in catalog.in_dependency_order() {
         let owner = view.view().and_then(|view| view.replaces).or(view.index().map(|index| index.on));
+        let owner = owner.or(view.shadow().map(|shadow| shadow.of));
         if owner.is_some_and(|owner| doomed.contains(&owner)) {
             doomed.insert(id);
         }
         let Some(upstream) = view.needs().find(|upstream| doomed.contains(upstream)) else { continue };
-        if !doomed.insert(id) {
+        if !doomed.insert(id) || view.shadow().is_some() {
             continue;
         }
         if !cascade {
@@ -491,6 +499,7 @@ fn remove(
         notices.push(format!("drop cascades to {} {}", view.noun(), view.name));
     }
     let definitions = doomed.iter().rev().map(|&id| Definition::Drop(id)).collect();
+    doomed.retain(|&id| catalog.get(id).is_none_or(|it| it.shadow().is_none()));
     Ok((definitions, Outcome { relations: doomed.into_iter().collect(), notices }))
 }
 

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use seamline_core::catalog::{Definition, View, ViewState};
+use seamline_core::catalog::{Cause, Definition, View, ViewState};
 use seamline_core::index::{Index, Supply, Want};
 use seamline_core::{BuildProgress, Catalog, RelationId};
 
@@ -56,12 +56,17 @@ pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &
         };
         let mut theirs = catalog
             .views()
-            .filter(|(id, other)| is_moving(other) && !trailing.contains(id))
+            .filter(|(id, other)| is_moving(other) && may_share(other) && !trailing.contains(id))
             .flat_map(|(_, other)| &other.wants);
         theirs.any(|other| matches!(&other.supply, Supply::Own(index) if index.covers(&want.index)))
             && matches!(choose(catalog, view, want), Supply::Own(_))
     };
     view.rate_limit.is_none() && view.wants.iter().filter(|want| want.supply == Supply::Open).any(is_coming)
+}
+
+/// Whether others may come to read a view's own indexes. Those of a shadow on a replacement are on relations that will go.
+fn may_share(view: &View) -> bool {
+    !view.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Replacement(_)))
 }
 
 /// What starts a queued view.
@@ -91,6 +96,7 @@ pub fn settle(catalog: &Catalog, in_background: &BTreeSet<RelationId>) -> Vec<De
         matches!(view.state, ViewState::Ready { .. })
             && view.built_as.iter().chain([id]).all(|id| !in_background.contains(id))
             && view.seeds.is_empty()
+            && may_share(view)
     };
     for (id, view) in catalog.views().filter(may_move) {
         for (place, want) in view.wants.iter().enumerate().filter(|(_, want)| want.supply != Supply::Private) {

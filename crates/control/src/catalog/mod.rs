@@ -4,5 +4,6 @@ mod alter;
 pub mod commands;
 pub mod indexes;
 pub(crate) mod seeds;
+pub(crate) mod shadows;
 pub mod size;
 pub(crate) mod validate;

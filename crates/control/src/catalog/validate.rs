@@ -32,7 +32,7 @@ pub(crate) fn check_integrity(catalog: &Catalog) -> Result<()> {
     let flawed = |relation: &Relation, flaw: &str| {
         Err(SqlState::INTERNAL.error(format!("the change is refused, as \"{}\" would {flaw}", relation.name)))
     };
-    if let Some((_, relation)) = catalog.iter().find(|(id, relation)| !is_complete(catalog, *id, relation)) {
+    if let Some((_, relation)) = catalog.with_shadows().find(|(id, relation)| !is_complete(catalog, *id, relation)) {
         return flawed(relation, "refer to something that doesn't exist");
     }
     let (mut earlier, mut names) = (BTreeSet::new(), BTreeSet::new());

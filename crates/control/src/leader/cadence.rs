@@ -68,6 +68,8 @@ pub(crate) struct Cadence {
     next_timed: Duration,
     /// For each [`Need`], the latest epoch from which on it was asked for.
     asked: [Epoch; 3],
+    /// Whether the next barrier leaves an epoch unused before its own.
+    skips_epoch: bool,
     /// Whether the next barrier must be an intake.
     must_take_in: bool,
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
@@ -98,6 +100,7 @@ impl Cadence {
             last_peak: Duration::ZERO,
             next_timed: now + settings.barrier_interval,
             asked: [start; 3],
+            skips_epoch: false,
             must_take_in: false,
             must_commit: true,
             held: false,
@@ -123,6 +126,10 @@ impl Cadence {
     /// Asks that `epoch` or a later one meet a need. Nothing more is sent if one already has.
     pub(crate) fn ask(&mut self, need: Need, epoch: Epoch) {
         self.asked[need as usize] = self.asked[need as usize].max(epoch);
+    }
+
+    pub(crate) fn skip_epoch(&mut self) {
+        self.skips_epoch = true;
     }
 
     pub(crate) fn force_intake(&mut self) {
@@ -204,6 +211,9 @@ impl Cadence {
         };
         let intake = std::mem::take(&mut self.must_take_in) || is_wanted;
 
+        if std::mem::take(&mut self.skips_epoch) {
+            self.last.epoch = self.next_epoch();
+        }
         (self.last.epoch, self.last.at, self.finished_at) = (self.next_epoch(), now, None);
         if intake {
             (self.intake_period, self.was_called_for) = (now - self.last.intake_at, self.is_asked(Need::Intake));

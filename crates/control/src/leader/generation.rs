@@ -17,7 +17,7 @@ use seamline_core::{
 
 use crate::builds::governor::Governor;
 use crate::builds::{self, Builds, Conditions, Steps};
-use crate::catalog::{commands, indexes, seeds, size, validate};
+use crate::catalog::{commands, indexes, seeds, shadows, size, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
 use crate::leader::stall::Awaited;
@@ -96,7 +96,9 @@ pub(crate) struct LiveGeneration {
     /// The views that trail as of the last epoch that all have run, and those of them that are to try the next.
     trailing: BTreeSet<RelationId>,
     rejoining: Vec<RelationId>,
-    /// The views that are to replace others, and that the last commit has ready, and neither it nor the next has trailing.
+    /// The views that were in the background in that epoch, or may have had errors. Only while there are shadows is it complete.
+    unsound: BTreeSet<RelationId>,
+    /// The replacements and shadows that the last commit has ready, and neither it nor the next has trailing.
     whole_replacements: BTreeSet<RelationId>,
     /// Whether the running epoch may let views move between indexes.
     may_settle: bool,
@@ -126,7 +128,7 @@ pub(crate) struct LiveGeneration {
 
 impl LiveGeneration {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
-        let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
+        let is_building = catalog.views().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         let mut generation = Self {
             governor: Governor::new(&settings, now),
             last_uptime: (now, terms.commit.as_ref().map_or(Uptime::default(), |commit| commit.uptime)),
@@ -138,6 +140,7 @@ impl LiveGeneration {
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
             trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
             rejoining: Vec::new(),
+            unsound: BTreeSet::new(),
             whole_replacements: BTreeSet::new(),
             may_settle: false,
             terms,
@@ -307,14 +310,18 @@ impl LiveGeneration {
         while !definitions.is_empty() {
             for definition in &definitions {
                 self.catalog.apply(definition);
-                if let &Definition::SetState(view, ViewState::Ready { .. }) = definition {
-                    self.uncommitted.newly_ready.insert(view);
+                if let Definition::SetState(view, state) = definition {
+                    self.whole_replacements.remove(view);
+                    self.uncommitted.newly_ready.extend(matches!(state, ViewState::Ready { .. }).then_some(view));
                 }
             }
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
             self.ask(Need::Barrier, self.cadence.next_epoch());
-            definitions = indexes::sweep(&self.catalog);
+            definitions = shadows::sweep(&self.catalog);
+            if definitions.is_empty() {
+                definitions = indexes::sweep(&self.catalog);
+            }
             if definitions.is_empty() {
                 definitions = builds::dequeue(&self.catalog, &self.trailing);
             }
@@ -323,20 +330,28 @@ impl LiveGeneration {
 
     /// Notes which replacements the latest commit, with this `catalog`, has whole.
     pub(crate) fn note_whole_replacements(&mut self, catalog: &Catalog, trailing: &Trailing) {
-        let whole =
-            catalog.iter().filter(|(id, it)| it.is_replacement() && it.is_ready() && trailing.cause(*id).is_none());
+        let whole = catalog.with_shadows().filter(|(_, it)| it.is_replacement() || it.shadow().is_some());
+        let whole = whole.filter(|(id, it)| it.is_ready() && trailing.cause(*id).is_none());
         self.whole_replacements = whole.map(|(id, _)| id).collect();
         if !self.cadence.is_epoch_running() {
             self.swap_in();
         }
     }
 
-    /// Lets those replacements take their places, unless they trail by now. No epoch may be running, as a view can
-    /// begin to trail in any.
+    /// Lets those replacements and shadows take their places, unless they trail by now. No epoch may be running, as a view
+    /// can begin to trail in any.
     fn swap_in(&mut self) {
-        let is_whole = |id| self.whole_replacements.contains(&id) && !self.trailing.contains(&id);
-        let swaps = commands::swaps(&self.catalog, is_whole);
-        if !swaps.is_empty() {
+        loop {
+            let is_whole = |id| self.whole_replacements.contains(&id) && !self.trailing.contains(&id);
+            let mut swaps = commands::swap(&self.catalog, &self.trailing, is_whole);
+            if swaps.is_empty() {
+                swaps = shadows::take_overs(&self.catalog, is_whole, |id| !self.unsound.contains(&id));
+            }
+            if swaps.is_empty() {
+                return;
+            } else if swaps.iter().any(|swap| !swap.swapped_together().is_empty()) {
+                self.cadence.skip_epoch();
+            }
             let last = Epoch(self.cadence.next_epoch().0 - 1);
             self.define([commands::outdate_subscribers(&self.catalog, &swaps, last), swaps].concat());
             self.ask(Need::Commit, self.cadence.next_epoch());
@@ -390,6 +405,9 @@ impl LiveGeneration {
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
         let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
         let (intake_took, counts) = (self.cadence.intake_took, self.protection && !self.is_stuck(now));
+        self.unsound = in_background().map(|part| part.view).collect();
+        self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
+        self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
         let (stop, keeps_reserve) = (self.governor.stop(), self.protection);
         let conditions = Conditions { now, elapsed, intake_took, stop, keeps_reserve, counts };
         let Steps { definitions, rejoining, wants_intake } =
@@ -404,6 +422,7 @@ impl LiveGeneration {
         }
         self.rejoining = rejoining;
         self.define(if definitions.is_empty() { builds::dequeue(&self.catalog, &self.trailing) } else { definitions });
+        self.define(shadows::follow_replacement(&self.catalog, &self.trailing));
         if self.may_settle {
             self.define(indexes::settle(&self.catalog, &in_background().map(|part| part.view).collect()));
         }

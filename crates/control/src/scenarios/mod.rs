@@ -384,7 +384,7 @@ impl Story {
         let mut news = Vec::new();
         for &link in workers {
             let done = self.stages_done.get(self.names[link.0 as usize]).copied().unwrap_or(0);
-            let builds = self.catalog.iter().filter_map(|(view, relation)| {
+            let builds = self.catalog.with_shadows().filter_map(|(view, relation)| {
                 let (stage, done, overrun) = match relation.view()?.state {
                     ViewState::Backfilling { stage } => (stage, done, None),
                     ViewState::Ready { .. } if self.trailing.contains(&view) => {

@@ -7,6 +7,7 @@ mod alter;
 mod evolution;
 pub mod name;
 mod relation;
+mod shadow;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::alter::ColumnChange;
 pub use self::evolution::{Constant, Evolution};
 pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
-pub use self::view::{Placement, Reference, Sql, View, ViewState};
+pub use self::view::{Cause, Placement, Reference, Shadow, Sql, View, ViewState};
 use crate::index::Supply;
 use crate::source::{Retyping, Secret, Slot, Source, SourceState, UpstreamTypes, rejects_of};
 use crate::subscription::Retention;
@@ -57,6 +58,20 @@ pub enum Definition {
     Load(RelationId, RelationId),
     /// Gives the first view the query, the columns and the rows of the second, which is ready and is removed.
     Swap(RelationId, RelationId),
+    /// The same for the first pair. In each of the others, a reader of that view takes over its [`Shadow`] on the replacement.
+    ///
+    /// The rows change as of an epoch of their own, which the barrier leaves unused before it. So those readers are beyond
+    /// the change even if they trail from that barrier on, and all others have yet to see it.
+    SwapTogether(Vec<(RelationId, RelationId)>),
+    /// Gives a view the plan and the state of its [`Shadow`], which is in the epochs and is removed.
+    TakeOver {
+        /// The view.
+        view: RelationId,
+        /// Its shadow.
+        shadow: RelationId,
+        /// Whether the two have the same rows, so that readers and subscribers have nothing to hear.
+        keeps_rows: bool,
+    },
     /// Moves a source on.
     SetSourceState(RelationId, SourceState),
     /// Leaves a source and its slot without an owner. The text is the fingerprint of the store that may adopt them.
@@ -93,9 +108,18 @@ pub struct SerialCounter {
 }
 
 impl Definition {
-    /// The relation whose rows it changes, if any.
+    /// The relation whose rows it changes as of its barrier's epoch, if any.
     pub fn rewritten(&self) -> Option<RelationId> {
-        if let Self::Truncate(id) | Self::Load(id, _) | Self::Swap(id, _) = *self { Some(id) } else { None }
+        match *self {
+            Self::Truncate(id) | Self::Load(id, _) | Self::Swap(id, _) => Some(id),
+            Self::TakeOver { view, keeps_rows: false, .. } => Some(view),
+            _ => None,
+        }
+    }
+
+    /// The pairs of a [`Self::SwapTogether`]; none of any other.
+    pub fn swapped_together(&self) -> &[(RelationId, RelationId)] {
+        if let Self::SwapTogether(pairs) = self { pairs } else { &[] }
     }
 }
 
@@ -175,16 +199,16 @@ impl Catalog {
         format!("{} by ({})", on.name, key.join(", "))
     }
 
-    /// The materialized views and the indexes.
+    /// The materialized views, their shadows and the indexes.
     pub fn views(&self) -> impl Iterator<Item = (RelationId, &View)> {
-        self.iter().filter_map(|(id, relation)| Some((id, relation.view()?)))
+        self.with_shadows().filter_map(|(id, relation)| Some((id, relation.view()?)))
     }
 
     /// Whether each donor of `view` is still ready, with the query that its seeds were matched against.
     pub fn has_donors_of(&self, view: &View) -> bool {
         view.seeds
             .iter()
-            .all(|seed| self.get(seed.donor.0).is_some_and(|it| it.is_ready() && it.evolution.version == seed.version))
+            .all(|seed| self.get(seed.donor.0).is_some_and(|it| it.is_ready() && it.state_version() == seed.version))
     }
 
     /// The view that is being built to replace this one.
@@ -192,7 +216,7 @@ impl Catalog {
         self.iter().find(|(_, new)| new.view().is_some_and(|new| new.replaces == Some(old)))
     }
 
-    /// All relations, each after those that it needs and the one that it is to replace.
+    /// All relations and shadows, each after those that it needs and the one that it is to replace.
     pub fn in_dependency_order(&self) -> Vec<(RelationId, &Arc<Relation>)> {
         let (mut order, mut opened) = (Vec::new(), BTreeSet::new());
         let mut stack = Vec::from_iter(self.relations.keys().rev().map(|&id| (id, false)));
@@ -208,9 +232,25 @@ impl Catalog {
         order
     }
 
-    /// All relations, oldest first.
+    /// All relations, oldest first. A [`Shadow`] doesn't count as one.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
+        self.with_shadows().filter(|(_, relation)| relation.shadow().is_none())
+    }
+
+    /// All relations and shadows, oldest first.
+    pub fn with_shadows(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
         self.relations.iter().map(|(id, relation)| (*id, relation))
+    }
+
+    /// The shadows, oldest first. A view has one at most.
+    pub fn shadows(&self) -> impl Iterator<Item = (RelationId, &Arc<Relation>, Shadow)> {
+        self.with_shadows().filter_map(|(id, relation)| Some((id, relation, relation.shadow()?)))
+    }
+
+    /// The views whose catching up has stopped, as they wait for their shadows.
+    pub fn superseded(&self) -> impl Iterator<Item = RelationId> {
+        let hopeful = self.shadows().filter(|(_, relation, _)| relation.failure().is_none());
+        hopeful.filter(|(.., shadow)| matches!(shadow.cause, Cause::Backlog(_))).map(|(.., shadow)| shadow.of)
     }
 
     /// The slots that may exist in other databases, by name.
@@ -330,6 +370,12 @@ impl Catalog {
                 (view.replaces, view.built_as) = (None, Some(*new));
                 self.update_indexes(*old);
             }
+            Definition::SwapTogether(pairs) => {
+                self.apply(&Definition::Swap(pairs[0].0, pairs[0].1));
+                let originals = pairs.iter().map(|&(view, stand_in)| (stand_in, view)).collect();
+                pairs[1..].iter().for_each(|&(view, shadow)| self.take_over(view, shadow, &originals));
+            }
+            Definition::TakeOver { view, shadow, .. } => self.take_over(*view, *shadow, &BTreeMap::new()),
             Definition::SetSourceState(id, state) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").state = state.clone();
             }
@@ -369,6 +415,15 @@ impl Catalog {
             }
             Definition::SetUser(name, None) => drop(Arc::make_mut(&mut self.users).remove(name)),
         }
+    }
+
+    /// Removes a `shadow`, and gives `view` its plan. Where that reads stand-ins, `view` reads the `originals` again.
+    fn take_over(&mut self, view: RelationId, shadow: RelationId, originals: &BTreeMap<RelationId, RelationId>) {
+        let shadow = self.relations.remove(&shadow).and_then(|it| it.view().cloned()).expect("a shadow");
+        let (View { plan, wants, inherited_key, .. }, view) = (shadow.reading(originals), self.view_mut(view));
+        (view.plan, view.wants, view.inherited_key) = (plan, wants, inherited_key);
+        view.seeds.clear();
+        view.rebuild_count += 1;
     }
 
     /// Gives the indexes on a relation its columns as they are now.
@@ -417,7 +472,7 @@ impl Catalog {
 
     /// The catalog that has come of this one.
     pub fn revised(&self, Revision { mut changed, dropped }: Revision) -> Self {
-        for (id, relation) in self.iter().filter(|(id, _)| !dropped.contains(id)) {
+        for (id, relation) in self.with_shadows().filter(|(id, _)| !dropped.contains(id)) {
             changed.relations.entry(id).or_insert_with(|| relation.clone());
         }
         changed

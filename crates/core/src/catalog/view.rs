@@ -69,6 +69,12 @@ pub struct View {
     pub inherited_key: Option<Vec<usize>>,
     /// The id under which it was built, if it has taken over the id and the readers of another view.
     pub built_as: Option<RelationId>,
+    /// What it is built for, if it is a shadow.
+    pub shadow: Option<Shadow>,
+    /// How many shadows it has taken over.
+    pub rebuild_count: u32,
+    /// Whether its broadcast joins were asked for, and so stay however large their inputs become.
+    pub keeps_broadcasts: bool,
     /// Its shape, if it is an index.
     pub index: Option<Index>,
     /// The indexes that it could use, as the engine numbers them. The worker that passes on its creation lists them.
@@ -96,12 +102,22 @@ impl View {
             replaces: None,
             inherited_key: None,
             built_as: None,
+            shadow: None,
+            rebuild_count: 0,
+            keeps_broadcasts: false,
             index: None,
             wants: Vec::new(),
             shares_indexes: true,
             seeds: Vec::new(),
             refuses_seeds: false,
         }
+    }
+
+    /// The same view with partitioned joins in place of its broadcast joins, and its rows by this `key`. Its wants are yet to be listed.
+    pub fn without_broadcasts(&self, key: Vec<usize>) -> Self {
+        let mut view = Self { inherited_key: Some(key), wants: Vec::new(), seeds: Vec::new(), ..self.clone() };
+        Arc::make_mut(&mut view.plan).partition_joins();
+        view
     }
 
     /// The views and indexes that its seeds read.
@@ -113,6 +129,26 @@ impl View {
     pub fn shared(&self) -> impl Iterator<Item = RelationId> {
         self.wants.iter().filter_map(|want| if let Supply::Shared(index) = want.supply { Some(index) } else { None })
     }
+}
+
+/// What makes a view a *shadow*: one without a name, in which another is built again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shadow {
+    /// The view that is to take over its state.
+    pub of: RelationId,
+    /// Why that is built again.
+    pub cause: Cause,
+}
+
+/// Why a view is built again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    /// It trails by this many changes, and catching up would cost more or has failed. It takes no steps meanwhile.
+    Backlog(u64),
+    /// Its broadcast joins are this many times too large.
+    Outgrown(f32),
+    /// It reads, however indirectly, the view that this one is to replace.
+    Replacement(RelationId),
 }
 
 /// How far a view is built.

@@ -193,7 +193,7 @@ impl<'a> Described<'a> {
         Some(Seed {
             arrangement: *arrangement,
             donor: (view, donor.contents.arrangement),
-            version: relation.evolution.version,
+            version: relation.state_version(),
             filters,
             kept: kept.iter().map(|&column| place(column)).chain(needed.len()..values.len()).collect(),
             values,

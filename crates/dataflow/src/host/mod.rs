@@ -100,6 +100,8 @@ pub struct Tuning {
     pub patience: Duration,
     /// How long a flow's scans may wait for the bucket in an epoch.
     pub max_scan_wait: Duration,
+    /// How long the rescan of a broadcast join may be expected to take, before its view is built again without it.
+    pub max_rescan: Duration,
     /// The most that one epoch's edits may change on one worker, as old rows and new.
     pub edit_bytes: usize,
     /// The most bytes of puts that a worker sends on in one pass. It holds twice that of their changes, and spills the rest.
@@ -120,6 +122,7 @@ impl Default for Tuning {
             output_bytes: 2 << 30,
             patience: Duration::from_secs(1),
             max_scan_wait: Duration::from_millis(1500),
+            max_rescan: Duration::from_millis(250),
             edit_bytes: 256 << 20,
             put_bytes: 128 << 20,
             search_rows: 1 << 17,

@@ -49,7 +49,7 @@ impl Dataflow {
         let store = self.host.store.clone();
         let catalog = persevere(|| store.catalog(&commit.catalog));
         self.catalog = Arc::unwrap_or_clone(catalog.await?);
-        for id in self.catalog.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+        for id in self.catalog.with_shadows().map(|(id, _)| id).collect::<Vec<_>>() {
             self.follow_catalog(id);
         }
 

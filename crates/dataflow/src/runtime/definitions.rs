@@ -31,7 +31,17 @@ impl Dataflow {
                 self.searches.forget_table(table);
                 self.state.move_rows(rows_of(staging), rows_of(table), epoch);
             }
-            Definition::Swap(old, new) => self.swap(old, new, epoch),
+            Definition::Swap(old, new) => {
+                self.host.spending.forget(old);
+                self.swap(&[(old, new)], Some(epoch));
+            }
+            Definition::SwapTogether(ref pairs) => {
+                self.host.spending.forget(pairs[0].0);
+                self.swap(pairs, Some(Epoch(epoch.0 - 1)));
+            }
+            Definition::TakeOver { view, shadow, keeps_rows } => {
+                self.swap(&[(view, shadow)], (!keeps_rows).then_some(epoch));
+            }
             Definition::Drop(id) => self.remove(id),
             Definition::Supply(view, want, _) => self.resupply(view, want, None),
             Definition::Unseed(view) => {

@@ -40,27 +40,46 @@ impl Dataflow {
         Err(SqlState::CORRUPT.error("a view's state was made by other flows than it now has"))
     }
 
-    /// Puts the state of the view `new` in the place of that of `old`, as the catalog has done with their definitions.
-    pub(super) fn swap(&mut self, old: RelationId, new: RelationId, epoch: Epoch) {
-        let view = self.views.remove(&new).expect("a replacement that is ready");
-        self.views.insert(old, view);
-        self.state.succeed(new, old, epoch);
-        self.remove(new);
-        self.host.spending.forget(old);
-        self.graphs.forget(old);
+    /// Puts the state of the second view of each pair in the place of that of the first, as the catalog has done with their
+    /// definitions. The rows change as of `epoch`; with none, they are the same.
+    pub(super) fn swap(&mut self, pairs: &[(RelationId, RelationId)], epoch: Option<Epoch>) {
+        let mut fingerprints = Vec::new();
+        for &(old, new) in pairs {
+            let view = self.views.remove(&new).expect("a replacement that is ready");
+            assert!(view.build.is_none(), "a view was swapped in under its backfill");
+            fingerprints.push(self.views.insert(old, view).map(|replaced| replaced.made_by));
+            self.state.succeed(new, old, epoch);
+            self.remove(new);
+            self.graphs.forget(old);
+        }
+        for (place, (&(id, _), before)) in pairs.iter().zip(fingerprints).enumerate() {
+            let view = self.views.get_mut(&id).expect("just swapped in");
+            // All but the first have read stand-ins, and now read the same rows under other ids.
+            if place > 0 {
+                view.made_by = self.graphs.get(&self.catalog, id).fingerprint;
+            }
+            if before != Some(view.made_by) {
+                self.host.spending.forget_flows(id);
+            }
+        }
         self.lower_again();
     }
 
     /// Has the readers of the relations whose rows a barrier's definitions have changed trail from the epoch before.
     pub(super) fn detach_readers(&mut self, barrier: &Barrier) {
         let inputs = Vec::from_iter(barrier.definitions.iter().filter_map(Definition::rewritten).map(rows_of));
-        if inputs.is_empty() {
+        let together = barrier.definitions.iter().flat_map(Definition::swapped_together);
+        let together = Vec::from_iter(together.map(|&(view, _)| view));
+        if inputs.is_empty() && together.is_empty() {
             return;
         }
         let previous = Epoch(barrier.epoch.0 - 1);
-        let covering = ScanPositions::covering(previous, &self.partitions);
-        for view in self.views.values_mut().filter(|view| view.is_in_epoch()) {
-            if inputs.iter().any(|&input| view.reads(input)) {
+        let before_swaps = Epoch(previous.0.saturating_sub(1));
+        let [covering, covering_before] = [previous, before_swaps].map(|it| ScanPositions::covering(it, &self.partitions));
+        for (id, view) in self.views.iter_mut().filter(|(_, view)| view.is_in_epoch()) {
+            if !together.contains(id) && together.iter().any(|&input| view.reads(rows_of(input))) {
+                view.trail(Overrun::BulkChange, &self.state, before_swaps, &covering_before);
+            } else if inputs.iter().any(|&input| view.reads(input)) {
                 view.trail(Overrun::BulkChange, &self.state, previous, &covering);
             }
         }

@@ -12,6 +12,7 @@ mod definitions;
 mod evolve;
 mod maintenance;
 mod pacing;
+mod rebuild;
 mod round;
 mod scheduler;
 mod shared_lookups;
@@ -186,11 +187,13 @@ impl Dataflow {
 
         self.hurried = false;
         self.measure_new_views(row_counts);
+        self.note_backlogs();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
-        let report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
+        let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
+        (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
         tracing::debug!(
             epoch = barrier.epoch.0,
             commit = barrier.commit,

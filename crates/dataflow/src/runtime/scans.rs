@@ -57,7 +57,8 @@ impl Dataflow {
             ScanPositions::new(self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect())
         });
         let mut scans = Vec::new();
-        for (id, view) in self.views.iter().filter(|(_, view)| view.overrun().is_none()) {
+        let is_shadow = |id| self.catalog.get(id).is_some_and(|it| it.shadow().is_some());
+        for (id, view) in self.views.iter().filter(|(id, view)| view.overrun().is_none() && !is_shadow(**id)) {
             let worker = match view.build.as_ref().map(|build| build.placement) {
                 Some(Placement::Other) => next_worker(self.exchange.me, self.exchange.workers),
                 _ => self.exchange.me,

@@ -245,7 +245,7 @@ impl Scheduler {
     /// but while the last catch-up is being shipped they only finish the present pass, as output would pile up, and one
     /// step later on costs less than many.
     fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
-        let build = view.build.as_ref().filter(|build| build.hopeless.is_none())?;
+        let build = view.build.as_ref().filter(|build| build.hopeless.is_none() && !build.is_held)?;
         if build.overrun.is_none() && build.maintenance.is_gathering() {
             return None;
         }

@@ -63,6 +63,10 @@ pub(crate) struct Build {
     /// Whether it is to try the coming epoch.
     pub is_joining: bool,
     pub hopeless: Option<Error>,
+    /// If it trails, its [`BuildProgress::waiting_rows`] and [`BuildProgress::input_rows`] as of the last epoch.
+    pub backlog: (u64, u64),
+    /// Whether it takes no steps, in favour of a shadow.
+    pub is_held: bool,
 }
 
 /// One catch-up of all a view's flows and partitions, to a fixed epoch. Its cost is about what joining would add to an epoch.
@@ -243,7 +247,7 @@ impl View {
         let progress =
             BuildProgress { view, stage, stages, stage_done, is_behind, overrun, hopeless, ..Default::default() };
         if overrun.is_some() {
-            return Some(progress);
+            return Some(BuildProgress { waiting_rows: build.backlog.0, input_rows: build.backlog.1, ..progress });
         }
         let arrangements = (0..self.graph.layouts.len() as u32).map(|index| ArrangementId { relation: view, index });
         let ahead = self.graph.flows.iter().filter(|flow| flow.stage > build.stage && flow.upstream().is_some());

@@ -48,6 +48,7 @@ impl Session {
             view.rate_limit = self.settings.backfill_rate_limit();
             view.placement = self.settings.backfill_placement();
             view.shares_indexes = self.settings.share_indexes();
+            view.keeps_broadcasts = self.settings.always_broadcasts();
             view.refuses_seeds = !self.settings.seed_views();
         }
     }

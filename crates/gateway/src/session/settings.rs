@@ -191,6 +191,11 @@ impl Settings {
         self.value("share_indexes") == "on"
     }
 
+    /// Whether a new view's joins are broadcast wherever they can be, whatever the sizes of their inputs.
+    pub fn always_broadcasts(&self) -> bool {
+        self.value("broadcast_joins") == "always"
+    }
+
     pub fn background_ddl(&self) -> bool {
         self.value("background_ddl") == "on"
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use seamline_core::catalog::{Relation, View, ViewState};
+use seamline_core::catalog::{Cause, Relation, Shadow, View, ViewState};
 use seamline_core::cluster::PartitionScan;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, Overrun, RelationId, Result, SqlState};
@@ -105,7 +105,7 @@ impl Audit {
         self.ledger.check_catalog(&catalog);
 
         let mut rows = BTreeMap::from([(RelationId::CLOCK, Ok(clock_at(commit.barrier_at)))]);
-        for (id, relation) in catalog.iter() {
+        for (id, relation) in catalog.in_dependency_order() {
             if !relation.is_ready() {
                 rows.insert(id, Err(SqlState::NOT_READY.error("unfinished")));
                 continue;
@@ -219,6 +219,16 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         Mark::DroppedMidBackfill.hit_if(next.catalog.find(&relation.name).is_none());
         let has_scanned = last.scans.iter().all(|scan| scan.view != relation.name || scan.done);
         Mark::RecoveredAfterScanEnded.hit_if(is_scanning && has_recovered && has_scanned);
+    }
+    for (id, _, Shadow { of, cause }) in last.catalog.shadows() {
+        let versions = [last, next].map(|it| it.catalog.get(of).map(|view| view.state_version()));
+        let is_taken_over = versions[1] > versions[0];
+        Mark::RecoveredMidRebuild.hit_if(has_recovered);
+        Mark::ShadowDropped.hit_if(!is_taken_over && next.catalog.get(id).is_none());
+        Mark::RebuiltForBacklog.hit_if(is_taken_over && matches!(cause, Cause::Backlog(_)));
+        Mark::RebuiltWhenOutgrown.hit_if(is_taken_over && matches!(cause, Cause::Outgrown(_)));
+        Mark::RebuiltUnderReaders
+            .hit_if(is_taken_over && next.catalog.iter().any(|(_, it)| it.upstream().contains(&of)));
     }
     for view in last.commit.trailing.views() {
         Mark::RecoveredWhileTrailing.hit_if(has_recovered);

@@ -78,11 +78,12 @@ impl Audit {
                 Mark::SeedReleased.hit();
                 self.steps.unseeded.insert(*view);
             }
+            Mark::RebuiltWithSameRows.hit_if(matches!(definition, Definition::TakeOver { keeps_rows: true, .. }));
             let is_late = |view| was_trailing.as_ref().is_some_and(|it| it.contains(view));
             let is_late_swap = match definition {
                 Definition::Rename(view, name) => name == REPLACED && is_late(view),
-                Definition::Swap(_, view) => is_late(view),
-                _ => false,
+                Definition::Swap(_, view) | Definition::TakeOver { shadow: view, .. } => is_late(view),
+                other => other.swapped_together().iter().any(|(_, view)| is_late(view)),
             };
             assert!(!is_late_swap, "a replacement that trails is swapped in at epoch {epoch}");
         }

@@ -43,22 +43,23 @@ impl State {
     }
 
     /// Gives `to` the arrangements of `from` in place of its own, with their backlogs. Only the first of its own lives on,
-    /// and has the difference as a change of `epoch`.
-    pub fn succeed(&mut self, from: RelationId, to: RelationId, epoch: Epoch) {
+    /// and has the difference as a change of `epoch`. With no epoch there must be no difference, and that one stays as it is.
+    pub fn succeed(&mut self, from: RelationId, to: RelationId, epoch: Option<Epoch>) {
         let ids = |state: &Self, relation| {
             Vec::from_iter(state.shared.arrangements.lock().range(ids_of(relation)).map(|(id, _)| *id))
         };
         let (new, old) = (ids(self, from), ids(self, to));
         let layout = self.arrangement(new[0]).layout.clone();
-        match old.split_first() {
-            Some((&rows, others)) => {
-                others.iter().for_each(|&id| self.hand_over(id, None));
-                self.truncate(rows, epoch);
-                self.evolve(rows, layout);
-            }
-            None => self.create(ArrangementId { relation: to, index: 0 }, layout),
+        let rows = ArrangementId { relation: to, index: 0 };
+        old.iter().skip(1).for_each(|&id| self.hand_over(id, None));
+        if old.is_empty() {
+            self.create(rows, layout.clone());
         }
-        self.move_rows(new[0], ArrangementId { relation: to, index: 0 }, epoch);
+        if let Some(epoch) = epoch {
+            self.truncate(rows, epoch);
+            self.evolve(rows, layout);
+            self.move_rows(new[0], rows, epoch);
+        }
         for &id in &new[1..] {
             let (heir, backlog) = (ArrangementId { relation: to, ..id }, self.backlogs.remove(&id));
             self.create(heir, self.arrangement(id).layout.clone());

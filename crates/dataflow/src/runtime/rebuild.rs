@@ -1,0 +1,113 @@
+//! What a worker measures for the leader to decide whether a view is to be built again, in a
+//! [shadow](seamline_core::catalog::Shadow): the changes that wait for it, and the size of its broadcast joins.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_core::expr::Expr;
+use seamline_core::{BuildProgress, Outgrown, RelationId};
+use seamline_store::{State, Trace};
+
+use super::Dataflow;
+use super::view::View;
+use crate::backfill::Lags;
+use crate::graph::{ERRORS, Flow, list_wants, rows_of};
+use crate::operator::{Operator, Probed};
+use crate::{Host, Tuning};
+
+/// The nanoseconds that a rescan takes for a row if it only compares stored columns in memory, and at least if it does more.
+const STORED_KEY_NANOS: f64 = 1.5;
+const OTHER_KEY_NANOS: f64 = 25.0;
+/// The share of the memory, as a divisor, that the small side of a broadcast join may take. Its changes are unpacked whole.
+const SMALL_SIDE_SHARE: u64 = 8;
+
+impl Dataflow {
+    /// Stops the catching up of each trailing view that waits for its shadow. One whose backlog here has just become large
+    /// enough for a shadow stops for this epoch, until the leader has heard of that.
+    pub(super) fn note_backlogs(&mut self) {
+        let superseded = BTreeSet::from_iter(self.catalog.superseded());
+        for (id, view) in self.views.iter_mut().filter(|(_, view)| view.overrun().is_some()) {
+            let backlog = backlog(view, &self.state, &self.scheduler.lags, &self.host.tuning);
+            let build = view.build.as_mut().expect("it trails");
+            let [was_large, is_large] = [std::mem::replace(&mut build.backlog, backlog), backlog]
+                .map(|(waiting_rows, input_rows)| BuildProgress::is_cheaper_anew(waiting_rows, input_rows));
+            build.is_held = superseded.contains(id) || is_large && !was_large;
+            if superseded.contains(id) {
+                build.abandon_steps();
+            }
+        }
+    }
+
+    /// The ready views whose broadcast joins have become too large here.
+    pub(super) fn outgrown(&self) -> Vec<Outgrown> {
+        let outgrown = |(&id, view): (&RelationId, &View)| {
+            let excesses = view.graph.flows.iter().map(|flow| excess(&self.host, &self.state, flow));
+            let excess = Some(excesses.fold(0.0, f64::max) as f32).filter(|&excess| excess > 1.0)?;
+            let definition =
+                self.catalog.get(id).filter(|it| it.is_ready())?.view().filter(|it| !it.keeps_broadcasts)?;
+            let key = view.graph.layout().key_columns();
+            let mut new = Some(definition.without_broadcasts(key.clone())).filter(|new| new.plan != definition.plan)?;
+            list_wants(&self.catalog, &mut new);
+            Some(Outgrown { view: id, excess, key, wants: new.wants })
+        };
+        self.views.iter().filter_map(outgrown).collect()
+    }
+
+    /// See [`seamline_core::EpochReport::failing`].
+    pub(super) fn failing(&self) -> Vec<RelationId> {
+        if self.catalog.shadows().next().is_some() { self.state.with_runs_in(ERRORS) } else { Vec::new() }
+    }
+}
+
+/// See [`BuildProgress::waiting_rows`] and [`BuildProgress::input_rows`].
+fn backlog(view: &View, state: &State, lags: &Lags, tuning: &Tuning) -> (u64, u64) {
+    let mut waiting = BTreeMap::new();
+    for (flow, backfill) in view.backfills() {
+        let mut partitions_at = BTreeMap::<_, u64>::new();
+        backfill.ahead().values().for_each(|progress| *partitions_at.entry(progress.epoch).or_default() += 1);
+        for &input in flow.inputs.iter().filter(|&&input| input != rows_of(RelationId::CLOCK)) {
+            let parts = partitions_at.iter().map(|(&at, count)| state.changes_since(input, at).stored_rows() * count);
+            let rows = parts.sum::<u64>() / backfill.ahead().len().max(1) as u64;
+            waiting.entry(input).and_modify(|most: &mut u64| *most = rows.max(*most)).or_insert(rows);
+        }
+    }
+    let waiting_rows = waiting.values().sum();
+    // A few changes are quicker to take than a shadow is to start, unless they have proved otherwise.
+    let counts = waiting_rows > tuning.batch_rows as u64 || !view.has_seen(state, lags.ripe());
+    (if counts { waiting_rows } else { 0 }, waiting.keys().map(|&input| live_rows(&state.trace(input))).sum())
+}
+
+/// About how many distinct rows a trace has.
+fn live_rows(trace: &Trace) -> u64 {
+    trace.net_rows().min(trace.stored_rows())
+}
+
+/// How many times too large a flow's broadcast joins are: for the time of a rescan, or for the memory of a small side.
+fn excess(host: &Host, state: &State, flow: &Flow) -> f64 {
+    let Operator::Pipeline(pipeline) = &flow.operator else { return 0.0 };
+    let scanned = state.trace(flow.inputs[0]);
+    let is_stored = |probe: &Probed| {
+        probe.key.as_ref().is_some_and(|key| key.iter().all(|value| matches!(value.expr(), Expr::Column(_))))
+    };
+    let nanos_per_row = match () {
+        () if pipeline.probes.iter().all(is_stored) && scanned.bytes_in_bucket() <= host.memory_bytes / 2 => {
+            STORED_KEY_NANOS
+        }
+        () if pipeline.probes.iter().all(|probe| probe.key.is_none() || is_stored(probe)) => OTHER_KEY_NANOS,
+        // A key that is computed may cost anything, up to all that the flow takes for a row.
+        () => {
+            let work = host.spending.of_flows(flow.view()).remove(&flow.number).unwrap_or_default();
+            let samples = [work.backfill, work.maintenance].into_iter();
+            let samples = samples.filter(|work| work.rows >= host.tuning.batch_rows as u64);
+            samples
+                .map(|work| work.time.as_nanos() as f64 / work.rows as f64)
+                .fold(f64::NAN, f64::min)
+                .max(OTHER_KEY_NANOS)
+        }
+    };
+    let rescan = Duration::from_secs_f64(live_rows(&scanned) as f64 * nanos_per_row / 1e9 / host.threads as f64);
+    let small_sides = flow.inputs[1..].iter().map(|&input| state.trace(input));
+    let small_bytes = small_sides.map(|it| live_rows(&it) * it.row_bytes() as u64).max().unwrap_or(0);
+    let memory_share = (small_bytes * SMALL_SIDE_SHARE) as f64 / host.tuning.output_bytes as f64;
+    rescan.div_duration_f64(host.tuning.max_rescan).max(memory_share)
+}
