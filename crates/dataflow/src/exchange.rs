@@ -62,6 +62,12 @@ impl Piece {
         }
     }
 
+    /// A piece for the same place, with what `change` makes of its rows.
+    pub fn map(self, layout: &Layout, change: impl FnOnce(Sorted) -> Sorted) -> Self {
+        let (owner, id) = (self.owner, self.id);
+        Self { owner, id, rows: Form::Block(Block::pack(&change(self.unpack(layout)))) }
+    }
+
     /// Its size, as it is sent.
     pub fn bytes(&self) -> u64 {
         match &self.rows {

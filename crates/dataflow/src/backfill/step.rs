@@ -279,9 +279,9 @@ impl Step {
                 }
             }
         } else {
-            // Fewer partitions make all backlogs smaller, and a sweep the first.
-            for backlog in backlogs.iter().take(if uncovered.len() > 1 { usize::MAX } else { 1 }) {
-                let bytes = backlog.bytes_within(&whole(uncovered));
+            // What is too much is tried with fewer partitions, and then in a sweep.
+            for backlog in backlogs {
+                let bytes = backlog.bytes_within(&backlog.layout().needed_for(&whole(uncovered)));
                 output.meter.make_room(output.host, bytes, "one partition's live changes").await?;
             }
             let (before, changes) = self.rewind(&output.host.store, backlogs, uncovered).await?;

@@ -9,6 +9,9 @@
 //! That needs nothing new of an operator, as its output is a sum over ranges of that order. An inner join's is also a sum
 //! over ranges of its second input, so if even one row is too much, that row is swept through those in turn. The cursor
 //! commits with the scan positions, and nothing is scanned in the partition until the sweep is over.
+//!
+//! A page may depend on more changes than fit in memory: those of all its key, or of another input. Its output is then
+//! computed as of V and as of T, by two scans, which unpack no more than any backfill does.
 
 use std::ops::Range;
 
@@ -124,19 +127,27 @@ impl Sweep<'_> {
 
     /// What the changes do to the output over the covered rows within `cuts`, which has a range for each leading input.
     async fn emit(&self, host: &Host, meter: &Meter, cuts: &[Range<Key>]) -> Result<Vec<Piece>> {
-        let (operator, mut before, mut changes) = (&self.flow.operator, Vec::new(), Vec::new());
-        for (input, now) in self.inputs.iter().enumerate() {
-            let has_context = input == 0 && operator.reads_across_cuts();
-            let range = &match has_context {
-                true => self.whole_keys(&host.store, &cuts[0]).await?,
-                false => cuts.get(input).unwrap_or(&self.partition).clone(),
-            };
+        let (operator, Range { start, end }) = (&self.flow.operator, &cuts[0]);
+        let covered = self.covered.iter().map(|it| start.max(&it.start).clone()..end.min(&it.end).clone());
+        let covered = Vec::from_iter(covered.filter(|range| !range.is_empty()));
+        let mut ranges =
+            Vec::from_iter((0..self.inputs.len()).map(|it| cuts.get(it).unwrap_or(&self.partition).clone()));
+        if operator.reads_across_cuts() {
+            ranges[0] = self.whole_keys(&host.store, &cuts[0]).await?;
+        }
+        let has_large = self.backlogs.iter().zip(&ranges).any(|(backlog, range)| is_large(host, backlog, range));
+        if has_large && cuts.len() == 1 && !operator.is_linear() {
+            return self.scan_twice(host, meter, &covered, &ranges).await;
+        }
+        let (mut before, mut changes) = (Vec::new(), Vec::new());
+        for (input, (now, range)) in self.inputs.iter().zip(&ranges).enumerate() {
             changes.push(vec![rows_within(&host.store, &self.changes[input], range).await?]);
             if operator.is_linear() {
                 before.push(now.blank());
                 continue;
             }
             // An operator that is cut inside a key would look up all of that key for each page, so it is shown only the page.
+            let has_context = input == 0 && operator.reads_across_cuts();
             let shown = match input < cuts.len() && operator.cut() == Cut::Anywhere && !has_context {
                 true => now.blank().with(&rows_within(&host.store, now, range).await?),
                 false => now.clone(),
@@ -145,12 +156,48 @@ impl Sweep<'_> {
                 shown.with(&negate(now.layout(), &rows_within(&host.store, &self.backlogs[input], range).await?)),
             );
         }
-        let Range { start, end } = &cuts[0];
-        let covered = self.covered.iter().map(|it| start.max(&it.start).clone()..end.min(&it.end).clone());
-        let region = Region::inside(covered.filter(|range| !range.is_empty()).collect());
         let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, self.ownership);
-        operator.update(&Update { before, changes, region }, &mut output).await?;
+        operator.update(&Update { before, changes, region: Region::inside(covered) }, &mut output).await?;
         output.finish()
+    }
+
+    /// The output over the `covered` ranges of the first input as of T, less that as of V. It depends on these `ranges` of the inputs.
+    async fn scan_twice(
+        &self,
+        host: &Host,
+        meter: &Meter,
+        covered: &[Range<Key>],
+        ranges: &[Range<Key>],
+    ) -> Result<Vec<Piece>> {
+        let (mut old, mut new) = (Vec::new(), Vec::new());
+        for (input, (now, range)) in self.inputs.iter().zip(ranges).enumerate() {
+            let (backlog, changes, layout) = (&self.backlogs[input], &self.changes[input], now.layout());
+            // Negating a run leaves its sums as they are. An input that has any has few rows for a key.
+            let then = match is_large(host, backlog, range) && layout.first_sum() == layout.types().len() {
+                true => now.plus(&[backlog.negated()]),
+                false => now.with(&negate(layout, &rows_within(&host.store, backlog, range).await?)),
+            };
+            new.push(if backlog.is_same(changes) { now.clone() } else { then.plus(std::slice::from_ref(changes)) });
+            old.push(then);
+        }
+        let Flow { operator, sinks, errors, .. } = self.flow;
+        let scan = async |inputs: Vec<Trace>| {
+            let mut output = Output::new(host, meter, sinks, errors, self.ownership);
+            let max_rows = host.tuning.batch_rows.min(inputs[0].rows_in(host.tuning.batch_bytes));
+            for mut rest in covered.to_vec() {
+                while !rest.is_empty() {
+                    rest.start = operator.scan(&inputs, &rest, max_rows, &mut output).await?.end;
+                    tokio::task::yield_now().await;
+                }
+            }
+            output.finish()
+        };
+        let (old, mut pieces) = (scan(old).await?, scan(new).await?);
+        for piece in old {
+            let target = sinks.iter().map(|sink| &sink.target).find(|it| it.id == piece.id).unwrap_or(errors);
+            pieces.push(piece.map(&target.layout, |rows| negate(&target.layout, &rows)));
+        }
+        Ok(pieces)
     }
 
     /// A range of the first input, widened to all of each key that has a row in it at V or at T.
@@ -164,6 +211,11 @@ impl Sweep<'_> {
         }
         Ok(whole)
     }
+}
+
+/// Whether the changes in a `range` of a backlog are too many to unpack at once.
+fn is_large(host: &Host, backlog: &Trace, range: &Range<Key>) -> bool {
+    backlog.bytes_within(&backlog.layout().needed_for(range)) > host.tuning.lookup_bytes()
 }
 
 /// All of a trace's rows in a range, added up. A replicated trace goes with every range, and so gives all its rows.

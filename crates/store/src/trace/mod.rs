@@ -87,8 +87,8 @@ impl Trace {
         Self { layout, ..self }
     }
 
-    /// The same rows with the opposite weights.
-    pub(crate) fn negated(&self) -> Self {
+    /// The same rows with the opposite weights. Any sums stay as they are.
+    pub fn negated(&self) -> Self {
         Self { runs: self.runs.iter().map(|run| Arc::new(run.negated())).collect(), ..self.blank() }
     }
 
