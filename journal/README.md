@@ -27,6 +27,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
 | [governor](governor.md) | how backfills were first slowed, and views refused |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
+| [shadows](shadows.md) | building a view again, unseen, when that beats catching up or its plan is outgrown |
 | [trailing](trailing.md) | how a ready view that becomes too costly falls behind alone, and why admission no longer predicts |
 | [busy-cluster](busy-cluster.md) | backfills beside a high load; one time allowance for all costly views; how the control loop has shrunk |
 | [near-capacity](near-capacity.md) | why a high load broke the five seconds |

@@ -121,13 +121,10 @@ staleness, around a set point of 4 s, and starts again from a sixteenth. Backpre
 - **Probation was not built.** The plan was to run a view on a busy cluster in three intakes while it is unreadable, and take it out again if load passed 0.8. It would catch what processor time doesn't show: waits for the store, and the
   view's flushes and merges. The reserve has to cover those. A client that calls `FLUSH` without pause also makes the load seem lower than it is.
 
-**7. A view starts again when that is cheaper than going on.** The leader creates a replacement, as `CREATE OR REPLACE` does, in three cases.
-- It trails, and more changes wait for it than its inputs now have rows. Its own catching up stops. A view that a bulk change has detached takes no step before the next barrier, which says so.
-- It is ready, and its catching up has proved hopeless. It fails only if the replacement does too.
-- It has a broadcast join whose rescan would take over 250 ms, by the rows of its large side and the time that reading a row's join key has taken; or either of whose sides has passed the planner's limits. This is judged **as the table grows,** while the view is still fresh, and not under `broadcast_joins = always`.
-  The replacement's plan is the same with `JoinMethod::Broadcast` changed to a partitioned join, which needs no planner.
-
-The readers of a view that a user replaces are built anew on the replacement, and all are swapped in one commit. If a replacement of the leader's own is refused, the old view goes on, and the next try waits until the figure that caused it has doubled.
+**7. A view starts again when that is cheaper than going on.** This is built, and [shadows](shadows.md) has the rule. The leader builds the view again under no name, in three cases.
+- It trails, and a quarter more changes wait for it than its inputs now have rows; or its catching up has proved hopeless. Its own catching up stops, and it fails only if the shadow does too.
+- It has a broadcast join whose rescan would take over 250 ms, or whose small side has an eighth of the memory. This is judged **as the table grows,** while the view is still fresh.
+- It reads a view that a user replaces. It is built on the replacement, and all are swapped in one commit.
 
 **8. Large merges are paced** (tried, [without a clear gain](#what-admission-came-to), and not kept). Fuel still says how much they may do at the epochs' priority, but they take at most an eighth of the threads' time for it. An arrangement with twice the fan-in in one tier is in *debt*: its merges are not paced, and load counts as 1.
 So the argument in `store/state/fuel.rs` that merges keep up still holds, and no view enters a cluster that looks idle only because it has put its merges off. The evidence for this rule is thin: build it last, and keep it only if the control gains.

@@ -83,7 +83,6 @@ gave every view time for *all* of an epoch's changes, and formed pairs until the
 ## What is still wrong
 
 - A view that takes just under 10 µs for each change never trails, whatever it does to a busy cluster; nor do many cheap ones together.
-- One key is swept by one thread, and a sweep goes on to its epoch even if the rows have been deleted since.
+- One key is swept by one thread.
 - A slow row holds a background thread for up to 30 s, after pages that took up to 5 s each.
-- The changes to one group of an aggregate must fit in one batch of 1 GiB.
 - A view fails after ten minutes of trailing even if it is gaining.

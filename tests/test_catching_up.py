@@ -1,5 +1,5 @@
 """A view that has fallen behind comes back, in about the time and the memory that building it anew would take.
-journal/five-seconds.md has the design that these are waiting for."""
+journal/shadows.md has the design."""
 
 import hashlib
 import time
@@ -7,7 +7,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import in_background, known_issue
+from harness import in_background
 from harness.loads import USUAL, fill, hashed, run_or_be_refused, stream_steadily
 from harness.memory import within_memory
 from harness.staleness import PROMISE_S, Pulse, answers_within
@@ -15,7 +15,6 @@ from harness.staleness import PROMISE_S, Pulse, answers_within
 # In time
 
 
-@known_issue("a broadcast join keeps its plan when its table has outgrown it, and then trails for good")
 @pytest.mark.timed
 def test_a_broadcast_join_whose_table_has_grown_tenfold_keeps_up_with_one_change_a_second(launch):
     """Each change to the small side rescans the large one. The control is the same query with a partitioned join."""
@@ -34,7 +33,6 @@ def test_a_broadcast_join_whose_table_has_grown_tenfold_keeps_up_with_one_change
     assert answers_within(PROMISE_S, cluster, "SELECT max(points) FROM planned")
 
 
-@known_issue("a trailing view works through changes that have since cancelled out")
 @pytest.mark.timed
 def test_a_trailing_view_comes_back_once_the_rows_at_fault_are_deleted(launch):
     """Rows that make 90 billion pairs are deleted after 3 s, which leaves the table empty."""
@@ -48,7 +46,6 @@ def test_a_trailing_view_comes_back_once_the_rows_at_fault_are_deleted(launch):
     assert answers_within(20, cluster, "SELECT * FROM pairs")
 
 
-@known_issue("the readers of a replaced view or a truncated table work through all its old rows, and can't be read meanwhile", strict=False)
 @pytest.mark.timed
 @pytest.mark.parametrize(
     "statement",
@@ -70,7 +67,6 @@ def test_the_reader_of_a_replaced_or_truncated_relation_stays_fresh(launch, stat
 # In memory
 
 
-@known_issue("a window over one long partition fails for good when most of its rows are deleted at once")
 @pytest.mark.parametrize(
     "change",
     ["TRUNCATE t", "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, x FROM t WHERE id > 900000"],
@@ -86,17 +82,11 @@ def test_a_window_over_a_long_partition_survives_a_bulk_change(launch, change):
     assert cluster.sql("SET statement_timeout = 80000", "SELECT count(*) FROM steps") == cluster.sql("SELECT count(*) FROM base")
 
 
-UNPACKED = "catching up unpacks all of a partition's waiting changes at once"
-
-
 @pytest.mark.parametrize(
     "query",
     [
-        pytest.param("SELECT id, text, lag(id) OVER (PARTITION BY key ORDER BY id) FROM t", marks=known_issue(UNPACKED)),
-        pytest.param(
-            f"SELECT count(*) FROM t JOIN keys USING (key) WHERE {hashed(3, 'text || name')} < '1'",
-            marks=known_issue(UNPACKED, strict=False),
-        ),
+        "SELECT id, text, lag(id) OVER (PARTITION BY key ORDER BY id) FROM t",
+        f"SELECT count(*) FROM t JOIN keys USING (key) WHERE {hashed(3, 'text || name')} < '1'",
     ],
     ids=["window", "join"],
 )
@@ -111,7 +101,28 @@ def test_catching_up_on_one_large_key_stays_within_memory(launch, query):
         cluster.sql("TRUNCATE t", "SET statement_timeout = '45s'", "SELECT count(*) FROM v")
 
 
-@known_issue("each step of catching up unpacks all the waiting changes to the small side of a broadcast join")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, text, lag(id) OVER (PARTITION BY key ORDER BY id) FROM base",
+        "SELECT min(id) AS id, max(text) FROM base GROUP BY key",
+        "SELECT id, text FROM keys LEFT JOIN base USING (key)",
+    ],
+    ids=["window", "extremes", "outer_join"],
+)
+def test_catching_up_on_under_half_of_one_large_key_stays_within_memory(launch, query):
+    """Of the key's 250 MB, 100 go in one statement. Starting again is no cheaper."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "128MiB"})
+    cluster.sql("CREATE TABLE base (id bigint PRIMARY KEY, key int, text text)")
+    fill(cluster, "base", "id, 7, repeat(md5(id::text), 16)", range(500_000), step=20_000)
+    cluster.sql("CREATE TABLE keys (key int PRIMARY KEY)", "INSERT INTO keys VALUES (7)")
+    cluster.sql("SET broadcast_joins = never", f"CREATE MATERIALIZED VIEW v AS {query}")
+    with within_memory(cluster.workers[0], 128):
+        cluster.sql("INSERT INTO base SELECT id, 8, '' FROM generate_series(0, 199999) AS ids (id)")
+        rows = cluster.sql("SELECT count(*), sum(id) FROM v")
+    assert rows == cluster.sql(f"SELECT count(*), sum(id) FROM ({query}) q")
+
+
 def test_truncating_the_small_side_of_a_broadcast_join_stays_within_memory(launch):
     """That side has grown from 100 rows to 2M since the view was planned."""
     cluster = launch(workers=1, memory="128MiB")

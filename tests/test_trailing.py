@@ -54,6 +54,21 @@ def test_only_the_view_at_fault_and_its_readers_trail_and_their_last_results_out
     cluster.sql("DROP MATERIALIZED VIEW pairs CASCADE")
 
 
+def test_a_view_that_starts_again_looks_the_same_to_its_users(cluster):
+    def listed():
+        return cluster.sql("SELECT name, state FROM seamline.views"), cluster.sql("SELECT oid, relname FROM pg_class ORDER BY 1")
+
+    before, subscribers = listed(), [Subscriber("pairs"), Subscriber("counted")]
+    copies = [dict(subscriber.catch_up(cluster)) for subscriber in subscribers]
+    flood(cluster, 200_000)
+    cluster.sql("DELETE FROM ev WHERE k = 7")
+    while trailing(cluster):
+        assert listed() == before
+    assert [subscriber.catch_up(cluster) for subscriber in subscribers] == copies
+    cluster.sql("INSERT INTO ev VALUES (-3, 0, 0)")
+    assert subscribers[1].catch_up(cluster) == {(4,): 1} and listed() == before
+
+
 def test_reads_and_subscribers_wait_until_it_has_rejoined(cluster):
     subscriber, notices = Subscriber("counted"), []
     subscriber.catch_up(cluster)

@@ -98,8 +98,6 @@ impl EpochReport {
 pub struct Outgrown {
     /// The view.
     pub view: RelationId,
-    /// How many times too large they are.
-    pub excess: f32,
     /// The key of its stored rows.
     pub key: Vec<usize>,
     /// The wants that it would have [without them](crate::catalog::View::without_broadcasts).

@@ -12,7 +12,7 @@ mod eta;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::catalog::{Definition, View, ViewState};
+use seamline_core::catalog::{Cause, Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
 use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, Result, SqlState, Trailing};
 
@@ -217,8 +217,9 @@ impl Builds {
             let stays_out = |upstream| trailing.contains(&upstream) && !steps.rejoining.contains(&upstream);
             let build = self.builds.entry(id).or_default();
             let hopeless = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
-            let (stop, load) = (conditions.stop.filter(|_| !is_ready), self.load.average());
-            let would_enter = is_last && is_done && !is_ready && hopeless.is_none() && conditions.keeps_reserve;
+            let is_new = !is_ready && !view.supersedes();
+            let (stop, load) = (conditions.stop.filter(|_| is_new), self.load.average());
+            let would_enter = is_last && is_done && is_new && hopeless.is_none() && conditions.keeps_reserve;
             let maintenance = build.admission.maintenance(conditions.elapsed, &parts);
             build.admission.obstacle = match stop {
                 _ if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
@@ -269,11 +270,14 @@ impl Builds {
     }
 
     /// Queues the views that damage has failed, once their pause is over. An object that was missing may be back.
+    /// The same goes for the refused shadow of an outgrown view, as the cluster may have room by then.
     fn retry(&mut self, now: Duration, catalog: &Catalog) -> Vec<Definition> {
         let mut due = Vec::new();
-        for (id, _) in
-            catalog.views().filter(|(_, it)| matches!(&it.state, ViewState::Failed(error) if error.is_damage()))
-        {
+        let is_retried = |view: &View| {
+            let is_for_outgrown = view.shadow.is_some_and(|shadow| shadow.cause == Cause::Outgrown);
+            matches!(&view.state, ViewState::Failed(error) if error.is_damage() || is_for_outgrown)
+        };
+        for (id, _) in catalog.views().filter(|(_, view)| is_retried(view)) {
             let retry = self.retries.entry(id).or_insert(Retry { failed_at: None, pause: RETRY_PAUSES.0 });
             if now >= *retry.failed_at.get_or_insert(now) + retry.pause {
                 *retry = Retry { failed_at: None, pause: (2 * retry.pause).min(RETRY_PAUSES.1) };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewState};
 use seamline_core::{BuildProgress, Catalog, EpochReport, Outgrown, RelationId, SqlState};
 
-/// After a refusal, the figure that caused a shadow must grow by this factor before there is another.
+/// After a refusal, the backlog that caused a shadow must grow by this factor before there is another, as each stops the catching up.
 const GROWTH_BETWEEN_TRIES: u64 = 2;
 
 /// Gives shadows to the ready views that need them by all workers' `reports` of an epoch, and ends those of views that have
@@ -24,9 +24,7 @@ pub(crate) fn observe(
     for part in reports.iter().flat_map(|report| &report.builds).filter(|part| trailing.contains(&part.view)) {
         parts.entry(part.view).or_default().push(part);
     }
-    let mut outgrown = Vec::from_iter(reports.iter().flat_map(|report| &report.outgrown));
-    outgrown.sort_by(|a, b| a.excess.total_cmp(&b.excess));
-    let outgrown = BTreeMap::from_iter(outgrown.into_iter().map(|it| (it.view, it)));
+    let outgrown = BTreeMap::from_iter(reports.iter().flat_map(|report| &report.outgrown).map(|it| (it.view, it)));
     let present = BTreeMap::from_iter(catalog.shadows().map(|(id, it, shadow)| (shadow.of, (id, it, shadow.cause))));
 
     let (mut definitions, mut ids) = (Vec::new(), (catalog.next_id().0..).map(RelationId));
@@ -34,7 +32,7 @@ pub(crate) fn observe(
         let Some((relation, view)) = catalog.get(id).and_then(|it| Some((it, settled(it)?))) else { continue };
         let (outgrown, present) = (outgrown.get(&id).copied(), present.get(&id));
         let backlog = parts.get(&id).and_then(|parts| backlog(parts));
-        let wanted = backlog.or(outgrown.map(|it| Cause::Outgrown(it.excess)));
+        let wanted = backlog.or(outgrown.map(|_| Cause::Outgrown));
         let wanted = wanted.filter(|&wanted| {
             let is_due = |(_, it, cause): &(_, &Arc<Relation>, _)| outdoes(wanted, *cause, it.failure().is_some());
             !is_new(id) && view.seeds.is_empty() && present.is_none_or(is_due)
@@ -69,8 +67,7 @@ fn backlog(parts: &[&BuildProgress]) -> Option<Cause> {
 fn outdoes(wanted: Cause, present: Cause, has_failed: bool) -> bool {
     match (wanted, present) {
         (Cause::Backlog(now), Cause::Backlog(then)) => has_failed && now > then * GROWTH_BETWEEN_TRIES,
-        (Cause::Outgrown(now), Cause::Outgrown(then)) => has_failed && now > then * GROWTH_BETWEEN_TRIES as f32,
-        (Cause::Backlog(_), Cause::Outgrown(_)) => true,
+        (Cause::Backlog(_), Cause::Outgrown) => true,
         _ => false,
     }
 }

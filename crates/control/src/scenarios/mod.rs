@@ -8,6 +8,7 @@ mod governor;
 mod health;
 mod indexes;
 mod membership;
+mod shadows;
 mod trailing;
 mod views;
 
@@ -370,6 +371,9 @@ impl Story {
                 Definition::SetRateLimit(id, limit) => format!(" {}:{limit:?}", name(id)),
                 other => format!(" {other:?}"),
             };
+            if let Definition::Swap(view, _) | Definition::TakeOver { view, .. } = definition {
+                self.trailing.remove(view);
+            }
             self.catalog.apply(definition);
         }
         for view in &barrier.rejoining {

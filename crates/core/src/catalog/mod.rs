@@ -249,8 +249,8 @@ impl Catalog {
 
     /// The views whose catching up has stopped, as they wait for their shadows.
     pub fn superseded(&self) -> impl Iterator<Item = RelationId> {
-        let hopeful = self.shadows().filter(|(_, relation, _)| relation.failure().is_none());
-        hopeful.filter(|(.., shadow)| matches!(shadow.cause, Cause::Backlog(_))).map(|(.., shadow)| shadow.of)
+        let hopeful = self.views().filter(|(_, view)| view.supersedes() && !matches!(view.state, ViewState::Failed(_)));
+        hopeful.filter_map(|(_, view)| Some(view.shadow?.of))
     }
 
     /// The slots that may exist in other databases, by name.

@@ -120,6 +120,11 @@ impl View {
         view
     }
 
+    /// Whether it is the shadow of a view that waits for it. It is then held back no more than that view's catching up would be.
+    pub fn supersedes(&self) -> bool {
+        self.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Backlog(_)))
+    }
+
     /// The views and indexes that its seeds read.
     pub fn donors(&self) -> impl Iterator<Item = RelationId> {
         self.seeds.iter().map(|seed| seed.donor.0)
@@ -145,8 +150,8 @@ pub struct Shadow {
 pub enum Cause {
     /// It trails by this many changes, and catching up would cost more or has failed. It takes no steps meanwhile.
     Backlog(u64),
-    /// Its broadcast joins are this many times too large.
-    Outgrown(f32),
+    /// Its broadcast joins have become too large.
+    Outgrown,
     /// It reads, however indirectly, the view that this one is to replace.
     Replacement(RelationId),
 }

@@ -41,14 +41,13 @@ impl Dataflow {
     /// The ready views whose broadcast joins have become too large here.
     pub(super) fn outgrown(&self) -> Vec<Outgrown> {
         let outgrown = |(&id, view): (&RelationId, &View)| {
-            let excesses = view.graph.flows.iter().map(|flow| excess(&self.host, &self.state, flow));
-            let excess = Some(excesses.fold(0.0, f64::max) as f32).filter(|&excess| excess > 1.0)?;
+            view.graph.flows.iter().find(|flow| is_outgrown(&self.host, &self.state, flow))?;
             let definition =
                 self.catalog.get(id).filter(|it| it.is_ready())?.view().filter(|it| !it.keeps_broadcasts)?;
             let key = view.graph.layout().key_columns();
             let mut new = Some(definition.without_broadcasts(key.clone())).filter(|new| new.plan != definition.plan)?;
             list_wants(&self.catalog, &mut new);
-            Some(Outgrown { view: id, excess, key, wants: new.wants })
+            Some(Outgrown { view: id, key, wants: new.wants })
         };
         self.views.iter().filter_map(outgrown).collect()
     }
@@ -82,9 +81,9 @@ fn live_rows(trace: &Trace) -> u64 {
     trace.net_rows().min(trace.stored_rows())
 }
 
-/// How many times too large a flow's broadcast joins are: for the time of a rescan, or for the memory of a small side.
-fn excess(host: &Host, state: &State, flow: &Flow) -> f64 {
-    let Operator::Pipeline(pipeline) = &flow.operator else { return 0.0 };
+/// Whether a flow's broadcast joins are too large: for the time of a rescan, or for the memory of a small side.
+fn is_outgrown(host: &Host, state: &State, flow: &Flow) -> bool {
+    let Operator::Pipeline(pipeline) = &flow.operator else { return false };
     let scanned = state.trace(flow.inputs[0]);
     let is_stored = |probe: &Probed| {
         probe.key.as_ref().is_some_and(|key| key.iter().all(|value| matches!(value.expr(), Expr::Column(_))))
@@ -108,6 +107,5 @@ fn excess(host: &Host, state: &State, flow: &Flow) -> f64 {
     let rescan = Duration::from_secs_f64(live_rows(&scanned) as f64 * nanos_per_row / 1e9 / host.threads as f64);
     let small_sides = flow.inputs[1..].iter().map(|&input| state.trace(input));
     let small_bytes = small_sides.map(|it| live_rows(&it) * it.row_bytes() as u64).max().unwrap_or(0);
-    let memory_share = (small_bytes * SMALL_SIDE_SHARE) as f64 / host.tuning.output_bytes as f64;
-    rescan.div_duration_f64(host.tuning.max_rescan).max(memory_share)
+    rescan > host.tuning.max_rescan || small_bytes > host.tuning.output_bytes / SMALL_SIDE_SHARE
 }

@@ -127,7 +127,7 @@ impl Scheduler {
     /// Starts as many steps as it may, between two epochs.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
-        let may_step = |id: &_| !self.allowance.stops_new_views || views[id].overrun().is_some();
+        let may_step = |id: &_| !self.allowance.stops_new_views || !views[id].is_new();
         let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
         let is_full = output_bytes(views) >= Some(MAX_WAITING_SHIPMENTS * self.shipment_bytes());
         if self.allowance.share == 0.0 || is_full {

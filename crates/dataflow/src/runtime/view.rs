@@ -67,6 +67,8 @@ pub(crate) struct Build {
     pub backlog: (u64, u64),
     /// Whether it takes no steps, in favour of a shadow.
     pub is_held: bool,
+    /// See [`seamline_core::catalog::View::supersedes`].
+    pub supersedes: bool,
 }
 
 /// One catch-up of all a view's flows and partitions, to a fixed epoch. Its cost is about what joining would add to an epoch.
@@ -129,6 +131,11 @@ impl View {
     /// Whether any of its flows reads this arrangement.
     pub fn reads(&self, input: ArrangementId) -> bool {
         self.graph.flows.iter().any(|flow| flow.inputs.contains(&input))
+    }
+
+    /// Whether it is being built, and no reader of a ready view waits for that.
+    pub fn is_new(&self) -> bool {
+        self.build.as_ref().is_some_and(|build| build.overrun.is_none() && !build.supersedes)
     }
 
     /// Why it trails, if it does.

@@ -226,7 +226,7 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         Mark::RecoveredMidRebuild.hit_if(has_recovered);
         Mark::ShadowDropped.hit_if(!is_taken_over && next.catalog.get(id).is_none());
         Mark::RebuiltForBacklog.hit_if(is_taken_over && matches!(cause, Cause::Backlog(_)));
-        Mark::RebuiltWhenOutgrown.hit_if(is_taken_over && matches!(cause, Cause::Outgrown(_)));
+        Mark::RebuiltWhenOutgrown.hit_if(is_taken_over && cause == Cause::Outgrown);
         Mark::RebuiltUnderReaders
             .hit_if(is_taken_over && next.catalog.iter().any(|(_, it)| it.upstream().contains(&of)));
     }
@@ -262,7 +262,9 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
         let is_trailing = steps.trails(next.commit.generation, Epoch(next.commit.epoch.0 - 1), id);
-        let may_be_waiting = !was_due || !relation.is_ready() || is_trailing;
+        // So does one whose view has readers, until those have been built on it.
+        let is_read = next.catalog.iter().any(|(_, it)| it.upstream().iter().any(|&id| Some(id) == view.replaces));
+        let may_be_waiting = !was_due || is_read || !relation.is_ready() || is_trailing;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());

@@ -19,7 +19,7 @@ pub(super) fn compare(last: &Catalog, next: &Catalog, has_recovered: bool) {
             let Supply::Shared(shared) = want.supply else { continue };
             let index = next.get(shared).filter(|index| index.is_ready()).and_then(|index| index.index());
             assert!(index.is_some_and(|it| it.covers(&want.index)), "{id:?} reads {index:?} for {want:?}");
-            let was = before.map(|before| &before.wants[place].supply);
+            let was = before.and_then(|before| Some(&before.wants.get(place)?.supply));
             Mark::MovedToAnotherIndex.hit_if(matches!(was, Some(&Supply::Shared(other)) if other != shared));
             let is_backfilling = !next.get(id).is_some_and(|view| view.is_ready());
             Mark::BackfilledFromIndex.hit_if(is_backfilling);

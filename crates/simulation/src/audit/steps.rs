@@ -66,7 +66,8 @@ impl Audit {
 
     /// One worker has ended an epoch. Once all have, the invariant is checked.
     pub fn step_taken(&mut self, generation: Generation, barrier: &Barrier, dataflow: &Dataflow, report: &EpochReport) {
-        let (epoch, previous) = (barrier.epoch, Epoch(barrier.epoch.0 - 1));
+        let skipped = barrier.definitions.iter().any(|it| !it.swapped_together().is_empty());
+        let (epoch, previous) = (barrier.epoch, Epoch(barrier.epoch.0 - 1 - u64::from(skipped)));
         let trailing = BTreeSet::from_iter(report.builds.iter().filter(|it| it.overrun.is_some()).map(|it| it.view));
         let was_trailing = self.steps.trailing.get(&(generation, previous)).cloned();
         self.steps.trailing.insert((generation, epoch), trailing.clone());
@@ -79,6 +80,9 @@ impl Audit {
                 self.steps.unseeded.insert(*view);
             }
             Mark::RebuiltWithSameRows.hit_if(matches!(definition, Definition::TakeOver { keeps_rows: true, .. }));
+            let together = definition.swapped_together();
+            Mark::SwappedWithReaders.hit_if(!together.is_empty());
+            Mark::TrailedAsSwappedWithReaders.hit_if(together.iter().skip(1).any(|(view, _)| trailing.contains(view)));
             let is_late = |view| was_trailing.as_ref().is_some_and(|it| it.contains(view));
             let is_late_swap = match definition {
                 Definition::Rename(view, name) => name == REPLACED && is_late(view),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::datatypes::DataType;
+use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
@@ -113,6 +114,9 @@ impl Session {
         if view.plan.upstream().iter().any(|&id| latest.catalog.get(id).is_some_and(|it| it.view().is_some())) {
             return Ok(());
         }
+        if dice::chance(0.5) {
+            return self.replace_under_readers(view).await;
+        }
         tracing::info!("replacing {REPLACED}: {view:?}");
         let created = self.worker.command(Command::Replace(relation(REPLACED.into(), Kind::View(view)))).await?;
         let Some((old, _)) = latest.catalog.find(REPLACED).filter(|_| dice::chance(0.3)) else { return Ok(()) };
@@ -122,6 +126,38 @@ impl Session {
             let (kept, _) = latest.catalog.find(REPLACED).expect("a view whose replacement was cancelled");
             assert_ne!(kept, created.relations[0], "a cancelled replacement has taken over");
             Mark::ReplacementCancelled.hit_if(kept == old);
+        }
+        Ok(())
+    }
+
+    /// The same for another view, which keeps its id. It is first given a reader, and that one a reader of its own.
+    async fn replace_under_readers(&self, view: View) -> Result<()> {
+        let names = ["base", "reader", "second_reader"].map(|it| format!("{REPLACED}_{it}"));
+        let (mut view, mut ids) = (View { rate_limit: None, ..view }, Vec::new());
+        let latest = self.world.audit().latest().expect("a commit");
+        if let [Some((_, old)), Some(_), Some(_)] = names.each_ref().map(|name| latest.catalog.find(name)) {
+            tracing::info!("replacing {}: {view:?}", old.name);
+            let mut new = relation(old.name.clone(), Kind::View(view));
+            new.evolution.version = old.evolution.version + 1;
+            let binding = Binding::from_iter(latest.catalog.find(&old.name).map(|(id, it)| Premise::columns(id, it)));
+            let outcome = self.worker.command(Command::Replace(new).bound(binding)).await;
+            return outcome
+                .map(drop)
+                .or_else(|error| if error.state == SqlState::CONFLICT { Ok(()) } else { Err(error) });
+        }
+        for name in names {
+            if let Some(&input) = ids.last() {
+                let (shapes, relations) = (&SHAPES, vec![(input, 3)]);
+                let depth = if ids.len() == 1 { 1 } else { 0 };
+                view = View::new(Default::default(), dice::with(|rng| Planner { rng, shapes, relations }.plan(depth)));
+            }
+            let relation = relation(name.clone(), Kind::View(view.clone()));
+            tracing::info!("creating {name}: {:?}", relation.kind);
+            match self.worker.command(Command::Create { relation, if_not_exists: true }).await {
+                Err(error) if error.state == SqlState::new("55006") => return Ok(()),
+                outcome => outcome?,
+            };
+            ids.extend(self.world.audit().latest().and_then(|it| Some(it.catalog.find(&name)?.0)));
         }
         Ok(())
     }
