@@ -5,4 +5,5 @@
 - **Fix.** Such a page is scanned as of both epochs, on runs that stay packed. A step starts a sweep if any input has too many changes.
 - **Also checked.** The right side of a join, and the small side of a broadcast join. Inputs that hold sums are still unpacked, as negating a run leaves those as they are.
 - **Cost.** Such a partition is scanned twice, whichever of its rows have changed.
+- **Open.** A window stays within memory, but had not caught up on 100 MB of one key after five minutes of a debug build.
 - **Tests.** `test_catching_up_on_one_large_key_stays_within_memory`, `test_catching_up_on_under_half_of_one_large_key_stays_within_memory`; the simulation checks the invariant of each sweep.

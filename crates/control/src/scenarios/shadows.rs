@@ -107,18 +107,11 @@ fn a_view_whose_catching_up_is_hopeless_fails_only_if_its_shadow_does() {
 
 #[test]
 fn an_outgrown_view_keeps_its_rows_unless_it_has_errors() {
-    let with_errors = |barrier: &Barrier, report: &mut EpochReport| {
-        outgrown(barrier, report);
-        report.failing = vec![V];
-    };
-    for (symptoms, expected) in [(outgrown as fn(&_, &mut _), "keeps_rows: true"), (with_errors, "keeps_rows: false")] {
+    let with_errors: fn(&Barrier, &mut EpochReport) = |_, report| report.failing = vec![V];
+    for (symptoms, expected) in [(with_errors, "keeps_rows: false"), (|_, _| {}, "keeps_rows: true")] {
         let mut story = ready();
-        assert_eq!(shadows(story.symptoms(symptoms).wait(5000)), [(V, Cause::Outgrown, "backfilling")]);
-        story.finish_stages("a", 2);
-        while barriers_with(&story, "TakeOver") == 0 {
-            story.wait(10);
-        }
-        assert_eq!(barriers_with(&story, expected), 1);
+        assert_eq!(shadows(story.symptoms(outgrown).wait(5000)), [(V, Cause::Outgrown, "backfilling")]);
+        assert_eq!(barriers_with(finish(story.symptoms(symptoms)), expected), 1);
     }
 }
 

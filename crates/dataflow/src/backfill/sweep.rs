@@ -184,7 +184,7 @@ impl Sweep<'_> {
         let scan = async |inputs: Vec<Trace>| {
             let mut output = Output::new(host, meter, sinks, errors, self.ownership);
             let max_rows = host.tuning.batch_rows.min(inputs[0].rows_in(host.tuning.batch_bytes));
-            for mut rest in covered.to_vec() {
+            for mut rest in covered.iter().cloned() {
                 while !rest.is_empty() {
                     rest.start = operator.scan(&inputs, &rest, max_rows, &mut output).await?.end;
                     tokio::task::yield_now().await;

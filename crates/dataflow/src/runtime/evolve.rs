@@ -75,7 +75,8 @@ impl Dataflow {
         }
         let previous = Epoch(barrier.epoch.0 - 1);
         let before_swaps = Epoch(previous.0.saturating_sub(1));
-        let [covering, covering_before] = [previous, before_swaps].map(|it| ScanPositions::covering(it, &self.partitions));
+        let [covering, covering_before] =
+            [previous, before_swaps].map(|it| ScanPositions::covering(it, &self.partitions));
         for (id, view) in self.views.iter_mut().filter(|(_, view)| view.is_in_epoch()) {
             if !together.contains(id) && together.iter().any(|&input| view.reads(rows_of(input))) {
                 view.trail(Overrun::BulkChange, &self.state, before_swaps, &covering_before);

@@ -44,7 +44,8 @@ impl Pacing {
         let tables = catalog.iter().filter(|(_, relation)| relation.view().is_none());
         let mut readers = BTreeMap::from_iter(tables.map(|(table, _)| (table, 0)));
         self.sources.clear();
-        for (view, _) in catalog.iter().filter(|(_, relation)| relation.view().is_some() && relation.is_ready()) {
+        for (view, _) in catalog.with_shadows().filter(|(_, relation)| relation.view().is_some() && relation.is_ready())
+        {
             let upstream = with_all_upstream(catalog, view).into_iter();
             let sources = Vec::from_iter(upstream.filter(|id| readers.contains_key(id)));
             sources.iter().for_each(|table| *readers.entry(*table).or_default() += 1);

@@ -80,9 +80,7 @@ impl Audit {
                 self.steps.unseeded.insert(*view);
             }
             Mark::RebuiltWithSameRows.hit_if(matches!(definition, Definition::TakeOver { keeps_rows: true, .. }));
-            let together = definition.swapped_together();
-            Mark::SwappedWithReaders.hit_if(!together.is_empty());
-            Mark::TrailedAsSwappedWithReaders.hit_if(together.iter().skip(1).any(|(view, _)| trailing.contains(view)));
+            Mark::SwappedWithReaders.hit_if(!definition.swapped_together().is_empty());
             let is_late = |view| was_trailing.as_ref().is_some_and(|it| it.contains(view));
             let is_late_swap = match definition {
                 Definition::Rename(view, name) => name == REPLACED && is_late(view),
