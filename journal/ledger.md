@@ -28,7 +28,8 @@ The cache shrinks first. Then `core/memory/rule.rs` picks the fewest and largest
 An allocator can't refuse, so giving way is the owner's job, at the places where work can already be cancelled. Three things bound how far the node gets meanwhile:
 
 - One step can double what work holds, so no account may have over 5/8 of the memory.
-- A step that is known to be larger reserves first. So far that is a window's computation (`sql/read/whole.rs`), a large value, and a batch of wide rows.
+- A step that is known to be larger asks first: a large value, a batch of wide rows, or a window's computation. Windows also take turns (`sql/read/whole.rs`). Reserving for
+  them while their input gathered refused reads that would never have computed at once.
 - Accounts that are on their way out count as gone, or one excess would fail everybody. If they are slow, and the node gets a sixteenth over, only small ones may grow.
 
 Being overdrawn is a state and not a verdict: it ends when the memory is back. So a session whose statement has failed goes on. One that stays overdrawn for 2 s keeps the

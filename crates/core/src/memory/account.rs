@@ -49,11 +49,14 @@ pub fn observe(resident_bytes: usize, cached_bytes: usize) {
     wake_overdrawn();
 }
 
-/// The bytes of the memory that are in use or reserved, the cache aside. An eighth is set aside for what the allocator
-/// takes beyond its blocks, unless the process is seen to take more.
+/// The bytes of the memory that are in use or reserved, the cache aside.
+///
+/// That is the live blocks, and an eighth for what the allocator takes beyond them. The resident size counts where it is more,
+/// less an eighth for what has been freed and is on its way back to the system.
 fn used_bytes() -> usize {
     let counted = (live_bytes() + limit() / 8).saturating_add(RESERVED_BYTES.load(Relaxed));
-    counted.max(RESIDENT_BYTES.load(Relaxed)).saturating_sub(CACHED_BYTES.load(Relaxed))
+    let seen = RESIDENT_BYTES.load(Relaxed).saturating_sub(limit() / 8);
+    counted.max(seen).saturating_sub(CACHED_BYTES.load(Relaxed))
 }
 
 /// The bytes that work may yet take before some account must give way.

@@ -230,7 +230,7 @@ fn start(plan: Arc<dyn ExecutionPlan>, session: &SessionState) -> datafusion::er
     let mut joins = 0;
     let plan = plan.transform_up(|node| {
         if let Some(window) = node.downcast_ref::<WindowAggExec>() {
-            return whole::reserving(window).map(Transformed::yes);
+            return whole::bounded(window).map(Transformed::yes);
         }
         if node.children().len() != 2 || joins == MAX_YIELDING_JOINS {
             return Ok(Transformed::no(node));

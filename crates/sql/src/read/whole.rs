@@ -1,45 +1,91 @@
 //! Memory for a window that needs all of its input at once.
 //!
-//! DataFusion gathers that input, and then copies it and computes every value in one step, which nothing can stop. So the
-//! memory of that step is reserved as the input passes, and a read that would not fit fails before it.
+//! DataFusion gathers that input, and then copies it and computes every value in one step, which nothing can stop. So large
+//! steps take turns, and each first asks the ledger for what it will take. A read that would not fit fails before its step.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::compute::partition;
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::compute::{concat, partition};
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::windows::WindowAggExec;
+use datafusion::physical_plan::windows::{PlainAggregateWindowExpr, WindowAggExec};
 use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties, WindowExpr,
+    DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PhysicalExpr, PlanProperties, WindowExpr,
 };
-use futures::StreamExt;
-use seamline_core::memory::Reservation;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use seamline_core::memory::{self, Account, Queue, Turn};
 
 use super::external;
 
 /// What a window function takes for each partition: an array of its own.
 const PARTITION_BYTES: usize = 256;
-/// What it takes for each row, if its frame is the whole partition: the value, a copy, and the number of its peer group.
-const ROW_BYTES: usize = 24;
-/// The same for any other frame, whose values are first computed one by one.
-const FRAMED_ROW_BYTES: usize = 96;
+/// What an aggregate of the whole partition takes for each row: its value, and a copy.
+const AGGREGATE_ROW_BYTES: usize = 24;
+/// The same for any other function, whose frames and values are found row by row.
+const ROW_BYTES: usize = 96;
+/// How long other steps wait for a large one.
+const LEASE: Duration = Duration::from_secs(10);
 
-/// The same window, with its memory reserved.
-pub fn reserving(window: &WindowAggExec) -> Result<Arc<dyn ExecutionPlan>> {
-    let (calls, can_repartition) = (window.window_expr().to_vec(), !window.partition_keys().is_empty());
-    let input = Reserving { input: window.input().clone(), calls: calls.clone() };
-    Ok(Arc::new(WindowAggExec::try_new(calls, Arc::new(input), can_repartition)?))
+static QUEUE: LazyLock<Queue> = LazyLock::new(|| Queue::new(memory::limit() / 16, LEASE));
+
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// The same window, within the node's memory.
+pub fn bounded(window: &WindowAggExec) -> Result<Arc<dyn ExecutionPlan>> {
+    let (input, calls) = (window.input().clone(), window.window_expr().to_vec());
+    // Each part has its turn from the end of its input until its first output.
+    let turns =
+        Arc::<[Mutex<Turn>]>::from_iter((0..input.output_partitioning().partition_count()).map(|_| Mutex::default()));
+    let gather = {
+        let (calls, turns) = (calls.clone(), turns.clone());
+        move |part: usize, batches| {
+            let turns = turns.clone();
+            gather(batches, calls.clone(), move |turn| *turns[part].lock() = turn)
+        }
+    };
+    let release = move |part: usize, batches: Batches| {
+        let turns = turns.clone();
+        batches.inspect(move |_| *turns[part].lock() = Turn::default()).boxed()
+    };
+    let input = Arc::new(Adapted { input, adapt: Arc::new(gather) });
+    let window = WindowAggExec::try_new(calls, input, !window.partition_keys().is_empty())?;
+    Ok(Arc::new(Adapted { input: Arc::new(window), adapt: Arc::new(release) }))
 }
 
-/// Passes its input on to these window functions.
-#[derive(Debug)]
-struct Reserving {
-    input: Arc<dyn ExecutionPlan>,
-    calls: Vec<Arc<dyn WindowExpr>>,
+/// Passes `batches` on to the `calls`, and ends only once it has the turn to compute those, which it gives to `hold`.
+fn gather(batches: Batches, calls: Vec<Arc<dyn WindowExpr>>, hold: impl FnOnce(Turn) + Send + 'static) -> Batches {
+    let bytes = Arc::new(AtomicUsize::new(0));
+    let counted = bytes.clone();
+    let batches = batches.map(move |batch| {
+        let batch = copied(&batch?)?;
+        counted.fetch_add(bytes_for(&calls, &batch)?, Relaxed);
+        Ok(batch)
+    });
+    let end = async move {
+        let (mut turn, bytes) = (Turn::default(), bytes.load(Relaxed));
+        QUEUE.grow(&mut turn, bytes).await;
+        Account::current().check(bytes).map_err(external)?;
+        hold(turn);
+        Ok(None)
+    };
+    batches.chain(stream::once(end).try_filter_map(async |none| Ok(none))).boxed()
+}
+
+/// The same rows, charged to this read. A page that another worker has sent is nobody's.
+fn copied(batch: &RecordBatch) -> Result<RecordBatch> {
+    // One array alone would be shared.
+    let copy = |column: &ArrayRef| concat(&[column, &column.slice(0, 0)]);
+    let columns = batch.columns().iter().map(copy).collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
 }
 
 /// About what the `calls` will take for the rows of `batch`, which are in order of partition.
@@ -48,23 +94,35 @@ fn bytes_for(calls: &[Arc<dyn WindowExpr>], batch: &RecordBatch) -> Result<usize
     let keys = keys.collect::<Result<Vec<_>>>()?;
     let partitions = if keys.is_empty() { 0 } else { partition(&keys)?.len() };
     let of_call = |call: &Arc<dyn WindowExpr>| {
-        let frame = call.get_window_frame();
-        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-        partitions * PARTITION_BYTES + batch.num_rows() * if is_whole { ROW_BYTES } else { FRAMED_ROW_BYTES }
+        let is_aggregate =
+            call.as_any().is::<PlainAggregateWindowExpr>() && call.get_window_frame().end_bound.is_unbounded();
+        partitions * PARTITION_BYTES + batch.num_rows() * if is_aggregate { AGGREGATE_ROW_BYTES } else { ROW_BYTES }
     };
     let copy = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
     Ok(copy.sum::<Result<usize, _>>()? + calls.iter().map(of_call).sum::<usize>())
 }
 
-impl DisplayAs for Reserving {
+/// The rows of `input`, each part of which passes through `adapt` with its number.
+struct Adapted {
+    input: Arc<dyn ExecutionPlan>,
+    adapt: Arc<dyn Fn(usize, Batches) -> Batches + Send + Sync>,
+}
+
+impl fmt::Debug for Adapted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl DisplayAs for Adapted {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name())
     }
 }
 
-impl ExecutionPlan for Reserving {
+impl ExecutionPlan for Adapted {
     fn name(&self) -> &str {
-        "Reserving"
+        "Adapted"
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
@@ -83,17 +141,11 @@ impl ExecutionPlan for Reserving {
     }
 
     fn with_new_children(self: Arc<Self>, children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: children[0].clone(), calls: self.calls.clone() }))
+        Ok(Arc::new(Self { input: children[0].clone(), adapt: self.adapt.clone() }))
     }
 
-    /// The window drops this stream, and so the reservation, just before it takes the memory.
     fn execute(&self, part: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let (calls, mut bytes, mut reservation) = (self.calls.clone(), 0, Reservation::default());
-        let batches = self.input.execute(part, context)?.map(move |batch| {
-            let batch = batch?;
-            bytes += bytes_for(&calls, &batch)?;
-            reservation.resize(bytes).map(|()| batch).map_err(external)
-        });
+        let batches = (self.adapt)(part, self.input.execute(part, context)?.boxed());
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
