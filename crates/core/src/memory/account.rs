@@ -6,8 +6,10 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Weak};
+use std::time::Duration;
 
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 use super::allocator::{Balance, charging, live_bytes};
 use super::rule::{self, Kind};
@@ -15,6 +17,8 @@ use crate::{Error, Result, SqlState};
 
 /// The bytes that work may take without reserving them or waiting for them.
 pub(super) const SMALL_BYTES: usize = 256 << 10;
+/// How often work that waits for memory looks again. Freeing a block wakes nobody.
+const RECHECK_EVERY: Duration = Duration::from_millis(20);
 
 /// The node's `--memory`. Until it is set, nothing is limited.
 static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -191,6 +195,17 @@ impl Account {
             }
         }
         Ok(())
+    }
+
+    /// The same, but it waits this long for memory that is about to be freed.
+    pub async fn check_within(&self, more: usize, patience: Duration) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.check(more) {
+                Err(_) if began.elapsed() < patience => sleep(RECHECK_EVERY).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Whether it must give way.

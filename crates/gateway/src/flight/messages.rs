@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use prost::Message;
 use seamline_core::Result;
 use seamline_core::memory::{self, Account, Queue, Turn};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use super::{MAX_BATCH_BYTES, invalid, too_large};
 
@@ -91,15 +91,9 @@ impl Messages {
         *total = total.saturating_add(bytes);
         self.budget.queue.grow(turn, *total).await;
         // Its earlier batches are charged to the stream until an epoch has taken them.
-        let (account, began) = (Account::current(), Instant::now());
-        while let Err(error) = account.check(bytes) {
-            if began.elapsed() > TURN {
-                // A batch that others keep out may be sent again. One that the worker is too small for would never fit.
-                return Err(if *total > memory::limit() / 2 { invalid(error.message) } else { error });
-            }
-            sleep(TURN / 250).await;
-        }
-        Ok(())
+        let checked = Account::current().check_within(bytes, TURN).await;
+        // A batch that others keep out may be sent again. One that the worker is too small for would never fit.
+        checked.map_err(|error| if *total > memory::limit() / 2 { invalid(error.message) } else { error })
     }
 
     /// The next message, if it is small and all of it has arrived, and the last one holds none of the budget.

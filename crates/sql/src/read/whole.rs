@@ -33,6 +33,8 @@ const AGGREGATE_ROW_BYTES: usize = 24;
 const ROW_BYTES: usize = 96;
 /// How long other steps wait for a large one.
 const LEASE: Duration = Duration::from_secs(10);
+/// How long a step waits for the read whose turn came before to free its memory.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 static QUEUE: LazyLock<Queue> = LazyLock::new(|| Queue::new(memory::limit() / 16, LEASE));
 
@@ -72,7 +74,7 @@ fn gather(batches: Batches, calls: Vec<Arc<dyn WindowExpr>>, hold: impl FnOnce(T
     let end = async move {
         let (mut turn, bytes) = (Turn::default(), bytes.load(Relaxed));
         QUEUE.grow(&mut turn, bytes).await;
-        Account::current().check(bytes).map_err(external)?;
+        Account::current().check_within(bytes, PATIENCE).await.map_err(external)?;
         hold(turn);
         Ok(None)
     };
