@@ -381,16 +381,12 @@ def test_a_kafka_table_stays_down_for_as_long_as_it_meets_damage(stack, launch):
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, word text) {broker.source('events', format='json')}")
     broker.send("events", [{"id": 1, "word": MARKED}], 0)
     until(lambda: cluster.sql("SELECT id FROM t"), "the message has arrived")
-    harm_marked_rows(cluster, Path.unlink)
+    harm_marked_rows(cluster, lambda path: path.write_bytes(path.read_bytes().replace(b"MARKER", b"MARKET")))
     broker.send("events", [{"id": 1, "word": ""}], 0)
-
-    def state():
-        return patiently(cluster.value, "SELECT state FROM seamline.sources")
-
-    until(lambda: state() == "down", "the table is down")
-    deadline = time.monotonic() + 5
-    while time.monotonic() < deadline:
-        assert state() == "down"
+    until(lambda: cluster.logged("a source is down"), "the table is down")
+    time.sleep(8)
+    assert patiently(cluster.value, "SELECT state FROM seamline.sources") == "down"
+    assert not cluster.logged("a source is up again")
 
 
 def test_a_followed_table_without_a_key_that_is_damaged_throughout_can_be_dropped(launch):
