@@ -5,5 +5,6 @@
 - **Fix.** Each table has a quota of rows, from its measured cost (`dataflow/host/quota.rs`, `node/worker/turnstile.rs`). An epoch's views have a total of processor time (`dataflow/host/budget.rs`), so the readers of one very large write trail.
   Their table then takes only small writes until a commit has them whole. See rules 2 and 3 in [five-seconds](../five-seconds.md#the-rules).
 - **Also checked.** Streams, sources, `COPY` and `ON CONFLICT` pass the same turnstile. The rows of an `UPDATE` or a `DELETE` count as one write once they are known. The time in which one write looks up the rows that it replaces is still unbounded.
+  In a debug build on a slow machine, the epoch of that `INSERT` takes about 3 s, and staleness can still pass 5 s.
 - **Cost.** A flood's throughput is lower where fixed costs are high, as epochs no longer grow. A large write makes its own table's views trail, and the next one waits for them. Frames between workers have a new field.
 - **Tests.** In `tests/test_freshness.py`, those of one large insert, one large delete, a flood and a drop in an overload; `test_a_stream_whose_every_batch_spills_waits_for_its_views`; and the unit tests of those three files.
