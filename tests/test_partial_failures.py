@@ -123,7 +123,7 @@ def test_a_worker_that_runs_just_enough_for_its_heartbeats_is_left_out(launch):
                 time.sleep(0.6)
 
     crawling = in_background(crawl)
-    took = seconds_until(lambda: cluster.sql(upsert(100_000)), RESUME_S)
+    took = seconds_until(lambda: cluster.sql(upsert(300_000)), RESUME_S)
     done.set()
     crawling.result()
     assert took is not None, f"nothing commits: {cluster.states()}"
