@@ -5,9 +5,11 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
+- [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
+- [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
@@ -22,6 +24,9 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
 - [A folder store kept the files that a crash left half written](half-written-objects.md)
+- [A full store had no way out after a restart](full-store-after-a-restart.md)
+- [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
+- [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
@@ -47,10 +52,12 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A sink went on from another history's epoch](sink-in-another-history.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
+- [A standby that reached no node kept taking the lead](a-standby-that-reached-no-node-kept-taking-the-lead.md)
 - [A statement acted on whatever had its name by then](name-taken-meanwhile.md)
 - [A statement that failed had written its rows](error-after-the-commit.md)
 - [A stranger could fill a worker's memory through the Flight port](stranger-filled-memory.md)
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
+- [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
 - [A subscriber resumed from an epoch of another history](resumed-in-another-history.md)
 - [A subscriber resumed in a cluster that had been created anew](resumed-in-another-cluster.md)
@@ -66,8 +73,12 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
+- [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
+- [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
+- [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
+- [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
@@ -75,25 +86,41 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
+- [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
+- [Catching up on one large key took a worker past its memory](catching-up-on-a-large-key.md)
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
+- [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
+- [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
+- [Large objects never got through a narrow link, and dead connections were waited for](timeouts-for-whole-requests.md)
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
+- [Many Kafka tables took a worker past its memory](kafka-tables-added-up.md)
+- [Many costly views, or one that waited for the store, held an epoch for any length of time](a-limit-for-each-costly-view.md)
+- [Many readers made every view late, and slow ones stopped all backfills](readers-held-up-epochs.md)
 - [Many streams expanded their dictionaries at once](dictionaries-on-many-streams.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
+- [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
+- [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
+- [One table's writes made every view late](epoch-bounded-in-bytes.md)
+- [One unreadable object stopped all commits](unreadable-object.md)
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)
 - [Parsing could not be stopped](parsing-could-not-be-stopped.md)
+- [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
+- [Stalled commits were not explained](stalled-commits-were-not-explained.md)
+- [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)
 - [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
+- [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
@@ -105,6 +132,8 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
+- [Views that began to trail at different epochs made the commit record too large for the log](commit-record-outgrew-the-log.md)
+- [Views that didn't fit were let in, and a backfill was never stopped](views-that-did-not-fit.md)
 - [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
