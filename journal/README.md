@@ -55,6 +55,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [fuzzing-functions](fuzzing-functions.md) | every function, operator, cast and literal against PostgreSQL |
 | [expressions](expressions.md) | what expressions cost in a backfill, beside DuckDB |
 | [jsonb](jsonb.md) | `jsonb` in a binary form |
+| [views-in-the-ledger](views-in-the-ledger.md) | how epochs and backfills share a node's memory: accounts, waves and headroom |
 | [row-sizes](row-sizes.md) | rows that take more than they seem to: defaults, old rows under a write, one huge row of a view |
 | [cancellation](cancellation.md) | stopping an expression in mid-row, and the memory of statements |
 | [cache-costs](cache-costs.md) | why the paged layout halved capacity, and the cures; ten times the memory; empty caches |

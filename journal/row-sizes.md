@@ -42,15 +42,12 @@ The price is time. Nothing commits while such an epoch runs: 2.8 s for 400 MB of
 An error of the row would have to be the same on a worker of any size, or a retraction would not cancel it. A fixed limit on a row would be too small for large
 workers or too large for small ones. So it is the *view* that fails, by what its worker measures.
 
-## What remains, for one ledger
+## What the ledger adds, and what remains
 
-Each bound above is a share of `--memory` with a counter of its own, and nothing adds them up. A ledger for the node should take over `Spill::held_bytes`,
-the `max_bytes` of `locate_within` and of `memory::limited`, and the three semaphores of `flight/messages.rs`. These are not yet counted at all:
+Each bound above is a share of `--memory`. They stay, as the sizes of pieces of work: they go by the rows alone, so the simulation reaches them too. What adds
+them up is the [ledger](ledger.md), to which [all work on views is charged](views-in-the-ledger.md). These are in no account, and show only in the node's total:
 
-- The lookups of range joins and of broadcast joins, which locate all of a batch's keys at once, and hold a block for each wide row.
-- Blocks that a lookup found in the cache, and holds after the cache has let them go.
-- Window functions. Only filters, projections and the conditions of joins are measured.
-- The copies of one very large row. A merge holds a block of each run, and about six copies of the row in hand.
-- A sweep's second input, all of whose waiting changes in one partition are unpacked at once.
-- Passes from many workers to one owner, where all keys are in one partition.
-- Kafka's buffers. A fetch is small enough for messages that compress a thousandfold, but one producer's batch is unpacked whole.
+- The blocks that lookups and pages hold. A lookup gives up sooner when the node is short, but doesn't count those that it found in the cache.
+- An epoch's puts and their changes, which have only the shares above. Passes from many workers to one owner add up, where all keys are in one partition.
+- Flushes and merges. A merge holds a block of each run, and about six copies of the row in hand.
+- Scan positions and the bounds of segments. They are cut short, except between rows that agree in all their first 64 KiB, or where a key itself is that long.

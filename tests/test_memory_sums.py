@@ -4,7 +4,7 @@ import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
 
-from harness import Stream, in_background, known_issue, until
+from harness import Stream, in_background, patiently, until
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
 from harness.memory import within_memory
@@ -14,7 +14,6 @@ from test_memory import MEMORY_MIB, load
 SMALL = {"barrier_interval": "250ms", "partitions": 1024, "workers": 1, "memory": f"{MEMORY_MIB}MiB"}
 
 
-@known_issue("each view's output in an epoch has a limit, and their sum has none")
 def test_many_views_share_one_bound_on_an_epoch_s_output(launch):
     """Each of 100 views copies the rows of one INSERT of 16 MB."""
     cluster = launch(**SMALL)
@@ -26,7 +25,21 @@ def test_many_views_share_one_bound_on_an_epoch_s_output(launch):
         cluster.sql("SELECT count(*) FROM v0, (SELECT max(n) FROM v99) last")  # Views that trail catch up.
 
 
-@known_issue("each flow that a change reaches takes about 170 KB, and all of an epoch's flows run at once")
+def test_views_whose_later_flows_unpack_their_output_give_way_and_a_small_view_does_not(launch):
+    """Each of 30 views has 30 MB for its aggregate to read, which packs into next to nothing."""
+    cluster = launch(**SMALL)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+    for view in range(30):
+        cluster.sql(f"CREATE MATERIALIZED VIEW v{view} AS SELECT max(id), min(text || {view}) FROM t GROUP BY id / 1")
+    cluster.sql("CREATE MATERIALIZED VIEW small AS SELECT count(*) FROM t")
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        cluster.sql("INSERT INTO t SELECT id, repeat('x', 1000) FROM generate_series(1, 20000) ids (id)")
+        assert not cluster.view("small").trailing
+        for view in range(30):
+            until(lambda: not cluster.view(f"v{view}").trailing, "it has caught up")
+            assert cluster.value(f"SELECT count(*) FROM v{view}") == 20000
+
+
 def test_one_row_that_reaches_thousands_of_flows_stays_within_memory(launch):
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
@@ -37,7 +50,6 @@ def test_one_row_that_reaches_thousands_of_flows_stays_within_memory(launch):
         cluster.sql("INSERT INTO t VALUES (200, 'a')", "INSERT INTO t VALUES (201, 'b')")
 
 
-@known_issue("a broadcast join holds all the rows that a batch of keys matches")
 def test_a_few_keys_may_match_more_wide_rows_of_a_broadcast_table_than_memory_holds(launch):
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, document text)", "CREATE TABLE wanted (id int PRIMARY KEY)")
@@ -50,7 +62,18 @@ def test_a_few_keys_may_match_more_wide_rows_of_a_broadcast_table_than_memory_ho
         assert cluster.value("SELECT * FROM v") == 4000
 
 
-@known_issue("the values of a view's window functions aren't counted")
+def test_a_few_keys_may_match_more_wide_rows_of_a_range_join_than_memory_holds(launch):
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster.sql("CREATE TABLE t (id int, at int, document text)", "CREATE TABLE wanted (id int, at int)")
+    fill(cluster, "t", "id, 5, repeat(md5(id::text), 4000)", range(4000), step=100)
+    matches = "t.id = wanted.id AND t.at BETWEEN wanted.at AND wanted.at + 9 AND left(document, wanted.id % 2) <> 'y'"
+    cluster.create_view("v", f"SELECT count(*) FROM wanted JOIN t ON {matches}", broadcast_joins="never")
+    cluster.await_ready("v")
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        fill(cluster, "wanted", "id, 0", range(4000))
+        assert patiently(cluster.value, "SELECT * FROM v") == 4000
+
+
 def test_a_window_function_that_copies_a_wide_value_to_every_row_stays_within_memory(launch):
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
@@ -134,7 +157,6 @@ def test_a_read_of_one_large_partition_stays_within_memory(launch, query):
         run_or_be_refused(cluster, query)
 
 
-@known_issue("each thread runs steps that buffer a fixed share of the memory", strict=False)
 def test_backfills_on_many_threads_stay_within_memory(launch):
     cluster = launch(**SMALL, threads=32)
     load(cluster, 3_000_000)

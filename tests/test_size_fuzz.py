@@ -89,13 +89,20 @@ class Flight(Door):
     #: A larger batch is refused.
     max_bytes, offset = 48 << 20, 0
 
+    def __init__(self, stack, cluster, columns, folder):
+        super().__init__(stack, cluster, columns, folder)
+        self.types = {"key": pa.int32(), "text": pa.string()} | {it.split()[0]: pa.int64() for it in columns.split(",")[3:]}
+
     def send(self, columns):
-        batch = pa.record_batch(columns)
-        stream, self.offset = Stream(self.cluster, "t", batch.schema), self.offset + 1
+        batch = pa.record_batch({name: pa.nulls(len(columns["id"]), type) for name, type in self.types.items()} | columns)
+        stream = Stream(self.cluster, "t", batch.schema)
         try:
-            stream.send_raw(batch, json.dumps({"offset": self.offset}))
-            return bool(stream.await_offset(self.offset))
-        except pa.ArrowInvalid:
+            stream.send_raw(batch, json.dumps({"offset": self.offset + 1}))
+            stream.await_offset(self.offset + 1)
+            self.offset += 1
+            return True
+        except pa.ArrowInvalid as error:
+            assert "MiB" in str(error), error
             return False
         finally:
             stream.close()

@@ -75,6 +75,14 @@ impl Piece {
             Form::Loose(loose) => loose.bytes() as u64,
         }
     }
+
+    /// About what its rows take once they are unpacked.
+    pub fn unpacked_bytes(&self) -> usize {
+        match &self.rows {
+            Form::Block(block) => block.unpacked_bytes(),
+            Form::Loose(loose) => loose.bytes(),
+        }
+    }
 }
 
 /// The pieces of one arrangement that have come to their owner.

@@ -33,11 +33,15 @@ pub fn count(most: usize) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(1..=most as u64)
 }
 
+/// The least memory for each of a worker's threads. It has that many in each of a dozen pools, and each has a stack and a heap of
+/// its own, whose free pages no other can use and no account can give back.
+const MEMORY_BYTES_PER_THREAD: u64 = 32 << 20;
+
 /// What a worker may use.
 #[derive(Args)]
 #[command(next_help_heading = "Each worker")]
 pub struct Resources {
-    /// Threads that compute [default: its share of the machine's cores]
+    /// Threads that compute, at most one for each 32 MiB of memory [default: its share of the machine's cores]
     #[arg(long, value_name = "N", value_parser = count(1024))]
     threads: Option<usize>,
     /// Memory
@@ -51,8 +55,8 @@ pub struct Resources {
 impl Resources {
     /// The threads of each worker, on a machine with this many.
     pub fn threads(&self, workers: usize) -> usize {
-        self.threads
-            .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, |cores| (cores.get() / workers).max(1)))
+        let share = || std::thread::available_parallelism().map_or(1, |cores| cores.get() / workers);
+        self.threads.unwrap_or_else(share).min((self.memory / MEMORY_BYTES_PER_THREAD) as usize).max(1)
     }
 
     pub fn pass_on(&self, argv: Argv, workers: usize) -> Argv {

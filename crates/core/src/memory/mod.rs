@@ -7,12 +7,13 @@
 //!
 //! No allocation is ever refused. Instead the owner of an account waits for it to be [overdrawn](Account::overdrawn), and then
 //! drops its work; [`metered`] work looks at each checkpoint; and a step too large for either takes a [`Reservation`] first.
-//! Work that can wait for its memory does so in a [`Queue`].
+//! Work that can wait for its memory does so in a [`Queue`], or until there is [`Headroom`].
 //!
 //! A view's row must fail or not by itself alone. So its expressions are [`limited`] one by one, whatever else the node holds.
 
 mod account;
 mod allocator;
+mod headroom;
 mod queue;
 mod rule;
 
@@ -21,6 +22,7 @@ use std::sync::Mutex;
 pub use self::account::{Account, Reservation, available, limit, observe, set_limit};
 pub use self::allocator::Counting;
 use self::allocator::thread_bytes;
+pub use self::headroom::Headroom;
 pub use self::queue::{Queue, Turn};
 pub use self::rule::Kind;
 use crate::cancel::Cancel;

@@ -18,12 +18,12 @@ const MAX_ROW_TIME: Duration = Duration::from_secs(30);
 pub const SHRINK: usize = 8;
 
 /// Whether a step that has cost this much should end, at the end of its page.
-pub fn is_enough(tuning: &Tuning, Cost { time, bytes, pairs }: Cost) -> bool {
+pub fn is_enough(tuning: &Tuning, Cost { time, bytes, pairs, .. }: Cost) -> bool {
     time >= ENOUGH_TIME || bytes > tuning.output_bytes / 64 || pairs > tuning.max_pairs / 64
 }
 
 /// How many rows would take half of what is enough, if `rows` have had this cost.
-pub fn rows_that_fit(tuning: &Tuning, Cost { time, bytes, pairs }: Cost, rows: usize) -> usize {
+pub fn rows_that_fit(tuning: &Tuning, Cost { time, bytes, pairs, .. }: Cost, rows: usize) -> usize {
     let fractions = [
         time.div_duration_f64(ENOUGH_TIME),
         bytes as f64 * 64.0 / tuning.output_bytes as f64,
@@ -33,22 +33,26 @@ pub fn rows_that_fit(tuning: &Tuning, Cost { time, bytes, pairs }: Cost, rows: u
 }
 
 /// Whether work that could be done in smaller pages should be abandoned.
-pub fn is_too_much(tuning: &Tuning, Cost { time, bytes, pairs }: Cost) -> bool {
-    time > MAX_PAGE_TIME || bytes > tuning.output_bytes / 16 || pairs > tuning.max_pairs / 16
+pub fn is_too_much(tuning: &Tuning, Cost { time, bytes, pairs, is_overdrawn }: Cost) -> bool {
+    is_overdrawn || time > MAX_PAGE_TIME || bytes > tuning.output_bytes / 16 || pairs > tuning.max_pairs / 16
 }
 
 /// Why work that can't be cut any further fails its view, if it does. The `given_bytes` of a bulk load are not its fault.
 ///
 /// A flow that `is_copy` never fails for time: the cause can't be its query, and an index that fails makes all its readers
-/// start again.
-pub fn refusal(tuning: &Tuning, Cost { time, bytes, .. }: Cost, given_bytes: u64, is_copy: bool) -> Option<Error> {
+/// start again. `OUT_OF_MEMORY` says only that the node has too little at the moment.
+pub fn refusal(tuning: &Tuning, cost: Cost, given_bytes: u64, is_copy: bool) -> Option<Error> {
+    let Cost { time, bytes, is_overdrawn, .. } = cost;
     if time > MAX_ROW_TIME && !is_copy {
         let seconds = MAX_ROW_TIME.as_secs();
         let reason = format!("a single row or group takes over {seconds} s of processor time. Make the query cheaper");
         return Some(SqlState::REFUSED.error(reason));
     }
-    let is_too_large = bytes > tuning.output_bytes / 4 + FAN_OUT * given_bytes;
-    is_too_large.then(|| refuse(&format!("a single row or group would yield over {} MiB", bytes >> 20)))
+    if bytes > tuning.output_bytes / 4 + FAN_OUT * given_bytes {
+        return Some(refuse(&format!("a single row or group would yield over {} MiB", bytes >> 20)));
+    }
+    let reason = "a single row or group takes more than is left of this worker's --memory. Make it smaller";
+    is_overdrawn.then(|| SqlState::OUT_OF_MEMORY.error(reason))
 }
 
 /// The error for a flow that makes too much of its rows.

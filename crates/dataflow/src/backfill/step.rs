@@ -8,12 +8,16 @@
 //! Its cost is bounded whatever the flow does with a row. It stops early, between pages, once it has done enough; and
 //! if one page alone is too much, it starts again with smaller pages. A page of changes is at least a partition, and
 //! one that is still too much is left to a [`Sweep`].
+//!
+//! It waits until the node that runs it has [`Headroom`], and has an account in the ledger there. A page is also too much if
+//! that is overdrawn. A step that can't be cut any further is then tried again with no other beside it.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use seamline_core::memory::{Account, Headroom, Kind};
 use seamline_core::{Ownership, Partition, Result, SqlState};
 use seamline_store::{Key, Sorted, State, Store, Trace, persevere};
 use serde::{Deserialize, Serialize};
@@ -34,6 +38,8 @@ use crate::{Host, Tuning};
 const PAGE_BYTES: usize = 16 << 20;
 /// About this much of a backlog is fetched ahead, and a block of each of its epochs at least.
 const PREFETCH_ROWS: usize = 1 << 20;
+/// The seconds for which a step pauses each time that it lacks memory, so that other work can end. After the last, its view fails.
+const PAUSES_FOR_MEMORY: [u64; 6] = [0, 1, 2, 4, 8, 16];
 
 fn page_bytes(tuning: &Tuning) -> usize {
     PAGE_BYTES.min(tuning.output_bytes as usize / 64)
@@ -125,6 +131,22 @@ impl Step {
 
     /// Fails with `REFUSED` if the backfill has no hope.
     pub async fn run(&self, host: &Host) -> Result<Stepped> {
+        let (mut bytes, mut pauses) = (host.tuning.step_bytes(), PAUSES_FOR_MEMORY.into_iter());
+        loop {
+            let headroom = Headroom::claim(bytes).await;
+            let shortage = match Account::open(Kind::View).run(Box::pin(self.run_in_pages(host))).await {
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY => error,
+                outcome => return outcome,
+            };
+            drop(headroom);
+            let seconds = pauses.next().ok_or_else(|| SqlState::REFUSED.error(shortage.message))?;
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            bytes = usize::MAX;
+        }
+    }
+
+    /// Starts again with smaller pages for as long as they are too much.
+    async fn run_in_pages(&self, host: &Host) -> Result<Stepped> {
         if self.max_rows > 0 {
             self.inputs[0].prefetch(&host.store, &self.span(), self.max_rows).await?;
         }
@@ -152,7 +174,7 @@ impl Step {
                 _ => limits::is_too_much(&tuning, cost).then_some(None),
             };
             let attempt = self.attempt(host, &meter, page_rows, |cost| limits::is_enough(&tuning, cost), &catching_up);
-            match meter.run(host, attempt, objection).await {
+            match meter.run(host, Box::pin(attempt), objection).await {
                 // Rows that had to be in one batch were too many.
                 Ok((Err(error), _))
                     if error.state == SqlState::REFUSED && (page_rows > 1 || !catching_up.lock().is_empty()) => {}
@@ -192,7 +214,7 @@ impl Step {
             meter.release_all();
             self.attempt(host, &meter, page_rows, |_| false, &catching_up)
         });
-        budget.run(host, view, &meter, given, attempt).await
+        budget.run(host, view, &meter, given, Box::pin(attempt)).await
     }
 
     fn backlog_bytes(&self) -> u64 {

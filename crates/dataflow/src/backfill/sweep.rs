@@ -15,6 +15,7 @@
 
 use std::ops::Range;
 
+use seamline_core::memory::Reservation;
 use seamline_core::{Ownership, Partition, Result, SqlState, batches};
 use seamline_store::{Cut, Key, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
@@ -223,6 +224,8 @@ pub(super) async fn rows_within(store: &Store, trace: &Trace, range: &Range<Key>
     let range = &trace.layout().needed_for(range);
     let page = trace.page(store, range, usize::MAX, Cut::Anywhere).await?;
     batches::check_size(page.bytes(), "one partition's live changes")?;
+    // They are unpacked, gathered and sorted, with no chance to stop in between.
+    let _reserved = Reservation::new(3 * page.bytes())?;
     assert!(page.end == range.end, "a page without a limit was cut short");
     Ok(page.sorted(None))
 }

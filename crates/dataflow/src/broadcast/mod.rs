@@ -11,8 +11,8 @@ mod shared;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use seamline_core::{Changes, Result};
-use seamline_store::{Cut, Key, Sorted, Store, Trace};
+use seamline_core::Result;
+use seamline_store::{Cut, Key, Store, Trace};
 use tokio::sync::OnceCell;
 
 pub(crate) use self::hash_table::HashTable;
@@ -76,24 +76,10 @@ impl BuildSide {
     /// The hash table of all its rows, if it is probed through one.
     pub async fn whole_table(&self, store: &Store) -> Result<Option<Arc<HashTable>>> {
         let Self::Loaded(loaded) = self else { return Ok(None) };
-        self.table_for(store, &loaded.trace.layout().of_key().nothing()).await.map(Some)
-    }
-
-    /// A hash table that has all matches of `keys`, at least.
-    pub async fn table_for(&self, store: &Store, keys: &Changes) -> Result<Arc<HashTable>> {
-        match self {
-            Self::Loaded(loaded) => {
-                let build = async || {
-                    let page = loaded.trace.page(store, &Key::everything(), usize::MAX, Cut::Anywhere).await?;
-                    Ok(Arc::new(HashTable::new(page.present(None), &loaded.trace.layout().key_columns())))
-                };
-                loaded.table.get_or_try_init(build).await.cloned()
-            }
-            Self::Stored(trace) => {
-                let keys = Changes { columns: keys.columns.clone(), weights: vec![1; keys.len()].into() };
-                let found = trace.lookup(store, &Sorted::new(&trace.layout().of_key(), &keys, 1)).await?;
-                Ok(Arc::new(HashTable::new(found.changes, &trace.layout().key_columns())))
-            }
-        }
+        let build = async || -> Result<_> {
+            let page = loaded.trace.page(store, &Key::everything(), usize::MAX, Cut::Anywhere).await?;
+            Ok(Arc::new(HashTable::new(page.present(None), &loaded.trace.layout().key_columns())))
+        };
+        loaded.table.get_or_try_init(build).await.cloned().map(Some)
     }
 }

@@ -15,7 +15,8 @@
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
 //!   it has stopped, as the next may take up the same scan.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
-//!   may take a quarter of the worker's memory, and beyond that the flows with a real share of it are stopped.
+//!   may take a quarter of the worker's memory, and beyond that the flows with a real share of it are stopped. So are the
+//!   largest views, once the node has no more room for their [`Holdings`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 use seamline_core::{Overrun, RelationId, Result, SqlState};
 use tokio::time::Instant;
 
+use crate::host::holdings::Holdings;
 use crate::host::meter::{Cost, Meter};
 use crate::host::panics::contain;
 use crate::{Host, Spending};
@@ -63,6 +65,7 @@ pub(crate) struct Budget {
     /// That of all flows, in bytes, and its limit.
     surplus: AtomicU64,
     max_surplus: u64,
+    pub holdings: Holdings,
 }
 
 /// What an epoch's flows have before them.
@@ -120,6 +123,7 @@ impl Budget {
             accounts: Mutex::default(),
             surplus: AtomicU64::new(0),
             max_surplus: host.tuning.output_bytes / 4,
+            holdings: Holdings::default(),
         }
     }
 
@@ -145,7 +149,7 @@ impl Budget {
     ) -> Budgeted<T> {
         self.give(view, given.rows);
         let (budget, store, counted) = (self.clone(), host.store.clone(), Mutex::new((Duration::ZERO, 0)));
-        let overrun = move |Cost { time, bytes, pairs }| {
+        let overrun = move |Cost { time, bytes, pairs, is_overdrawn }| {
             let surplus = bytes.saturating_sub(FAN_OUT * given.bytes);
             let before = std::mem::replace(&mut *counted.lock(), (time, surplus));
             let overrun = (budget.hold(before.1, surplus))
@@ -154,6 +158,7 @@ impl Budget {
             let has_too_many_pairs = budget.overdue_at.is_some() && pairs > MAX_PAIRS.0 + MAX_PAIRS.1 * given.rows;
             overrun
                 .or(has_too_many_pairs.then_some(Overrun::Time))
+                .or(is_overdrawn.then_some(Overrun::Memory))
                 .inspect(|_| _ = budget.surplus.fetch_sub(surplus, Relaxed))
         };
         let metered = async {
@@ -162,7 +167,7 @@ impl Budget {
                 Err(overrun) => Ok(Err(overrun)),
             }
         };
-        contain(metered)
+        contain(self.holdings.of(view).run(metered))
             .await
             .or_else(|it| if it.state == SqlState::REFUSED { Ok(Err(Overrun::Error)) } else { Err(it) })
     }
@@ -242,6 +247,7 @@ mod tests {
             accounts: Mutex::default(),
             surplus: AtomicU64::new(0),
             max_surplus: 0,
+            holdings: Holdings::default(),
         }
     }
 

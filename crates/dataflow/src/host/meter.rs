@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::cancel::Cancel;
+use seamline_core::memory::{Account, Reservation};
 use seamline_core::{Result, SqlState, batches};
 
 use crate::Host;
@@ -24,13 +25,15 @@ pub(crate) struct Cost {
     pub bytes: u64,
     /// The pairs of rows that its joins have formed, or are about to.
     pub pairs: u64,
+    /// Whether the node is short of memory, and the account that it is charged to must give way.
+    pub is_overdrawn: bool,
 }
 
 impl std::ops::Add for Cost {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { time: self.time + other.time, bytes: self.bytes + other.bytes, pairs: self.pairs + other.pairs }
+        Self { time: self.time + other.time, bytes: self.bytes + other.bytes, pairs: self.pairs + other.pairs, ..other }
     }
 }
 
@@ -53,10 +56,18 @@ impl Meter {
     pub async fn make_room(&self, host: &Host, bytes: usize, what: &str) -> Result<()> {
         if bytes > host.tuning.batch_bytes {
             self.hold(bytes as i64);
-            tokio::task::yield_now().await;
+            // They are unpacked, and then sorted.
+            self.announce(bytes.saturating_mul(2)).await;
             self.hold(-(bytes as i64));
         }
         batches::check_size(bytes, what)
+    }
+
+    /// Asks the ledger for `bytes` that the work is about to allocate, and gives [`Self::run`] the chance to prevent that.
+    pub async fn announce(&self, bytes: usize) {
+        let reservation = Reservation::new(bytes);
+        self.0.lock().is_overdrawn |= reservation.is_err();
+        tokio::task::yield_now().await;
     }
 
     /// Notes that all output has been dropped, as the work starts again.
@@ -84,6 +95,9 @@ impl Meter {
         work: impl Future<Output = T>,
         overrun: impl Fn(Cost) -> Option<E> + Send + Sync + 'static,
     ) -> Result<(T, Duration), E> {
+        let account = Account::current();
+        let overrun =
+            move |cost: Cost| overrun(Cost { is_overdrawn: cost.is_overdrawn || account.is_overdrawn(), ..cost });
         let watch = Arc::new(Watch { overrun, poll_began: Mutex::default(), objection: Mutex::new(None) });
         let (watched, processor_time) = (watch.clone(), host.processor_time);
         let cancel = Cancel::when(move |_| {

@@ -1,6 +1,7 @@
 //! What a worker process lends to the dataflow.
 
 pub mod budget;
+pub mod holdings;
 pub mod meter;
 pub mod pages;
 pub mod panics;
@@ -141,6 +142,11 @@ impl Tuning {
         4 * self.batch_bytes
     }
 
+    /// About the most bytes that an ordinary step of a backfill takes: a page, its copies on the way, and its output.
+    pub(crate) fn step_bytes(&self) -> usize {
+        8 * self.batch_bytes
+    }
+
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
     /// Flushes grow with the `threads`, so that a shipment holds about as long a stretch of their work on any worker.
     pub fn within(memory_bytes: u64, threads: usize) -> Self {
@@ -182,7 +188,8 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
-    let (cancel, guard) = Cancel::on_drop();
+    // Each future that wraps another has room for it twice.
+    let ((cancel, guard), work) = (Cancel::on_drop(), Box::pin(work));
     let task = pool.into().run(Account::current().run(async { cancel.run(work).await? }));
     Box::pin(async {
         let _guard = guard;

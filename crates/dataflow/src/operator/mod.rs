@@ -64,6 +64,11 @@ impl Update {
         self.changes.iter().flatten().map(Sorted::len).sum()
     }
 
+    /// Their size.
+    pub fn bytes(&self) -> usize {
+        self.changes.iter().flatten().map(Sorted::bytes).sum()
+    }
+
     /// The sum of the changes to each input.
     fn added_up(&self) -> Result<Vec<Sorted>> {
         let merge = |(input, parts): (&Trace, &Vec<Sorted>)| {
@@ -145,7 +150,11 @@ impl Operator {
         output: &mut Output<'_>,
     ) -> Result<Advance> {
         let (store, layout) = (&output.host.store, inputs[0].layout());
-        let page = inputs[0].page(store, range, max_rows, self.cut()).await?;
+        let mut page = inputs[0].page(store, range, max_rows, self.cut()).await?;
+        // The end may become a scan position, which is in every manifest.
+        if self.cut() == Cut::Anywhere && page.end < range.end {
+            page.shorten_end();
+        }
         match self {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.

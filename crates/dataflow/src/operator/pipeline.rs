@@ -167,12 +167,15 @@ impl Pipeline {
 impl Probed {
     /// The keys for which `changes` to its input may change the output.
     async fn changed_keys(&self, host: &Host, input: &Trace, changes: &Sorted) -> Result<Changes> {
-        let (keys, _) = Found::of(input.layout(), changes);
+        let (keys, rows) = Found::of(input.layout(), changes);
         if !self.is_test_of_existence {
             return Ok(keys.changes().clone());
         }
-        let before = input.locate(&host.store, &keys).await?;
-        let (was, is) = (before.weights(), before.with(&keys, changes).weights());
+        let was = input.weights(&host.store, &keys, host.tuning.lookup_bytes()).await?;
+        let mut is = was.clone();
+        for (&key, &weight) in rows.keys.iter().zip(&rows.changes.weights) {
+            is[key as usize] = is[key as usize].wrapping_add(weight);
+        }
         Ok(keys
             .changes()
             .filter(&BooleanArray::from_iter(was.iter().zip(is).map(|(&was, is)| (was != 0) != (is != 0)))))

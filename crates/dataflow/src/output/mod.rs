@@ -219,7 +219,10 @@ impl<'a> Output<'a> {
                     }
                     probe.key.iter().for_each(|&key| changes.columns[key] = decode(&changes.columns[key]));
                     let table =
-                        probed.build_sides[&probe.id].table_for(&self.host.store, &changes.project(&probe.key)).await?;
+                        probe.table_for(&changes, &probed.build_sides[&probe.id], self.host, self.meter).await?;
+                    let Some(table) = table else {
+                        return self.run_parts(sinks, place, slices(changes, len.div_ceil(4)), probed).await;
+                    };
                     let fitting = (max_bytes / table.widest.max(1)).max(1);
                     if fitting < len / 2 {
                         return self.run_parts(sinks, place, slices(changes, fitting), probed).await;

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, NullArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use seamline_core::plan::JoinKind;
-use seamline_core::{Changes, dictionary};
-use seamline_store::ArrangementId;
+use seamline_core::{Changes, Result, dictionary};
+use seamline_store::{ArrangementId, Sorted};
 use serde::{Deserialize, Serialize};
 
+use crate::Host;
 use crate::broadcast::{BuildSide, HashTable, NO_MATCH};
+use crate::host::meter::Meter;
 use crate::scalar::Scalar;
 
 /// The number of a probe within its view. Sinks that have the same probe have the same transforms before it.
@@ -53,6 +55,23 @@ fn gather(columns: &[ArrayRef], rows: &UInt32Array, first: usize, is_read: &dyn 
 }
 
 impl Probe {
+    /// A hash table that has all matches of `left`, at least; or none, if `left` has several keys and their matches are too large.
+    pub(super) async fn table_for(
+        &self,
+        left: &Changes,
+        side: &BuildSide,
+        host: &Host,
+        meter: &Meter,
+    ) -> Result<Option<Arc<HashTable>>> {
+        let BuildSide::Stored(trace) = side else { return side.whole_table(&host.store).await };
+        let keys = Changes { weights: vec![1; left.len()].into(), ..left.project(&self.key) };
+        let (keys, max_bytes) = (Sorted::new(&trace.layout().of_key(), &keys, 1), host.tuning.lookup_bytes());
+        let located = trace.locate_within(&host.store, &keys, max_bytes).await?;
+        let Some(located) = located.filter(|it| keys.len() == 1 || it.bytes() <= max_bytes) else { return Ok(None) };
+        meter.make_room(host, located.bytes(), "the matches of one key of a broadcast join").await?;
+        Ok(Some(Arc::new(HashTable::new(located.all(None).await?.changes, &trace.layout().key_columns()))))
+    }
+
     /// The join of `left` with `table`, which has all its matches. Columns that are not read later may be left out, and
     /// `test` evaluates the condition.
     pub(super) fn join(

@@ -4,6 +4,8 @@
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
 //! beside their changes. If nothing that a flow reads has changed on any worker, the first round is the last.
 //!
+//! A round's flows run in *waves*, each of as many as the node has free memory for. Most rounds are one wave.
+//!
 //! An unfinished or trailing view does no work here.
 //!
 //! A worker that stops a view for overrunning its [`Budget`] says so in that round's frames. All workers then discard
@@ -12,7 +14,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
+use seamline_core::memory::{self, Reservation};
 use seamline_core::{Overrun, RelationId, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
@@ -29,6 +34,11 @@ use crate::output::Output;
 use crate::runtime::shared_lookups::{Handles, SharedLookups};
 use crate::runtime::view::View;
 use crate::{Host, Tuning, shard};
+
+/// About what a flow takes while it runs, however few its changes.
+const FLOW_BYTES: usize = 256 << 10;
+/// The copies of some changes that a flow works on, or that their merge makes.
+const COPIES: usize = 2;
 
 /// The changes to each arrangement that has any.
 pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
@@ -76,11 +86,16 @@ impl Rounds<'_> {
         for round in rounds {
             let mut emitted = carried.remove(&round).unwrap_or_default();
             let due = flows.iter().filter(|flow| flow.round == round && !stopped.contains_key(&flow.view()));
-            let updates = Vec::from_iter(due.filter_map(|&flow| Some((flow, self.update(flow, &delta)?))));
-            for (view, update) in self.start_all(updates) {
-                match update.await.inspect_err(|_| *self.failed = Some(view))? {
-                    Ok(pieces) => emitted.extend(pieces),
-                    Err(overrun) => self.overruns.push((view, overrun)),
+            let mut due = Vec::from_iter(due.copied()).into_iter();
+            while !due.as_slice().is_empty() {
+                let mut tasks = FuturesUnordered::from_iter(self.start_all(self.next_wave(&mut due, &delta)));
+                while let Some((view, outcome)) = tasks.next().await {
+                    let outcome = outcome.inspect_err(|_| *self.failed = Some(view))?;
+                    for view in self.accept(view, outcome, |id| read.contains(&id), &mut emitted) {
+                        emitted.retain(|piece| piece.id.relation != view);
+                        appends.retain(|(id, _): &(ArrangementId, _)| id.relation != view);
+                        delta.retain(|id, _| id.relation != view);
+                    }
                 }
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
@@ -91,6 +106,7 @@ impl Rounds<'_> {
                 stopped.extend(all.overruns);
                 self.stop_readers(&flows, &mut stopped);
             }
+            self.budget.holdings.release();
             let mut arrived = BTreeMap::<_, Arrived>::new();
             for piece in pieces.into_iter().filter(|piece| !stopped.contains_key(&piece.id.relation)) {
                 arrived.entry(piece.id).or_default().add(piece);
@@ -104,6 +120,49 @@ impl Rounds<'_> {
         appends.retain(|(id, _)| !stopped.contains_key(&id.relation));
         appends.extend(try_join_all(packing).await?);
         Ok((appends, stopped))
+    }
+
+    /// The updates of as many of the flows that are `due` as half of the free memory holds. Views always have an eighth of it all.
+    fn next_wave<'a>(
+        &self,
+        due: &mut impl Iterator<Item = &'a Arc<Flow>>,
+        delta: &Delta,
+    ) -> Vec<(&'a Arc<Flow>, Update)> {
+        let max_bytes = (memory::available() / 2).max(self.host.tuning.output_bytes as usize / 8);
+        let (mut wave, mut bytes) = (Vec::new(), 0);
+        while bytes < max_bytes
+            && let Some((flow, update)) = due.find_map(|flow| Some((flow, self.update(flow, delta)?)))
+        {
+            bytes += FLOW_BYTES + COPIES * update.bytes();
+            wave.push((flow, update));
+        }
+        wave
+    }
+
+    /// Takes the `outcome` of one of a view's tasks. Returns the views that this has stopped, whose output is to be dropped.
+    fn accept(
+        &mut self,
+        view: RelationId,
+        outcome: Result<Vec<Piece>, Overrun>,
+        is_read: impl Fn(ArrangementId) -> bool,
+        emitted: &mut Vec<Piece>,
+    ) -> Vec<RelationId> {
+        let known = self.overruns.len();
+        match outcome {
+            _ if self.overruns.iter().any(|(stopped, _)| *stopped == view) => {}
+            Ok(pieces) => {
+                let copy = |it: &Piece| if is_read(it.id) { COPIES * it.unpacked_bytes() } else { it.bytes() as usize };
+                let overdrawn = self.budget.holdings.reserve(view, pieces.iter().map(copy).sum());
+                self.overruns.extend(overdrawn.into_iter().map(|view| (view, Overrun::Memory)));
+                emitted.extend(pieces);
+            }
+            Err(overrun) => self.overruns.push((view, overrun)),
+        }
+        self.overruns[known..]
+            .iter()
+            .map(|(view, _)| *view)
+            .inspect(|&view| self.budget.holdings.forget(view))
+            .collect()
     }
 
     /// Stops every view that reads, however indirectly, one that is stopped or is not in this epoch.
@@ -142,11 +201,15 @@ impl Rounds<'_> {
         arrived.retain(|_, pieces| !pieces.is_empty());
         let ids = Vec::from_iter(arrived.keys().copied());
         let all_rows = arrived.values().map(Arrived::rows).sum();
-        let merged = join_all(arrived.into_iter().map(|(id, pieces)| self.merge(id, pieces, all_rows))).await;
+        let merge = |(id, pieces): (ArrangementId, _)| {
+            self.budget.holdings.of(id.relation).run(self.merge(id, pieces, all_rows, is_read(id)))
+        };
+        let merges = Vec::from_iter(arrived.into_iter().map(merge));
+        let merged: Vec<_> = stream::iter(merges).buffered(4 * self.host.threads).collect().await;
         for (id, merged) in ids.into_iter().zip(merged) {
             match merged {
                 Ok((changes, blocks)) => {
-                    delta.entry(id).or_default().push(changes);
+                    changes.into_iter().for_each(|changes| delta.entry(id).or_default().push(changes));
                     appends.extend(blocks.into_iter().map(|block| (id, block)));
                 }
                 // Its reader has a later round, whose frames can tell the others.
@@ -154,6 +217,9 @@ impl Rounds<'_> {
                     if error.state == SqlState::REFUSED && is_read(id) && self.views[&id.relation].is_in_epoch() =>
                 {
                     self.overruns.push((id.relation, Overrun::Error));
+                }
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY && self.views[&id.relation].is_in_epoch() => {
+                    self.overruns.push((id.relation, Overrun::Memory));
                 }
                 Err(error) => {
                     *self.failed = Some(id.relation);
@@ -179,12 +245,12 @@ impl Rounds<'_> {
         Some(Update { before, changes, region: Region::outside(Vec::new()) })
     }
 
-    /// Starts the tasks of a round, each with its view. A flow that is large enough to be cut into shards shares no lookups,
+    /// Starts the tasks of a wave, each with its view. A flow that is large enough to be cut into shards shares no lookups,
     /// as those run on one thread.
     fn start_all<'a>(
         &self,
         updates: Vec<(&'a Arc<Flow>, Update)>,
-    ) -> Vec<(RelationId, impl Future<Output = Budgeted<Vec<Piece>>> + use<>)> {
+    ) -> Vec<impl Future<Output = (RelationId, Budgeted<Vec<Piece>>)> + use<>> {
         let own = Vec::from_iter(self.exchange.ownership.partitions_of(self.exchange.me));
         // One change costs a join or a top-N a hundred times what it costs a filter, so flows are weighed by their past.
         let weigh = |(flow, update): (&'a Arc<Flow>, Update)| {
@@ -207,10 +273,11 @@ impl Rounds<'_> {
         // Those that share go first, so that the others keep the threads busy while the shared lookups run.
         tasks.sort_by_key(|(_, _, handles)| handles.is_empty());
         let rescans = SharedRescans::new();
-        tasks
-            .into_iter()
-            .map(|(flow, update, handles)| (flow.view(), self.start(flow, update, handles, &rescans)))
-            .collect()
+        let start = |(flow, update, handles): (&Arc<Flow>, _, _)| {
+            let view = flow.view();
+            self.start(flow, update, handles, &rescans).map(move |outcome| (view, outcome))
+        };
+        tasks.into_iter().map(start).collect()
     }
 
     /// Starts a task that runs an update through its flow.
@@ -228,8 +295,7 @@ impl Rounds<'_> {
         host.broadcasts.rescans = matches!(flow.operator, Operator::Pipeline(_)).then(|| rescans.for_flow().into());
         let budget = self.budget.clone();
         run_on(&self.host.foreground, async move {
-            let sum = |size: fn(&Sorted) -> usize| update.changes.iter().flatten().map(size).sum::<usize>() as u64;
-            let given = Given { rows: sum(Sorted::len), bytes: sum(Sorted::bytes) };
+            let given = Given { rows: update.rows() as u64, bytes: update.bytes() as u64 };
             let meter = Meter::default();
             let output = || Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
             let work = async {
@@ -246,7 +312,7 @@ impl Rounds<'_> {
                 };
                 persevere(run).await
             };
-            let outcome = budget.run(&host, flow.view(), &meter, given, work).await;
+            let outcome = budget.run(&host, flow.view(), &meter, given, Box::pin(work)).await;
             let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();
             let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };
             host.spending.add(flow.view(), flow.number, FlowWork { maintenance, ..FlowWork::default() });
@@ -254,9 +320,17 @@ impl Rounds<'_> {
         })
     }
 
-    /// The sum of an arrangement's pieces, both for flows to read and to be kept. All arrangements have got `all_rows`.
-    async fn merge(&self, id: ArrangementId, pieces: Arrived, all_rows: usize) -> Result<(Sorted, Vec<Block>)> {
+    /// The sum of an arrangement's pieces, to be kept, and for flows to read if it `is_read`. All arrangements have got `all_rows`.
+    async fn merge(
+        &self,
+        id: ArrangementId,
+        pieces: Arrived,
+        all_rows: usize,
+        is_read: bool,
+    ) -> Result<(Option<Sorted>, Vec<Block>)> {
         batches::check_size(pieces.unpacked_bytes(), "one epoch's changes to its rows")?;
+        // All workers may have sent their rows to this one.
+        let _reserved = Reservation::new(if is_read { pieces.unpacked_bytes() } else { 0 })?;
         let layout = &self.views[&id.relation].graph.layouts[id.index as usize];
         let count = shard::count(self.host, pieces.rows(), all_rows);
         let tasks = pieces.split(layout, count).into_iter().map(|shard| {
@@ -266,6 +340,6 @@ impl Rounds<'_> {
             })
         });
         let (parts, blocks): (Vec<_>, _) = try_join_all(Vec::from_iter(tasks)).await?.into_iter().unzip();
-        Ok((Sorted::merge(layout, &parts), blocks))
+        Ok((is_read.then(|| Sorted::merge(layout, &parts)), blocks))
     }
 }

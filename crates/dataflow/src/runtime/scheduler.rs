@@ -134,8 +134,7 @@ impl Scheduler {
             return;
         }
         loop {
-            // Twice as many steps as threads, as none is started during an epoch.
-            let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < 2 * self.host.threads);
+            let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < self.max_own_steps());
             let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
             let choose = |id: RelationId| {
                 let (view, scan) = (&views[&id], || self.scan(&views[&id], state));
@@ -228,6 +227,13 @@ impl Scheduler {
     /// The output that is worth a shipment, in bytes. Each shipment is a run, which later stages must merge with all others.
     fn shipment_bytes(&self) -> u64 {
         (FLUSHES_PER_SHIPMENT * self.host.tuning.sizes.flush_bytes).min(self.host.tuning.output_bytes / 32)
+    }
+
+    /// Twice as many as threads, as none is started during an epoch; but no more than half of the memory holds, as the rest
+    /// would only wait for it, and a catch-up behind them.
+    fn max_own_steps(&self) -> usize {
+        let Host { threads, tuning, .. } = &self.host;
+        (2 * threads).min(tuning.output_bytes as usize / 2 / tuning.step_bytes()).max(2)
     }
 
     fn busy(&self, at: Option<&String>) -> usize {

@@ -1,4 +1,4 @@
-//! Lookups that the flows of one round share.
+//! Lookups that the flows of one wave share.
 //!
 //! Many views read the same table or index, and in an epoch they want overlapping keys of it. So each flow first says which
 //! keys it wants. One task looks up their union, and the flows go on with a trace that has the answers at hand. The cost of
@@ -31,7 +31,7 @@ struct Handle {
     trace: Shared<BoxFuture<'static, Option<Trace>>>,
 }
 
-/// The shared lookups of one round. It must be dropped before any flow is waited for.
+/// The shared lookups of one wave. It must be dropped before any flow is waited for.
 pub(super) struct SharedLookups(BTreeMap<ArrangementId, Handle>);
 
 /// One flow's handles, each with the index of its input.

@@ -23,7 +23,7 @@ pub(super) async fn run(host: &Host, step: Step, part_rows: usize, places: Vec<P
     let (partition, uncovered) = leg.uncovered[0].clone();
     let mut bounds = vec![uncovered.start.clone()];
     for cut in input.cuts(&uncovered, part_rows).into_iter().take(places.len()) {
-        // The bound of a segment may be cut short. A position must be the place of a row.
+        // The bound of a segment may be cut short. A part is to begin with a row.
         let rest = cut..uncovered.end.clone();
         bounds.push(persevere(|| input.page(&host.store, &rest, 1, Cut::Anywhere)).await?.end);
     }

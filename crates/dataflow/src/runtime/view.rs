@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::Placement;
 use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId};
 use seamline_store::{ArrangementId, State};
@@ -226,13 +226,14 @@ impl View {
                 Step::new(flow.clone(), backfill, |partition| shard.contains(&partition), state, ownership.clone())
             })
         });
-        let last_steps = steps.map(|step| {
+        let last_steps = stream::iter(Vec::from_iter(steps)).map(|step| {
             let (host, budget) = (host.clone(), budget.clone());
             run_on(&host.foreground.clone(), async move {
                 Ok(step.run_whole(&host, &budget).await?.map(|stepped| (step.flow.round, stepped.pieces)))
             })
         });
-        Ok(try_join_all(last_steps).await?.into_iter().collect())
+        let outputs: Vec<_> = last_steps.buffer_unordered(2 * host.threads).try_collect().await?;
+        Ok(outputs.into_iter().collect())
     }
 
     /// The backfills that scan users' tables and views.

@@ -268,9 +268,7 @@ impl<'a> Writer<'a> {
                 let (rows, mut changed) = (Changes::concat(&{ parts }), Changed::default());
                 let changes = match latest {
                     None => Sorted::new(&layout, &{ rows }, partition_count),
-                    Some(table) if is_bag => {
-                        persevere(|| put::add(&host.store, &table, &rows, partition_count)).await?
-                    }
+                    Some(table) if is_bag => persevere(|| put::add(&host, &table, &rows, partition_count)).await?,
                     Some(table) => {
                         // All shards of all tables read at once.
                         let read_bytes = host.tuning.put_bytes / all_rows.div_ceil(rows.len()).min(MAX_SHARES);

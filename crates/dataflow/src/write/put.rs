@@ -2,7 +2,7 @@
 
 use arrow::array::BooleanArray;
 use seamline_core::{Changes, Result, batches};
-use seamline_store::{Layout, Sorted, Store, Trace, persevere, sort};
+use seamline_store::{Layout, Sorted, Trace, persevere, sort};
 use tokio::sync::Mutex;
 
 use super::spill::{Changed, Spill};
@@ -36,14 +36,14 @@ pub(super) async fn resolve(
 }
 
 /// The same for a bag, whose puts are changes already. But no row can be deleted more often than it is there.
-pub(super) async fn add(store: &Store, table: &Trace, puts: &Changes, partition_count: usize) -> Result<Sorted> {
+pub(super) async fn add(host: &Host, table: &Trace, puts: &Changes, partition_count: usize) -> Result<Sorted> {
     let layout = table.layout();
     let changes = Sorted::new(layout, puts, partition_count);
     let deleted = changes.filter(&changes.changes().weights.iter().map(|&weight| weight < 0).collect::<BooleanArray>());
     if deleted.is_empty() {
         return Ok(changes);
     }
-    let held = table.locate(store, &deleted.keys(layout)).await?.weights();
+    let held = table.weights(&host.store, &deleted.keys(layout), host.tuning.lookup_bytes()).await?;
     let excess = deleted.changes().weights.iter().zip(held).map(|(weight, held)| (-weight - held).max(0));
     let excess = Changes { columns: deleted.changes().columns.clone(), weights: excess.collect() };
     Ok(Sorted::merge(layout, &[changes, Sorted::in_partitions(layout, deleted.partitions(), &excess)]))

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, make_comparator};
 use arrow::compute::{SortOptions, cast, take};
+use seamline_core::cancel::checkpoint;
 use seamline_core::plan::Ranking;
 use seamline_core::{Changes, Result, terms};
 use serde::{Deserialize, Serialize};
@@ -258,7 +259,11 @@ impl Fold {
             Self::Concatenate => {
                 let parts = values.as_string::<i32>().iter().map(Option::unwrap_or_default);
                 let (all, ends) = (String::from_iter(parts.clone()), totals(parts.map(|part| part.len() as i128)));
-                column(ty, filled.map(|frame| frame.map(|it| &all[ends[it.start] as usize..ends[it.end] as usize])))
+                let joined = filled.map(|frame| frame.map(|it| &all[ends[it.start] as usize..ends[it.end] as usize]));
+                let bytes = joined.clone().flatten().map(str::len).sum();
+                check_column(bytes)?;
+                announce(bytes);
+                column(ty, joined)
             }
         }
     }
@@ -271,6 +276,11 @@ fn totals(amounts: impl Iterator<Item = i128>) -> Vec<i128> {
     totals
 }
 
+/// Lets the work be cancelled before it builds a column of `bytes`, which takes up to twice that as it grows.
+fn announce(bytes: usize) {
+    checkpoint(2 * bytes);
+}
+
 fn column<T: Output>(ty: Type, values: impl Iterator<Item = Option<T>>) -> Result<ArrayRef> {
     T::collect(ty, values.map(Ok))
 }
@@ -280,7 +290,9 @@ fn pick(values: &ArrayRef, rows: impl Iterator<Item = Option<usize>>) -> Result<
     if !values.data_type().is_primitive() {
         // One wide value may be picked for every row.
         let sizes = Changes { columns: vec![values.clone()], weights: vec![1; values.len()].into() }.row_bytes();
-        check_column(rows.iter().flatten().map(|row| sizes[row as usize]).sum())?;
+        let bytes = rows.iter().flatten().map(|row| sizes[row as usize]).sum();
+        check_column(bytes)?;
+        announce(bytes);
     }
     Ok(take(values, &rows, None)?)
 }

@@ -30,6 +30,9 @@ use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};
 use crate::{Key, Layout, Sorted};
 
+/// The length to which the highest key of a block is cut, if it is far longer.
+const HIGHEST_KEY_BYTES: usize = 256;
+
 /// The rows between two running totals of the weights.
 const TOTAL_EVERY: usize = 128;
 /// A row counts for its block's average size, unless some row of the block may be over this many times as large.
@@ -269,10 +272,14 @@ impl Block {
     }
 
     /// The highest key in any partition, as a place in partition 0.
+    /// For a long key it is a short bound above that, as runs keep it, and so does each partition of a backfill.
     pub(crate) fn highest_key(&self, layout: &Layout) -> Option<Key> {
         let keys = self.columns(layout.key());
         let last_rows = self.partitions().map(|(_, rows)| rows.end - 1);
-        last_rows.max_by(|&a, &b| keys.compare(a, &keys, b)).map(|row| keys.key(0, row))
+        last_rows.max_by(|&a, &b| keys.compare(a, &keys, b)).map(|row| {
+            let key = keys.key(0, row);
+            if key.memory_bytes() > 2 * HIGHEST_KEY_BYTES { key.upper_bound(HIGHEST_KEY_BYTES) } else { key }
+        })
     }
 
     /// A column's values, if they are packed as integers.

@@ -21,6 +21,8 @@ const NULL_LAST: u8 = 2;
 const BEYOND: u8 = 0xff;
 /// In a byte string, a zero is followed by this; two zeros end the string.
 const ESCAPE: u8 = 1;
+/// The room that a key is given after a longer string than this, for the columns that follow.
+const SPARE_BYTES: usize = 16 << 10;
 
 /// A place in the order of an arrangement's rows. Ranges of keys include their start and not their end.
 #[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -166,7 +168,11 @@ impl Key {
             self.0[start] ^= 0x80;
         } else {
             let string = column.values.bytes(row);
-            self.0.reserve(string.len() + 2);
+            // A large value is not rounded up to a power of two, as the ledger charges a block its capacity.
+            match string.len() > SPARE_BYTES {
+                true => self.0.reserve_exact(string.len() + SPARE_BYTES),
+                false => self.0.reserve(string.len() + 2),
+            }
             if string.contains(&0) {
                 string.iter().for_each(|&byte| {
                     self.0.extend_from_slice(if byte == 0 { &[0, ESCAPE] } else { std::slice::from_ref(&byte) })

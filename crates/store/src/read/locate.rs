@@ -10,7 +10,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use seamline_core::{Result, batches};
+use seamline_core::{Result, batches, memory};
 
 use crate::block::Pick;
 use crate::order::gallop;
@@ -25,6 +25,8 @@ use crate::{Block, Found, Key, Located, Rows, Sorted, Store, Trace};
 const BLOCKS_AT_ONCE: usize = 64;
 /// The most bytes of rows that are unpacked together to be copied out of their blocks.
 const COPY_BYTES: usize = 2 << 20;
+/// On a node that has no memory to spare, a lookup may hold its limit over this.
+const SHORTAGE_DIVISOR: usize = 8;
 
 impl Trace {
     /// All rows of `keys`, which have the layout [`Layout::of_key`](crate::Layout::of_key).
@@ -75,7 +77,8 @@ impl Trace {
             search.search_queued();
             search.copy_out(picks_before);
             held_bytes += search.located.picks[picks_before..].iter().map(|it| it.block.memory_bytes()).sum::<usize>();
-            if held_bytes > max_bytes {
+            // Any number of lookups may be under way, and the blocks that they hold are in no account.
+            if held_bytes > max_bytes.min(memory::available().max(max_bytes / SHORTAGE_DIVISOR)) {
                 return Ok(None);
             }
         }

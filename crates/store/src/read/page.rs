@@ -276,7 +276,7 @@ impl Page {
     }
 
     /// Moves a long end back to a prefix of itself, if the page then still gets somewhere. The place of a row is as large as
-    /// the row, and a reader holds several copies. The new end is not the place of a row: it serves only to start the next page.
+    /// the row, and a reader holds several copies. The new end is not the place of a row: it only parts the rows before it from the rest.
     pub fn shorten_end(&mut self) {
         if self.end.memory_bytes() > LONG_END_BYTES
             && let end = self.end.lower_bound(LONG_END_BYTES)

@@ -132,8 +132,15 @@ pub(super) struct Writer<'a> {
     uploads: JoinSet<Result<()>>,
 }
 
-/// Pages being merged, in order, each with the index of its run, its size in bytes, and whether it is vital.
-type Merging = VecDeque<(usize, usize, bool, AbortOnDropHandle<Result<Option<Segment>>>)>;
+/// A page that is being merged.
+struct Merging {
+    /// The index of its run, and whether it ends that.
+    index: usize,
+    is_last: bool,
+    bytes: usize,
+    is_vital: bool,
+    task: AbortOnDropHandle<Result<Option<Segment>>>,
+}
 
 impl Writer<'_> {
     /// See [`Objects::write_ranges`]. Pages are found in order, and then merged on all the threads of the caller's pool.
@@ -147,23 +154,29 @@ impl Writer<'_> {
             if let Some(block) = lone {
                 let segment = Segment::of_block(&trace.layout, block.clone());
                 segment.into_iter().for_each(|segment| self.append(segment, &mut runs[index], is_vital));
+                runs[index].last_row = None;
                 self.close_object_if_full(is_vital).await?;
                 continue;
             }
             while !range.is_empty() {
                 let page = Arc::new(persevere(|| segment_page(store, &trace, &range, segment_rows)).await?);
                 range.start = page.end.clone();
-                let (layout, bytes) = (trace.layout.clone(), page.bytes());
+                let (layout, bytes, row_bytes) =
+                    (trace.layout.clone(), page.bytes(), page.bytes() / page.rows().max(1));
                 let merge = move || Segment::pack(&layout, &page.sorted(None), block_bytes);
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
-                merging.push_back((index, bytes, is_vital, AbortOnDropHandle::new(tokio::spawn(merge))));
+                let task = AbortOnDropHandle::new(tokio::spawn(merge));
+                merging.push_back(Merging { index, is_last: range.is_empty(), bytes, is_vital, task });
                 // A page of one row may be far larger than a segment should be. Packing it takes several times as much
-                // again, so the next is not even read meanwhile.
-                let (most, segment_bytes) = (3 * threads, self.objects.sizes.block_bytes);
-                let max_bytes = if bytes > ALIKE_GROWTH * segment_bytes { 0 } else { 2 * most * segment_bytes };
-                while merging.len() >= most || merging.iter().map(|it| it.1).sum::<usize>() > max_bytes {
+                // again, with the places of its first and last rows, so the next is not even read meanwhile.
+                let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
+                // Each shard of a shipment has a writer, and so has each lane of merges.
+                let most = (3 * threads).min(flush_bytes as usize / segment_bytes).max(3);
+                let is_large = bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
+                let max_bytes = if is_large { 0 } else { 2 * most * segment_bytes };
+                while merging.len() >= most || merging.iter().map(|it| it.bytes).sum::<usize>() > max_bytes {
                     self.append_next(&mut merging, &mut runs).await?;
                 }
                 // Flushes and merges share these threads. A yield after each page would leave this task waiting behind
@@ -176,7 +189,6 @@ impl Writer<'_> {
         }
         let finish = |mut run: Run| {
             run.objects = run.holds.iter().map(|name| (**name, self.lengths[&**name])).collect();
-            run.last_row = None;
             (!run.entries.is_empty()).then_some(run)
         };
         Ok(runs.into_iter().map(finish).collect())
@@ -189,11 +201,13 @@ impl Writer<'_> {
         self.wait_for_uploads(0).await
     }
 
-    async fn append_next(&mut self, merging: &mut Merging, runs: &mut [Run]) -> Result<()> {
-        let (index, _, is_vital, merged) = merging.pop_front().expect("a page being merged");
-        if let Some(merged) = joined(merged.await)? {
+    async fn append_next(&mut self, merging: &mut VecDeque<Merging>, runs: &mut [Run]) -> Result<()> {
+        let Merging { index, is_last, is_vital, task, .. } = merging.pop_front().expect("a page being merged");
+        if let Some(merged) = joined(task.await)? {
             self.append(merged, &mut runs[index], is_vital);
         }
+        // It is as large as a row, and one writer may write thousands of runs.
+        runs[index].last_row.take_if(|_| is_last);
         self.close_object_if_full(is_vital).await
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use seamline_core::{Result, batches};
-use seamline_store::{Cut, Found, Key, Located, Sorted, Trace};
+use seamline_store::{Cut, Found, Key, Located, Slices, Sorted, Trace};
 
 use super::side::{Side, required};
 use crate::Host;
@@ -21,8 +21,10 @@ pub struct Candidates<'a> {
     probes: &'a Side,
     /// The levels that the trace can have are those below this.
     level_count: i64,
-    located: Located,
-    /// The stored bytes of each key.
+    slices: Slices<'a>,
+    /// The keys that were located last: the first of them, and where their rows lie.
+    located: Option<(usize, Located)>,
+    /// The stored bytes of each key that has been located.
     sizes: Vec<usize>,
     next_key: usize,
     /// What is left to read of the key before that one, from the last range to the first.
@@ -31,36 +33,31 @@ pub struct Candidates<'a> {
 }
 
 impl<'a> Candidates<'a> {
-    pub async fn new(
-        host: &'a Host,
-        trace: &'a Trace,
-        range: [usize; 2],
-        keys: &'a Sorted,
-        probes: &'a Side,
-    ) -> Result<Self> {
-        let located = trace.locate(&host.store, keys).await?;
-        let (sizes, level_count) =
-            (located.bytes_by_key(usize::MAX), if range[0] == range[1] { 1 } else { level::COUNT });
-        Ok(Self {
+    pub fn new(host: &'a Host, trace: &'a Trace, range: [usize; 2], keys: &'a Sorted, probes: &'a Side) -> Self {
+        Self {
             host,
             trace,
             keys,
             probes,
-            level_count,
-            located,
-            sizes,
+            level_count: if range[0] == range[1] { 1 } else { level::COUNT },
+            slices: trace.slices(&host.store, keys, host.tuning.lookup_bytes()),
+            located: None,
+            sizes: Vec::new(),
             next_key: 0,
             seeks: Vec::new(),
             page_rows: 0,
-        })
+        }
     }
 
     pub async fn next(&mut self) -> Result<Option<Found>> {
         loop {
             if let Some(found) = self.next_page().await? {
                 return Ok(Some(found));
-            } else if self.next_key == self.keys.len() {
-                return Ok(None);
+            } else if self.next_key == self.sizes.len() {
+                self.located = None;
+                let Some((keys, located)) = self.slices.next().await? else { return Ok(None) };
+                self.sizes.extend(located.bytes_by_key(usize::MAX));
+                self.located = Some((keys.start, located));
             }
             let (first, count) = (self.next_key, self.short_keys());
             self.next_key += count.max(1);
@@ -68,7 +65,8 @@ impl<'a> Candidates<'a> {
                 (self.seeks, self.page_rows) = (self.seeks_of(first), 0);
                 continue;
             }
-            let mut found = self.located.slice(first..self.next_key).all(None).await?;
+            let (start, located) = self.located.as_ref().expect("its keys have sizes");
+            let mut found = located.slice(first - start..self.next_key - start).all(None).await?;
             found.keys.iter_mut().for_each(|key| *key += first as u32);
             return Ok(Some(match not_null(&found.changes, &required(self.trace.layout())) {
                 Some(keep) => found.filter(&keep),

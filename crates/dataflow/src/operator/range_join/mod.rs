@@ -73,7 +73,7 @@ impl RangeJoin {
 
         let (keys, changed) = Found::of(right.layout(), &changes[1]);
         let changed = Side::new(&changed, self.ranges[1]);
-        let mut parts = Candidates::new(output.host, &before[0], self.ranges[0], &keys, &changed).await?;
+        let mut parts = Candidates::new(output.host, &before[0], self.ranges[0], &keys, &changed);
         while let Some(part) = parts.next().await? {
             let partitions = part.partitions(&keys);
             let in_region =
@@ -103,7 +103,7 @@ impl RangeJoin {
         output: &mut Output<'_>,
     ) -> Result<Vec<i64>> {
         let mut counts = vec![0; left.rows.len()];
-        let mut parts = Candidates::new(output.host, right, self.ranges[1], keys, left).await?;
+        let mut parts = Candidates::new(output.host, right, self.ranges[1], keys, left);
         while let Some(part) = parts.next().await? {
             self.pair(left, &Side::new(&part, self.ranges[1]), matches, &mut counts, output).await;
         }

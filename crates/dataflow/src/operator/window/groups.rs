@@ -5,19 +5,19 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, NullArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, Int64Array, NullArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::take;
 use seamline_core::plan::{Reach, SortKey};
-use seamline_core::{Changes, Partition, Result, SqlState, batches};
+use seamline_core::{Changes, Partition, Result, SqlState, batches, memory};
 use seamline_store::{Layout, Located, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
 use super::totals::{Totals, TotalsCache};
 use crate::Tuning;
 use crate::output::Output;
-use crate::scalar::Scalar;
+use crate::scalar::{Scalar, bytes_of};
 
 /// About what a row takes while its group is being computed, besides two copies of its values.
 const ROW_BYTES: usize = 80;
@@ -190,9 +190,14 @@ impl Window {
         rows.columns.extend([Arc::new(groups.clone()) as ArrayRef, Arc::new(peers)]);
         // A function such as `first_value` may give one wide value to every row.
         let max_bytes = (output.host.tuning.output_bytes as usize / 8).min(batches::MAX_BYTES);
-        let mut values = output.evaluate(&self.functions, &rows, groups.values(), max_bytes).ok_or_else(|| {
+        // Functions announce their values before they build them, and take up to twice as much meanwhile.
+        let evaluate = || output.evaluate(&self.functions, &rows, groups.values(), max_bytes);
+        let mut values = memory::limited(4 * max_bytes, evaluate).flatten().ok_or_else(|| {
             SqlState::REFUSED.error(format!("the values of a window function would take over {} MiB", max_bytes >> 20))
         })?;
+        values.iter_mut().for_each(Array::shrink_to_fit);
+        // They are copied to be compared, and again to be emitted.
+        output.meter.announce(2 * values.iter().map(|it| bytes_of(it)).sum::<usize>()).await;
         for (carry, [before, after]) in
             self.reach.iter().flat_map(|reach| &reach.carries).zip(outside.into_iter().cycle())
         {
@@ -230,7 +235,7 @@ fn working_bytes(rows: i64, row_bytes: usize) -> i64 {
 async fn reserve(rows: i64, row_bytes: usize, output: &Output<'_>) -> i64 {
     let bytes = working_bytes(rows, row_bytes);
     output.meter.hold(bytes);
-    tokio::task::yield_now().await;
+    output.meter.announce(bytes.max(0) as usize).await;
     bytes
 }
 
