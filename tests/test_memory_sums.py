@@ -1,5 +1,7 @@
 """Many things that are each within their own limit stay within `--memory` together."""
 
+import time
+
 import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
@@ -7,7 +9,7 @@ from confluent_kafka import Producer
 from harness import Stream, in_background, patiently, until
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
-from harness.memory import within_memory
+from harness.memory import resident_mib, within_memory
 from test_memory import MEMORY_MIB, load
 
 #: A cluster as users have it, but for its size.
@@ -82,6 +84,13 @@ def test_a_window_function_that_copies_a_wide_value_to_every_row_stays_within_me
     with within_memory(cluster.workers[0], MEMORY_MIB):
         cluster.sql("INSERT INTO t VALUES (0, repeat('x', 150000))")
         until(lambda: (view := cluster.view("v")).state == "failed" or not view.trailing, "the view has caught up or failed")
+
+
+def test_a_coordinator_stays_small_although_commits_are_frequent(launch):
+    """Many of its threads then wait for files, and each has a heap."""
+    cluster = launch(commit_every=1)
+    time.sleep(8)
+    assert resident_mib(cluster.leader()) < 50
 
 
 def test_dictionaries_on_many_streams_stay_within_memory(launch):

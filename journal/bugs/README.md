@@ -16,6 +16,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
+- [A coordinator that held little took hundreds of MiB](coordinator-took-huge-pages.md)
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
@@ -77,6 +78,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
+- [A view's window function could build values of any size](window-values-not-counted.md)
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
@@ -86,7 +88,9 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
+- [Backfills on many threads took a worker past its memory](threads-added-up.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
+- [Broadcast joins and range joins held all the rows that a batch of keys matched](joins-held-all-matches.md)
 - [Catching up on one large key took a worker past its memory](catching-up-on-a-large-key.md)
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
@@ -100,6 +104,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Many costly views, or one that waited for the store, held an epoch for any length of time](a-limit-for-each-costly-view.md)
 - [Many readers made every view late, and slow ones stopped all backfills](readers-held-up-epochs.md)
 - [Many streams expanded their dictionaries at once](dictionaries-on-many-streams.md)
+- [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
@@ -126,6 +131,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
 - [The parser read some of PostgreSQL's syntax as something else](misread-syntax.md)
+- [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
 - [Twenty short statements made the catalog too large to start from](catalog-without-a-bound.md)

@@ -107,6 +107,12 @@ pub fn processor_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
+/// Turns transparent huge pages off for this process, as they round each thread's heap up by some MiB.
+pub fn forgo_huge_pages() {
+    // SAFETY: it only sets a flag of the process, and takes no pointers.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+}
+
 /// Gives the ledger `memory_bytes` and tells it what the process holds, and returns `store` with a memory cache that takes what all else leaves.
 ///
 /// The cache has under half of the memory, and shrinks whenever the process is above a low-water mark. Above a high-water mark
@@ -119,8 +125,7 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     let (min_cache_bytes, low_water) = (memory_bytes / 32, high_water - memory_bytes / 8);
     let max_cache_bytes = (memory_bytes.saturating_sub(BURST_BYTES) / 2).max(min_cache_bytes);
     if memory_bytes < MIN_BYTES_FOR_HUGE_PAGES {
-        // SAFETY: it only sets a flag of the process, and takes no pointers.
-        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+        forgo_huge_pages();
     }
     let store = store.caching_at_most(max_cache_bytes);
     let watched = store.clone();
