@@ -161,6 +161,7 @@ def test_a_transaction_of_many_epochs_is_in_one_commit(launch, upstream):
     assert until(lambda: [it for it in cluster.sql("FLUSH", counts) if it != (500000, 2)], "it has come") == [(1, 3)]
     assert cluster.sql("SELECT * FROM v") == [(1, 7)]
     writer.result()
+    assert len(cluster.logged("a large transaction is being staged")) >= 2
 
 
 def test_large_transactions_change_rows_that_they_have_staged_and_one_outlasts_a_dropped_table(launch, upstream):
@@ -548,6 +549,8 @@ def test_no_password_is_stored_in_the_clear_by_a_cluster_without_a_secret(launch
     cluster = launch(workers=1)
     mirror(cluster, upstream, "t", "id int PRIMARY KEY", "INSERT INTO t VALUES (1)")
     cluster.sql(f"CREATE SINK out FROM t {upstream.source('out')}")
+    # A later commit would move the slot past the backup's offset.
+    cluster.sql("ALTER SYSTEM SET hold_commits = on")
     assert seamline("backup", "--to", tmp_path / "backups", "--dir", cluster.folder).returncode == 0
     cluster.kill()
     cluster.nodes = []

@@ -18,7 +18,7 @@ from pyarrow import flight
 from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
 from harness import refused, seamline, seconds_until, until
 from harness.bucket import Bucket
-from harness.following import agree, catch_up
+from harness.following import agree, await_error, catch_up
 from harness.kafka import Mock
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 
@@ -373,6 +373,29 @@ def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
         upstream.sql("INSERT INTO sound VALUES (1)")
         until(lambda: cluster.sql("SELECT id FROM sound") == [(1,)], "the other table of the slot has moved on")
         assert any("is damaged" in (error or "") for (error,) in cluster.sql("SELECT error FROM seamline.sources"))
+
+
+def test_a_large_transaction_that_truncates_a_damaged_table_costs_no_recovery(launch):
+    """Its parts are tried against the committed rows, as another table's damage has been met."""
+    with Upstream() as upstream:
+        cluster = launch(workers=1, memory="256MiB")
+        for table, word in ("first", MARKED), ("t", MARKED), ("sound", ""):
+            upstream.sql(f"CREATE TABLE {table} (id int PRIMARY KEY, word text)")
+            upstream.sql(f"INSERT INTO {table} SELECT n, '{word}' FROM generate_series(1, 3000) n")
+            cluster.sql(f"CREATE TABLE {table} {upstream.source(table)}")
+        # The offsets move on, and are merged into other objects.
+        for key in range(12):
+            upstream.sql(f"INSERT INTO t VALUES ({-key}, '')")
+            catch_up(cluster, upstream)
+        time.sleep(2)
+        harm_marked_rows(cluster, lambda path: path.write_bytes(path.read_bytes().replace(b"MARKER", b"MARKET")))
+        upstream.sql("UPDATE first SET word = '' WHERE id = 7")
+        patiently(await_error, cluster, "first", "stopped")
+
+        rows = "INSERT INTO t SELECT n, repeat('x', 200) FROM generate_series(40000, 1, -1) n"
+        upstream.sql(f"TRUNCATE t; {rows}; DELETE FROM sound")
+        until(lambda: cluster.logged("broke off") or not patiently(cluster.sql, "SELECT * FROM sound"), "it has come")
+        assert not cluster.logged("broke off")
 
 
 def test_a_kafka_table_stays_down_for_as_long_as_it_meets_damage(stack, launch):

@@ -66,13 +66,11 @@ impl<'a> Spool<'a> {
     }
 
     /// Must be called for the last part, before it is applied. If that would meet damaged rows, it returns their table,
-    /// which must stop so that the slot's others can go on.
+    /// which must stop so that the slot's others can go on. It tries all that admitting does, as a failure then would end the generation.
     pub async fn prepare(&mut self, part: &Batch) -> Result<Option<Misfit>> {
         for write in &part.writes {
             if matches!(write, Write::Replay(replay) if replay.truncates) {
                 self.overtaken.insert(write.table(), self.parts.len());
-            } else if self.overtaken.contains_key(&write.table()) {
-                continue;
             }
             match self.job.inlet.try_write(write).await {
                 // Only a new copy undoes a stop, and the store may yet relent.
