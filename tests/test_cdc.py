@@ -323,6 +323,18 @@ def test_the_slot_moves_only_after_a_commit_and_goes_with_the_last_table(cluster
     until(lambda: not leftovers(upstream), "the slot and the publication are gone")
 
 
+def test_a_view_can_be_replaced_under_a_reader_whose_other_table_has_stopped(cluster, upstream):
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY", "INSERT INTO t VALUES (1), (2)")
+    cluster.sql("CREATE TABLE own (id int PRIMARY KEY)", "INSERT INTO own VALUES (1)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id FROM own", "CREATE MATERIALIZED VIEW w AS SELECT id FROM v JOIN t USING (id)")
+    upstream.sql("ALTER TABLE t DROP CONSTRAINT t_pkey", "INSERT INTO t VALUES (3)")
+    await_error(cluster, "t", "stopped")
+    cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM own UNION SELECT 3")
+    upstream.sql("ALTER TABLE t ADD PRIMARY KEY (id)")
+    cluster.sql("REFRESH TABLE t")
+    assert cluster.sql("SELECT * FROM w ORDER BY id") == [(1,), (3,)]
+
+
 def test_a_lost_slot_stops_its_tables(cluster, upstream):
     mirror(cluster, upstream, "t", "n int")
     cluster.kill()

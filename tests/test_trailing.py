@@ -138,6 +138,7 @@ def test_an_expression_that_runs_away_is_stopped_within_its_row_and_can_be_dropp
     assert cluster.value("SELECT * FROM next") == 1000000
 
 
+@pytest.mark.timed
 def test_commits_go_on_however_many_views_have_begun_to_trail_at_different_epochs(tmp_path):
     """The commit record must stay within etcd's 1.5 MB, with 32,768 partitions too."""
     pairs = "SELECT a.id, b.id AS other FROM ev{0} a JOIN ev{0} b ON a.k = b.k AND a.x + b.x = -1"

@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
+- [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
@@ -75,6 +76,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
+- [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)

@@ -102,12 +102,14 @@ fn stand_ins(catalog: &Catalog, new: RelationId) -> Option<BTreeMap<RelationId, 
     Some(on_it.map(|(id, _, shadow)| (shadow.of, id)).chain([(old, new)]).collect())
 }
 
-/// The views on `old` that would begin to trail if it were replaced, each after those that it reads.
+/// The views on `old` that would begin to trail if it were replaced, each after those that it reads. One on a table that
+/// can't be read for now is not among them: nobody can read it either, and no shadow could start.
 fn fresh_readers(catalog: &Catalog, trailing: &BTreeSet<RelationId>, old: RelationId) -> Vec<RelationId> {
     let (mut reached, mut readers) = (BTreeSet::from([old]), Vec::new());
     for (id, relation) in catalog.in_dependency_order() {
         let is_reached = || relation.upstream().iter().any(|input| reached.contains(input));
-        if settled(relation).is_some() && !trailing.contains(&id) && is_reached() {
+        let has_inputs = || relation.upstream().into_iter().filter_map(|it| catalog.get(it)).all(|it| it.is_ready());
+        if settled(relation).is_some() && !trailing.contains(&id) && is_reached() && has_inputs() {
             reached.insert(id);
             readers.push(id);
         }

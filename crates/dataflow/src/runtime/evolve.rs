@@ -78,7 +78,9 @@ impl Dataflow {
         let [covering, covering_before] =
             [previous, before_swaps].map(|it| ScanPositions::covering(it, &self.partitions));
         for (id, view) in self.views.iter_mut().filter(|(_, view)| view.is_in_epoch()) {
-            if !together.contains(id) && together.iter().any(|&input| view.reads(rows_of(input))) {
+            // One that has since been given the state of its own replacement is back before the change.
+            let is_beyond = together.contains(id) && !inputs.contains(&rows_of(*id));
+            if !is_beyond && together.iter().any(|&input| view.reads(rows_of(input))) {
                 view.trail(Overrun::BulkChange, &self.state, before_swaps, &covering_before);
             } else if inputs.iter().any(|&input| view.reads(input)) {
                 view.trail(Overrun::BulkChange, &self.state, previous, &covering);

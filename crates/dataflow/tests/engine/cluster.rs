@@ -341,7 +341,8 @@ impl Cluster {
     fn next_barrier(&mut self, commit: bool) -> Barrier {
         indexes::sweep(&self.catalog).into_iter().for_each(|definition| self.define(definition));
         self.start_queued_views();
-        self.epoch = self.epoch.next();
+        let skips_epoch = self.definitions.iter().any(|it| !it.swapped_together().is_empty());
+        self.epoch = Epoch(self.epoch.0 + 1 + u64::from(skips_epoch));
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());

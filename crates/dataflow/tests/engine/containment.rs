@@ -311,6 +311,24 @@ fn a_view_does_not_run_on_once_its_input_has_another_key() {
 }
 
 #[test]
+fn a_reader_that_is_replaced_at_the_same_barrier_as_what_it_reads_sees_that_change() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        let other_table = cluster.create_table(2, &[0]);
+        write(&mut cluster, other_table, 5..20);
+        let mut view_on = |input| cluster.create_view(*scan(input), None, Placement::Owner);
+        let old = [table, other_table].map(&mut view_on);
+        let reader = old.map(&mut view_on);
+        let second_reader = reader.map(&mut view_on);
+        let replacement = view_on(reader[0]);
+        cluster.finish_backfills().await;
+        cluster.define(Definition::SwapTogether([old, reader, second_reader].map(Into::into).into()));
+        cluster.define(Definition::Swap(second_reader[0], replacement));
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
 fn epochs_do_none_of_an_unfinished_views_work() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;

@@ -263,8 +263,8 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
         let is_trailing = steps.trails(next.commit.generation, Epoch(next.commit.epoch.0 - 1), id);
         // So does one whose view has readers, until those have been built on it.
-        let is_read = next.catalog.iter().any(|(_, it)| it.upstream().iter().any(|&id| Some(id) == view.replaces));
-        let may_be_waiting = !was_due || is_read || !relation.is_ready() || is_trailing;
+        let has_shadows = |at: &Committed| at.catalog.shadows().any(|(.., it)| it.cause == Cause::Replacement(id));
+        let may_be_waiting = !was_due || has_shadows(last) || has_shadows(next) || !relation.is_ready() || is_trailing;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());
