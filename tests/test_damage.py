@@ -33,6 +33,11 @@ def truncate(path):
     path.write_bytes(path.read_bytes()[:8])
 
 
+def make_unreadable(path):
+    path.unlink()
+    path.symlink_to(path.name)
+
+
 def harm_a_table(cluster, oracle, harm):
     """Harms the stored rows of the table `secrets`, but not those of `customers`, whose feed it returns."""
     [feed] = oracle.load(CUSTOMERS)
@@ -226,7 +231,7 @@ def test_an_object_that_cannot_be_read_stops_only_what_needs_it(launch):
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE other (id int PRIMARY KEY)", "CREATE TABLE harmed (id int PRIMARY KEY, word text)")
     cluster.sql(f"INSERT INTO harmed SELECT n, '{MARKED}' FROM generate_series(1, 100) AS numbers (n)")
-    harm_marked_rows(cluster, lambda path: (path.unlink(), path.symlink_to(path.name)))
+    harm_marked_rows(cluster, make_unreadable)
     cluster.sql("INSERT INTO other VALUES (1)")
 
     in_background(cluster.sql, "INSERT INTO harmed VALUES (7, '')")
@@ -445,6 +450,30 @@ def test_damage_to_all_but_the_rows_loses_nothing_and_stops_no_backup(launch, tm
     assert [row[-1] for row in cluster.sql("SELECT * FROM seamline.source_offsets")] == [1]
     backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path)
     assert backup.returncode == 0 and any((tmp_path / "spares").iterdir()), backup.stderr
+
+
+def test_a_backup_reads_the_spare_of_an_unreadable_catalog(launch, tmp_path):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int)")
+    with cluster.paused(*cluster.nodes):
+        [catalog] = [path for path in (cluster.folder / "store/objects").iterdir() if b"harmed" in path.read_bytes()]
+        make_unreadable(catalog)
+    backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path)
+    assert backup.returncode == 0, backup.stderr
+
+
+@known_issue("a cluster that has lost both copies of a manifest stops until one is put back")
+def test_the_loss_of_both_copies_of_a_manifest_stops_only_what_it_lists(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int PRIMARY KEY)", "INSERT INTO harmed VALUES (1)")
+    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
+    for path in [*(cluster.folder / "store/spares").glob("*-0-*[0-9]")]:
+        path.unlink(missing_ok=True)
+        (cluster.folder / "store/objects" / path.name).unlink(missing_ok=True)
+    shutil.rmtree(worker.dir)
+    worker.pid = cluster.spawn_node(worker.argv, worker.name).pid
+    cluster.nodes.append(worker)
+    assert_goes_through(10, cluster, "DROP TABLE IF EXISTS harmed")
 
 
 def test_a_damaged_manifest_costs_no_more_than_what_it_lists(launch):

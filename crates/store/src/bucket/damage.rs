@@ -81,24 +81,44 @@ impl Bucket {
     /// The whole of an object, of which these `extents` are verified.
     pub(crate) async fn get_whole(&self, object: ObjectName, extents: &[Extent]) -> Result<Bytes> {
         let end = extents.iter().map(|it| range_of(it).end).max().unwrap_or(0);
-        let get_from = |folder| async move {
-            let path = path(folder, object);
-            let bytes = match self.download(&path, None, end).await {
-                Ok(bytes) => bytes,
-                Err(error) => {
-                    return Err(self.diagnose(&path, Extent { len: 0, offset: 0, ..extents[0] }, error).await);
-                }
-            };
-            let is_sound = |extent: &Extent| {
+        let unsound = &|bytes: &[u8]| {
+            extents.iter().copied().find(|extent| {
                 let Range { start, end } = range_of(extent);
-                bytes.get(start as usize..end as usize).is_some_and(|it| crc32fast::hash(it) == extent.checksum)
-            };
-            match extents.iter().find(|extent| !is_sound(extent)) {
-                Some(&extent) => Err(damaged(extent)),
-                None => Ok(bytes),
+                bytes.get(start as usize..end as usize).is_none_or(|it| crc32fast::hash(it) != extent.checksum)
+            })
+        };
+        let get_from = |folder| async move {
+            match self.download_object(folder, object, (None, end), |bytes| unsound(bytes).is_none()).await {
+                Ok(bytes) => unsound(&bytes).map_or(Ok(bytes), |extent| Err(damaged(extent))),
+                Err(error) => {
+                    Err(self.diagnose(&path(folder, object), Extent { len: 0, offset: 0, ..extents[0] }, error).await)
+                }
             }
         };
         or_spare(get_from).await
+    }
+
+    /// [Downloads](Self::download) from an object in `folder`. If that is refused, a spare that `is_sound` is taken at once:
+    /// only giving up needs proof of damage, which takes longer than some readers wait.
+    async fn download_object(
+        &self,
+        folder: &str,
+        object: ObjectName,
+        (range, bytes): (Option<Range<u64>>, u64),
+        is_sound: impl Fn(&[u8]) -> bool,
+    ) -> object_store::Result<Bytes> {
+        match self.download(&path(folder, object), range.clone(), bytes).await {
+            Err(error) if folder == OBJECTS && is_refusal(&error) => {
+                match self.download(&path(SPARES, object), range, bytes).await {
+                    Ok(spare) if is_sound(&spare) => {
+                        tracing::warn!("object {object} can't be read, so its spare is: {error}");
+                        Ok(spare)
+                    }
+                    _ => Err(error),
+                }
+            }
+            got => got,
+        }
     }
 
     /// Reads a `range` of a file, or else all of it, which comes to about so many `bytes`.
@@ -130,8 +150,9 @@ impl Bucket {
     async fn get_from(&self, folder: &str, extent: Extent) -> Result<Bytes> {
         let (path, mut wrong_checksums) = (path(folder, extent.object), Vec::new());
         let (began, mut refusals) = (Instant::now(), Vec::new());
+        let is_sound = |bytes: &[u8]| crc32fast::hash(bytes) == extent.checksum;
         loop {
-            match self.download(&path, Some(range_of(&extent)), extent.len).await {
+            match self.download_object(folder, extent.object, (Some(range_of(&extent)), extent.len), is_sound).await {
                 Ok(bytes) => match crc32fast::hash(&bytes) {
                     checksum if checksum == extent.checksum => return Ok(bytes),
                     checksum => wrong_checksums.push(checksum),
