@@ -12,6 +12,7 @@ worker that is late may only have more to do.
 3. If the probe fails, two other workers make it too. The worker is *unfit* only if it fails for 3 s more while they pass, before and after. It gets 2 s for
    each request, or three times what they need. So a store that is down or slow for all is nobody's fault.
 4. It then *owes* that probe. It is told so, says so at `/ready` and to streams, and is back 3 s after it has passed. A newcomer owes one of each kind.
+   It has as long for that as it had when it failed, and 20 s while all the others fail the same probe.
 
 A ping of the store is the one probe that needs no doubt, so that an idle scanner's loss is found too. A process that hardly runs has no request to doubt, so a member that
 keeps a commit waiting for a second is asked to wake from ten short sleeps. Schedulers favour a thread that has slept, so one that is only busy passes. From a fault to the next commit takes about 7 s.

@@ -11,6 +11,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+import psycopg
 import pyarrow as pa
 import pytest
 from pyarrow import flight
@@ -264,6 +265,27 @@ def test_a_worker_that_was_left_out_holds_no_stream_for_longer_than_the_five_sec
 
 
 @pytest.mark.timed
+def test_a_worker_that_is_left_out_for_its_store_refuses_a_stream_at_once_and_a_read_in_time(stack, launch):
+    """It can't fetch the latest catalog."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags())
+    relay = stack.enter_context(Relay(bucket.port))
+    cluster.restart("worker-2", environment={"AWS_ENDPOINT": relay.endpoint})
+    relay.drops = lambda *_: True
+    until(lambda: ("worker-2", "unreachable") in [row[:2] for row in cluster.states() or []], "it is left out")
+    patiently(cluster.sql, "CREATE TABLE t (id bigint, v text)")
+
+    def seconds_to_refuse(call):
+        began = time.monotonic()
+        with pytest.raises((flight.FlightUnavailableError, psycopg.OperationalError)):
+            call()
+        return time.monotonic() - began
+
+    assert seconds_to_refuse(lambda: Stream(cluster, "t", SCHEMA, "p", 2).acknowledgement()) < 3
+    assert seconds_to_refuse(lambda: cluster.sql("SELECT * FROM t", worker=2)) < 7
+
+
+@pytest.mark.timed
 def test_a_standby_that_reaches_no_node_leaves_the_leader_alone(launch):
     """It reaches the log and the store, but has another secret. Commits are 3.5 s apart."""
     cluster = launch(barrier_interval="250ms", commit_every=14, early_commit="off")
@@ -288,6 +310,14 @@ def test_a_store_that_is_slow_for_all_costs_no_recovery(stack, launch):
     while time.monotonic() < until_then:
         cluster.sql(upsert(1, "repeat(md5(random()::text), 30000)"))
     assert cluster.logged("starts from epoch") == generations
+
+
+def test_a_store_that_is_slow_for_all_keeps_no_newcomer_out(stack, launch):
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags(), workers=1)
+    bucket.delay = lambda method, path: time.sleep(2.2 * (method == "PUT" and "/objects/" in path))
+    cluster.start_newcomer("worker-1")
+    until(lambda: len(cluster.shares()) == 2, "it has partitions")
 
 
 # What a stall is laid to

@@ -45,6 +45,8 @@ struct Record {
     doubts: Vec<Doubt>,
     /// The probes that it has to pass, each with the reason for its last failure, if there has been one.
     owed: BTreeMap<Probe, Option<String>>,
+    /// The time that it had for the probe at which it was last found unfit. It gets no less for one that it owes.
+    patience: Duration,
     /// Until when it is left out, and why, for having been found unfit. That moves on while it owes a probe.
     unfit: Option<(Duration, String)>,
     /// When each probe may next be asked for, which is never while it is under way.
@@ -72,6 +74,10 @@ impl Inquiry {
     fn patience(&self, worker: LinkId) -> Duration {
         let others = self.passes.iter().filter(|(other, _)| **other != worker).map(|(_, (_, took))| *took);
         (others.max().unwrap_or_default() * MARGIN).clamp(MIN_PATIENCE, MAX_PATIENCE)
+    }
+
+    fn is_failed_by_all(&self, workers: &BTreeSet<LinkId>) -> bool {
+        !workers.is_empty() && workers.iter().all(|worker| self.failures.contains_key(worker))
     }
 
     /// Removes and returns the failures that are their workers' own, by the word of the `fit` ones.
@@ -135,10 +141,11 @@ impl Health {
         record.due.insert(probe, if outcome.is_ok() { now + PROBE_EVERY } else { now });
         match (outcome, record.owed.get_mut(&probe), self.inquiries.get_mut(&probe)) {
             (Ok(took), _, inquiry) => {
-                record.owed.remove(&probe);
+                // A probe that was owed may have waited out an outage, and is no measure for others.
+                let was_owed = record.owed.remove(&probe).is_some();
                 if let Some(inquiry) = inquiry {
                     inquiry.failures.remove(&worker);
-                    inquiry.passes.insert(worker, (now, took));
+                    inquiry.passes.extend((!was_owed).then_some((worker, (now, took))));
                 }
             }
             (Err(why), Some(owed), _) => *owed = Some(why),
@@ -167,9 +174,21 @@ impl Health {
             let due = self.workers.get_mut(&worker).expect("a worker").due.entry(probe).or_default();
             if now >= *due {
                 *due = Duration::MAX;
-                let patience = self.inquiries.get(&probe).map_or(MIN_PATIENCE, |inquiry| inquiry.patience(worker));
-                out.push(Action::Send(vec![worker], FromLeader::Probe(probe, patience)));
+                out.push(Action::Send(vec![worker], FromLeader::Probe(probe, self.patience(worker, probe, fit))));
             }
+        }
+    }
+
+    /// The time that `worker` gets for a probe. One that owes it is not kept out for being as slow as the `fit` ones.
+    fn patience(&self, worker: LinkId, probe: Probe, fit: &BTreeSet<LinkId>) -> Duration {
+        let (record, inquiry) = (&self.workers[&worker], self.inquiries.get(&probe));
+        let usual = inquiry.map_or(MIN_PATIENCE, |inquiry| inquiry.patience(worker));
+        if !record.owed.contains_key(&probe) {
+            usual
+        } else if inquiry.is_some_and(|inquiry| inquiry.is_failed_by_all(fit)) {
+            MAX_PATIENCE
+        } else {
+            usual.max(record.patience)
         }
     }
 
@@ -179,7 +198,7 @@ impl Health {
             for (worker, why) in inquiry.judge(fit, now) {
                 let record = self.workers.get_mut(&worker).expect("a worker");
                 record.owed.insert(probe, Some(why.clone()));
-                record.unfit = Some((now, why));
+                (record.unfit, record.patience) = (Some((now, why)), inquiry.patience(worker));
             }
         }
         for record in self.workers.values_mut() {

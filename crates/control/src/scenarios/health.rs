@@ -109,6 +109,28 @@ fn a_newcomer_gets_no_partitions_until_it_has_passed_each_probe() {
 }
 
 #[test]
+fn a_store_that_is_slow_for_all_keeps_out_only_a_newcomer_that_has_lost_it() {
+    let stores: [fn(&str, Probe, Duration) -> u64; 2] = [
+        |_, probe, _| if probe == OBJECT { 5_000 } else { 0 },
+        |name, probe, _| if probe == OBJECT { [5_000, NEVER][usize::from(name == "c")] } else { 0 },
+    ];
+    for (store, owners) in stores.into_iter().zip(["aaccbb", ""]) {
+        let mut story = Story::running(true);
+        story.probe_takes = store;
+        assert_eq!(starts(story.connect("c").doubt(&["a", "b"], OBJECT, 120_000)), owners);
+    }
+}
+
+#[test]
+fn a_worker_that_was_left_out_is_back_once_it_is_as_slow_as_its_witnesses_were() {
+    let (mut story, large) = (of_three(), Probe::object(8 << 20));
+    story.probe_takes = |name, _, _| if name == "c" { NEVER } else { 1_900 };
+    assert_eq!(starts(story.doubt(&["c"], large, 15_000).wait(60_000)), "aaabbb");
+    story.probe_takes = |_, _, _| 2_100;
+    assert_eq!(starts(story.wait(20_000)), "aaccbb");
+}
+
+#[test]
 fn an_unfit_scanner_is_given_no_steps_and_costs_no_recovery() {
     let mut story = Story::running(true);
     story.arrive("s", introduce("s", Role::Scanner { threads: 1 })).say("s", pinged(true)).wait(1_000);

@@ -60,6 +60,8 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_PRODUCER_NAME_BYTES: usize = 1024;
 /// How long an idle stream may outlast its user's right to write.
 const RECHECK_EVERY: Duration = Duration::from_secs(4);
+/// How long a worker that is left out tries each step of opening a stream, which it would pass on to a member.
+const PATIENCE_IF_LEFT_OUT: Duration = Duration::from_millis(500);
 /// Ends the connection of a producer that has vanished, within twice this.
 const PING_EVERY: Duration = Duration::from_secs(300);
 
@@ -81,7 +83,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, gateway: Arc<Gat
     let service = service_fn(|mut call: hyper::Request<Incoming>| {
         let (gateway, budget, ingest, turn) = (gateway.clone(), budget.clone(), ingest.clone(), turnstile.enter());
         async move {
-            match gateway.gate.admit(call.headers()).await {
+            match unless_left_out(&*gateway.cluster, gateway.gate.admit(call.headers())).await {
                 Ok(login) => call.extensions_mut().insert(login),
                 Err(error) => return Ok(status_of(error).into_http()),
             };
@@ -108,6 +110,17 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, gateway: Arc<Gat
     }
 }
 
+/// Gives a `step` up soon if this worker is left out, as the producer is better off at another.
+async fn unless_left_out<T>(cluster: &dyn Cluster, step: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut step = std::pin::pin!(step);
+    loop {
+        match timeout(PATIENCE_IF_LEFT_OUT, &mut step).await {
+            Ok(outcome) => return outcome,
+            Err(_) => cluster.check_included()?,
+        }
+    }
+}
+
 /// Hands each batch to the cluster and queues its acknowledgement, until the producer has no more.
 async fn receive(
     cluster: &dyn Cluster,
@@ -120,7 +133,7 @@ async fn receive(
         Some([table, name]) if (1..=MAX_PRODUCER_NAME_BYTES).contains(&name.len()) => (table.clone(), name.clone()),
         _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
     };
-    let catalog = cluster.snapshot().await?.catalog().clone();
+    let catalog = unless_left_out(cluster, cluster.snapshot()).await?.catalog().clone();
     login.require(&catalog, Role::Writer)?;
     // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
     let (schema, own) =
@@ -129,7 +142,7 @@ async fn receive(
     drop(catalog);
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batches = VecDeque::from_iter(decoder.decode(cluster, first, &mut messages).await?);
-    let mut producer = cluster.produce(decoder.target.table, &name).await?;
+    let mut producer = unless_left_out(cluster, cluster.produce(decoder.target.table, &name)).await?;
     loop {
         let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
         while let Some(first) = batches.front().map(|batch| batch.offset) {

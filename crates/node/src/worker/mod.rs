@@ -28,6 +28,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use seamline_control::catalog_size;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
@@ -57,8 +58,6 @@ use snapshots::Snapshots;
 /// How long a client's call waits for a recovery to end.
 const PATIENCE: Duration = Duration::from_secs(6);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
-/// How long a worker that is left out tries to pass a new stream on to a member.
-const PATIENCE_IF_LEFT_OUT: Duration = Duration::from_millis(500);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT_WITHOUT_LEADER: Duration = Duration::from_secs(3);
@@ -302,7 +301,10 @@ impl Shared {
 #[async_trait]
 impl Cluster for Worker {
     async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
-        Ok(self.0.patiently(|| self.0.snapshots.latest()).await?)
+        // An attempt may take seconds, so the last is cut short.
+        let failure = Mutex::new(unavailable("the commit log or the store doesn't answer"));
+        let attempt = || self.0.snapshots.latest().inspect_err(|error| *failure.lock() = error.clone());
+        Ok(timeout(PATIENCE, self.0.patiently(attempt)).await.unwrap_or_else(|_| Err(failure.lock().clone()))?)
     }
 
     async fn write(&self, write: Write) -> Result<u64> {
@@ -316,18 +318,7 @@ impl Cluster for Worker {
     }
 
     async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>> {
-        let refusal = async {
-            loop {
-                let _ = self.0.left_out.subscribe().wait_for(Option::is_some).await;
-                sleep(PATIENCE_IF_LEFT_OUT).await;
-                self.check_included()?;
-            }
-        };
-        tokio::select! {
-            biased;
-            opened = self.0.patiently(|| self.0.produce((table, producer.to_owned()))) => opened,
-            refused = refusal => refused,
-        }
+        self.0.patiently(|| self.0.produce((table, producer.to_owned()))).await
     }
 
     async fn command(&self, command: Command) -> Result<Outcome> {
