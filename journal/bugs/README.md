@@ -84,6 +84,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
+- [A store that was slow for all kept newcomers out](a-slow-store-kept-newcomers-out.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
