@@ -13,7 +13,7 @@ ROOT = Path(__file__).parent.parent
 
 #: They ask for no more than a notice.
 PERMISSIVE = {
-    *("Apache-2.0", "Apache-2.0 WITH LLVM-exception", "BSD-2-Clause", "BSD-3-Clause", "BSL-1.0", "CC0-1.0"),
+    *("0BSD", "Apache-2.0", "Apache-2.0 WITH LLVM-exception", "BSD-2-Clause", "BSD-3-Clause", "BSL-1.0", "CC0-1.0"),
     *("ISC", "MIT", "MIT-0", "Unicode-3.0", "Unlicense", "Zlib"),
 }
 
