@@ -49,6 +49,8 @@ pub struct Key {
     is_constant: bool,
     /// Whether some set lacks it, though other keys would do to compute it.
     is_derived: bool,
+    /// Whether an earlier key has its value, in other words.
+    is_synonym: bool,
     /// None for a column of a `*`.
     spelling: Option<Spelling>,
     /// The index of the item of the select list that it is. Two items are two keys, though their values be the same.
@@ -62,7 +64,7 @@ struct Sources<'a> {
     spellings: Vec<Option<Spelling>>,
     /// The expression of each key so far that has one, with the key's index.
     written: Vec<(usize, &'a Expr)>,
-    /// Whether two keys have one value in different words, as `a` and `+a` do. PostgreSQL may take them for one key, or for two.
+    /// Whether two keys have one value in different words, as `a` and `+a` do, and can't be kept apart as PostgreSQL would.
     has_synonyms: bool,
 }
 
@@ -74,16 +76,17 @@ impl Scope {
         keys.iter().filter(|key| !key.is_constant && key.value.as_var() != Some(key.var))
     }
 
-    /// The key with a subquery that `expr` is. A subquery gets new ids each time that it is bound, so this goes by its words.
+    /// The key that `expr` is, of those that only their words tell: a subquery gets new ids each time that it is bound.
     pub(in crate::bind) fn key_spelt_as(&self, expr: &Expr) -> Result<Option<Scalar>> {
         let keys = || {
-            self.computed_keys()
-                .filter_map(|key| Some((key.var, key.spelling.as_ref().filter(|it| it.has_subquery())?)))
+            self.computed_keys().filter_map(|key| {
+                Some((key.var, key.spelling.as_ref().filter(|it| key.is_synonym || it.has_subquery())?))
+            })
         };
         match keys().find(|(_, spelling)| spelling.is(expr)) {
-            None if keys().any(|(_, spelling)| spelling.resembles(expr)) => Err(unsupported(
-                "repeating a key of GROUP BY that has a subquery, with other qualifiers or parentheses,",
-            )),
+            None if keys().any(|(_, spelling)| spelling.resembles(expr)) => {
+                Err(unsupported("repeating this key of GROUP BY with other qualifiers or parentheses"))
+            }
             found => Ok(found.map(|(var, _)| var.into())),
         }
     }
@@ -269,7 +272,10 @@ impl Binder<'_> {
             let has_other_words = key.spelling.as_ref().zip(spelling.as_ref()).is_some_and(|(a, b)| !a.has_words_of(b));
             has_other_words && !key.is_constant && push_down_nots(&key.value).is_written_like(&push_down_nots(&value))
         };
-        *has_synonyms |= !is_cast && keys.iter().any(is_synonym);
+        let is_synonym = !is_cast && keys.iter().any(is_synonym);
+        let is_column = spelling.as_ref().is_some_and(|own| own.essentials().count() == 1);
+        // Only an item of the list can be kept apart from an earlier key, and a column can't be told by its words alone.
+        *has_synonyms |= is_synonym && (is_column || keys.iter().any(is_same));
         if let Some(index) = keys.iter().position(is_same) {
             keys[index].place = keys[index].place.or(place);
             return Ok(index);
@@ -279,7 +285,8 @@ impl Binder<'_> {
         let is_constant =
             value.as_literal().is_some() && !spelling.iter().flat_map(Spelling::essentials).any(is_changing);
         let index = self.scope().group_keys.len();
-        let key = Key { var, repeated: value.clone(), value, is_constant, is_derived: false, spelling, place };
+        let key =
+            Key { var, repeated: value.clone(), value, is_constant, is_derived: false, is_synonym, spelling, place };
         self.scope().group_keys.push(key);
         written.extend(places.first().map_or(Some(expr), |&place| list[place].1.expr()).map(|expr| (index, expr)));
         Ok(index)
