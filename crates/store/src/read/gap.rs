@@ -33,6 +33,8 @@ pub(crate) struct Gap {
     pub size: Size,
     /// The block, or the root of the segment.
     address: Address,
+    /// Whether its rows count with the opposite of their stored weights, as they already do in `size`.
+    is_negated: bool,
 }
 
 /// A place within each of some keys, by the key's index.
@@ -47,16 +49,19 @@ impl Gaps {
         entry: &Entry,
         block: Option<(&Index, usize)>,
     ) -> bool {
-        let Some(segment) = entry.segment().filter(|_| !entry.is_negated) else { return false };
+        let Some(segment) = entry.segment() else { return false };
+        let is_negated = entry.is_negated;
         let (bounds, size, address) = match block {
-            Some((index, at)) => (index.bounds(&entry.bounds, at), index.size(at), index.address(segment, at)),
+            Some((index, at)) => {
+                (index.bounds(&entry.bounds, at), size_of_block(index, at, is_negated), index.address(segment, at))
+            }
             None => (&entry.bounds.start..&entry.bounds.end, entry.size, segment.root()),
         };
         let is_within = bounds.start.begins_with(prefix) && bounds.end.begins_with(prefix);
         if is_within && entry.keeps(prefix.partition()) {
             self.store.get_or_insert_with(|| store.clone());
             let bounds = bounds.start.clone()..bounds.end.clone();
-            self.list.push(Gap { key, prefix: prefix.clone(), bounds, size, address });
+            self.list.push(Gap { key, prefix: prefix.clone(), bounds, size, address, is_negated });
         }
         is_within
     }
@@ -107,15 +112,21 @@ impl Gaps {
         for (gap, part) in wanted.iter().zip(parts) {
             match part {
                 Part::Block(block) => {
+                    let block = if gap.is_negated { block.negated() } else { block };
                     picks.push(Pick { ranges: vec![(gap.key, 0..block.rows() as u32)], block: block.padded(layout) })
                 }
                 Part::Index(index) => list.extend((0..index.len()).map(|block| {
-                    let (Range { start, end }, size) = (index.bounds(&gap.bounds, block), index.size(block));
+                    let (Range { start, end }, size) =
+                        (index.bounds(&gap.bounds, block), size_of_block(&index, block, gap.is_negated));
                     let (bounds, address) = (start.clone()..end.clone(), index.address(gap.address.segment, block));
-                    Gap { key: gap.key, prefix: gap.prefix.clone(), bounds, size, address }
+                    Gap { prefix: gap.prefix.clone(), bounds, size, address, ..*gap }
                 })),
             }
         }
         Ok(!wanted.is_empty())
     }
+}
+
+fn size_of_block(index: &Index, block: usize, is_negated: bool) -> Size {
+    if is_negated { index.size(block).negated() } else { index.size(block) }
 }

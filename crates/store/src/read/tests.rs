@@ -242,6 +242,20 @@ async fn the_first_rows_and_the_count_of_a_large_key_cost_a_few_reads() {
     assert!(store.stats().disk_reads <= 8, "{:?}", store.stats());
 }
 
+#[tokio::test]
+async fn the_negated_segments_of_a_large_key_stay_unread_until_its_rows_are_needed() {
+    let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &[7; 100_000], 1));
+    let (store, left) = (start(&bucket, folder.path()), all.1.slice(61_000..100_000));
+    let gone = stored(&store, &(all.0.clone(), all.1.slice(0..61_000)), 3_000, 200).await.negated();
+    let trace = stored(&store, &all, 5_000, 200).await.plus(&[gone]);
+    let located = trace.locate(&store, &all.1.keys(&all.0)).await.unwrap();
+    assert_eq!(located.weights(), [39_000]);
+    assert!(store.stats().disk_reads <= 16, "{:?}", store.stats());
+    assert_eq!(located.first(5).await.unwrap().changes, *left.slice(0..5).changes());
+    assert_eq!(located.weights_where(&[1], |rows| vec![true; rows.len()].into()).await.unwrap(), [39_000]);
+    assert_eq!(located.all(None).await.unwrap().changes, *left.changes());
+}
+
 /// A filter whose bits meant something else, after an upgrade of its crate or of the hash, would hide stored rows.
 #[test]
 fn a_segment_is_stored_as_it_always_was() {
