@@ -17,8 +17,8 @@ An account is a client's connection, a stream, or a piece of work on a view. Wha
 | a tag on every block | sizes that are powers of two would all move up a size class, on the epochs' path too |
 | **a header only on an account's blocks, told by their alignment** | chosen (`core/memory/allocator.rs`) |
 
-The node's own blocks cost a test of one bit. An account's cost 8 bytes, or their alignment if that is more. Blocks that the cache loads for a read are the node's, as
-they are loaded in a task of the store's. What C libraries take is in no account, but the ledger also sees the resident size, fifty times a second.
+The node's own blocks cost a test of one bit. An account's cost 8 bytes, or their alignment if that is more. Blocks that are read from the disk cache are their reader's,
+for as long as the memory cache keeps them too. What C libraries take is in no account, but the ledger also sees the resident size, fifty times a second.
 
 ## The last resort
 

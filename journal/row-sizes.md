@@ -47,7 +47,7 @@ workers or too large for small ones. So it is the *view* that fails, by what its
 Each bound above is a share of `--memory`. They stay, as the sizes of pieces of work: they go by the rows alone, so the simulation reaches them too. What adds
 them up is the [ledger](ledger.md), to which [all work on views is charged](views-in-the-ledger.md). These are in no account, and show only in the node's total:
 
-- The blocks that lookups and pages hold. A lookup gives up sooner when the node is short, but doesn't count those that it found in the cache.
+- Blocks that a lookup or a page found in the memory cache, or had fetched from the bucket, and holds after the cache has let them go. A lookup gives up sooner when the node is short.
 - An epoch's puts and their changes, which have only the shares above. Passes from many workers to one owner add up, where all keys are in one partition.
 - Flushes and merges. A merge holds a block of each run, and about six copies of the row in hand.
 - Scan positions and the bounds of segments. They are cut short, except between rows that agree in all their first 64 KiB, or where a key itself is that long.

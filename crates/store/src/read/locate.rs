@@ -77,7 +77,7 @@ impl Trace {
             search.search_queued();
             search.copy_out(picks_before);
             held_bytes += search.located.picks[picks_before..].iter().map(|it| it.block.memory_bytes()).sum::<usize>();
-            // Any number of lookups may be under way, and the blocks that they hold are in no account.
+            // Any number of lookups may be under way, and not all blocks that they hold are in an account.
             if held_bytes > max_bytes.min(memory::available().max(max_bytes / SHORTAGE_DIVISOR)) {
                 return Ok(None);
             }

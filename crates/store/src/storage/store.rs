@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::CacheStats;
+use seamline_core::memory::Account;
 use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -324,11 +325,12 @@ impl Store {
     /// Reads some parts together: from the disk cache, or else with their segments from the bucket.
     async fn read(&self, addresses: &[Address]) -> Result<Vec<Part>> {
         let (store, addresses) = (self.clone(), addresses.to_vec());
-        detached(async move {
+        let reading = async move {
             let _reserved = store.lane.reads.reserve(addresses.iter().map(|it| it.extent.len).sum()).await;
             store.read_reserved(&addresses).await
-        })
-        .await
+        };
+        // The reader holds the parts whether or not the cache does, and so pays for them even if it had to wait its turn.
+        detached(Account::current().run(Box::pin(reading))).await
     }
 
     async fn read_reserved(&self, addresses: &[Address]) -> Result<Vec<Part>> {
