@@ -217,7 +217,7 @@ impl Builds {
             let stays_out = |upstream| trailing.contains(&upstream) && !steps.rejoining.contains(&upstream);
             let build = self.builds.entry(id).or_default();
             let hopeless = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
-            let is_new = !is_ready && !view.supersedes();
+            let is_new = !is_ready && !view.has_had_room();
             let (stop, load) = (conditions.stop.filter(|_| is_new), self.load.average());
             let would_enter = is_last && is_done && is_new && hopeless.is_none() && conditions.keeps_reserve;
             let maintenance = build.admission.maintenance(conditions.elapsed, &parts);
@@ -244,7 +244,8 @@ impl Builds {
                 false => stop.is_some() && view.rate_limit == Some(0),
             };
             let counts = conditions.counts && !is_excused;
-            let overdue = counts.then(|| build.admission.wait(conditions.elapsed, build.is_new)).flatten();
+            let may_be_refused = build.is_new && !view.is_being_repaired;
+            let overdue = counts.then(|| build.admission.wait(conditions.elapsed, may_be_refused)).flatten();
             self.has_refused |= overdue.is_some() && stop == Some(Stop::Full);
             if let Some(error) = hopeless.filter(|_| !catalog.superseded().any(|view| view == id)).or(overdue) {
                 build.admission = Admission::default();

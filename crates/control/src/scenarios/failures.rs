@@ -35,6 +35,16 @@ fn views_that_each_stop_a_first_epoch_are_mended_together() {
 }
 
 #[test]
+fn a_view_that_damage_has_hit_comes_back_although_the_cluster_is_full() {
+    let mut story = backfilling(true);
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(2000).expect_views("v ready 10/10 -");
+    story.symptoms(|_, report| report.memory_used = 1.1).wait(10_000).stall(|event| RAN(event) || UPLOADS(event));
+    story.report("a", Progress::Impasse(Some(RelationId(3)), SqlState::CORRUPT.error("trouble"))).wait(3000);
+    story.skip().resume().wait(5000).expect_views("v ready 10/10 -");
+    assert!(story.trace.iter().any(|line| line.contains("v:ready")), "{:?}", story.trace);
+}
+
+#[test]
 fn lasting_damage_is_tried_ever_more_seldom() {
     let mut story = failed(|_, report| meet(report, SqlState::CORRUPT));
     let tries = story.skip().wait(100_000).trace.iter().filter(|line| line.contains("v:stage0")).count();

@@ -326,6 +326,13 @@ impl Catalog {
             Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
             Definition::SetState(id, state) => {
                 let view = self.view_mut(*id);
+                view.is_being_repaired = match (&view.state, state) {
+                    // One that still has seeds has never been readable.
+                    (ViewState::Ready { .. }, ViewState::Queued) => view.seeds.is_empty(),
+                    (_, ViewState::Ready { .. }) => false,
+                    (_, ViewState::Failed(error)) => view.is_being_repaired && error.is_damage(),
+                    _ => view.is_being_repaired,
+                };
                 view.state = state.clone();
                 if matches!(state, ViewState::Queued | ViewState::Failed(_)) {
                     view.wants.iter_mut().for_each(|want| want.supply = Supply::Open);

@@ -73,6 +73,8 @@ pub struct View {
     pub shadow: Option<Shadow>,
     /// How many shadows it has taken over.
     pub rebuild_count: u32,
+    /// Whether it has been readable, and is being built again because of damage.
+    pub is_being_repaired: bool,
     /// Whether its broadcast joins were asked for, and so stay however large their inputs become.
     pub keeps_broadcasts: bool,
     /// Its shape, if it is an index.
@@ -104,6 +106,7 @@ impl View {
             built_as: None,
             shadow: None,
             rebuild_count: 0,
+            is_being_repaired: false,
             keeps_broadcasts: false,
             index: None,
             wants: Vec::new(),
@@ -120,9 +123,14 @@ impl View {
         view
     }
 
-    /// Whether it is the shadow of a view that waits for it. It is then held back no more than that view's catching up would be.
+    /// Whether it is the shadow of a view that waits for it.
     pub fn supersedes(&self) -> bool {
         self.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Backlog(_)))
+    }
+
+    /// Whether its backfill brings back a view that had its room in the cluster. It is then held back no more than a view that trails.
+    pub fn has_had_room(&self) -> bool {
+        self.supersedes() || self.is_being_repaired
     }
 
     /// The views and indexes that its seeds read.

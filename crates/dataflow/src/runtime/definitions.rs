@@ -105,7 +105,7 @@ impl Dataflow {
             self.views.insert(id, View { made_by: graph.fingerprint, graph, build });
         }
         let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
-        build.supersedes = definition.supersedes();
+        build.has_had_room = definition.has_had_room();
         assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
         (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
     }

@@ -67,8 +67,8 @@ pub(crate) struct Build {
     pub backlog: (u64, u64),
     /// Whether it takes no steps, in favour of a shadow.
     pub is_held: bool,
-    /// See [`seamline_core::catalog::View::supersedes`].
-    pub supersedes: bool,
+    /// See [`seamline_core::catalog::View::has_had_room`].
+    pub has_had_room: bool,
 }
 
 /// One catch-up of all a view's flows and partitions, to a fixed epoch. Its cost is about what joining would add to an epoch.
@@ -135,7 +135,7 @@ impl View {
 
     /// Whether it is being built, and no reader of a ready view waits for that.
     pub fn is_new(&self) -> bool {
-        self.build.as_ref().is_some_and(|build| build.overrun.is_none() && !build.supersedes)
+        self.build.as_ref().is_some_and(|build| build.overrun.is_none() && !build.has_had_room)
     }
 
     /// Why it trails, if it does.
