@@ -101,7 +101,7 @@ Bytes remain a bound on memory alone, and the inbox no longer grows.
 - What views take beyond 10 µs a change comes out of one second. It falls to a quarter of that once the flows have run for two seconds by the wall clock, not counting pauses of the process.
 - All that they take comes out of 3 s for each thread, which is twice what rule 2 aims at; or out of 1.5 s, for a bulk change. Once that has passed by the wall clock, half of it is enough.
 - A flow's scans may wait 1.5 s for the bucket, with 200 ms at most for one request, so that an outage is nobody's fault. Lookups aren't counted: they grow with the changes, and so come under rule 2.
-- Edits share one second by the wall clock. Once it is spent, the workers vote to postpone the rest, and the next two commits take only cheap edits.
+- Edits share one second by the wall clock. Once it is spent, the workers vote to postpone the rest, and the next two commits take only cheap edits. Those that have waited longest take turns with the newest.
 - Pages of reads run on a pool of their own, and those of large or costly reads on another, at the lowest priority. Each has its own turns at the store. Only a first page and a read of a few keys stay where they are, for a few milliseconds.
 
 The first plan was one deadline by the wall clock, after which a view had four times its own cost. It lost on paper: after a pause, or a long wait for a peer, a view whose cost varies, as with a rescan, would trail; and four times a full intake is 6 s.
@@ -117,7 +117,7 @@ staleness, around a set point of 4 s, and starts again from a sixteenth. Backpre
 **6. A view enters only if load + maintenance is at most 0.8.** The leader adds the maintenance of each view that it lets in to the load at once, so forty can't all be given the same room. Any number that fit enter in one barrier.
 - A view whose tables are changing has to meet some changes first. If intakes are short, one is brought forward for that.
 - A view waits for room for 50 s, with `throttled_by` = `live load`. Then it gets `53000`, with the load, its maintenance, and what to do. **If the cluster is full, each further `CREATE` is refused at once** until it no longer is, before it enters the catalog.
-- A trailing view had its room, and rejoins as before. A replacement gets no credit for the view that it replaces, as both run for a while.
+- A trailing view had its room, and rejoins as before. So had one that is built again because of damage. A replacement gets no credit for the view that it replaces, as both run for a while.
 - **Probation was not built.** The plan was to run a view on a busy cluster in three intakes while it is unreadable, and take it out again if load passed 0.8. It would catch what processor time doesn't show: waits for the store, and the
   view's flushes and merges. The reserve has to cover those. A client that calls `FLUSH` without pause also makes the load seem lower than it is.
 

@@ -60,7 +60,7 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
         for start in (0..keys.num_rows()).step_by(rows_at_once) {
             let keys = keys.slice(start, rows_at_once.min(keys.num_rows() - start));
             let action = Action::DeleteAmong { keys, selection: selection.clone() };
-            cluster.write(Write::Edit(Edit { table: id, binding: binding.clone(), action, promised: None })).await?;
+            cluster.write(Write::Edit(Edit::new(id, binding.clone(), action))).await?;
         }
     }
 }

@@ -126,6 +126,15 @@ pub struct Edit {
     pub action: Action,
     /// How many rows its client has been told that it writes, if it has. With any other count, it does nothing.
     pub promised: Option<u64>,
+    /// How often it has been postponed. That decides its place among an epoch's edits.
+    pub postponements: u32,
+}
+
+impl Edit {
+    /// One with no promise, that has yet to be tried.
+    pub fn new(table: RelationId, binding: Binding, action: Action) -> Self {
+        Self { table, binding, action, promised: None, postponements: 0 }
+    }
 }
 
 /// The kinds of [`Edit`]. A new row is given as one expression for each column of the table.

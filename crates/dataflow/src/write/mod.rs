@@ -1,7 +1,8 @@
 //! From writes, whose order matters, to changes, which add.
 //!
 //! An epoch's writes have one order that all workers know: the puts, then those with [`generated`] keys, then the edits,
-//! each by the worker that admitted them and then as it did. A key's owner applies them in that order, looking up the rows that they replace.
+//! each by the worker that admitted them and then as it did; but edits that have been postponed are [fitted in](rest::in_turn) by how
+//! long they have waited. A key's owner applies them in that order, looking up the rows that they replace.
 //!
 //! No size of a write, or of what it replaces, takes a worker past its memory. Puts are sent in passes ([`outbox`]), old rows
 //! are read in slices, and changes that are too large are stored as they come ([`spill`]). An edit is refused instead.
@@ -134,7 +135,7 @@ impl<'a> Writer<'a> {
         changes.iter().filter(|(_, it)| it.is_bulk()).for_each(|(&table, _)| searches.forget_table(table));
 
         let (edits_began, count, mut edited_bytes, mut is_overdue) = (Instant::now(), edits.len(), 0, false);
-        for (sender, index, edit) in edits {
+        for (sender, index, edit) in rest::in_turn(edits, |(.., edit)| edit.postponements) {
             let (changes, turn) = (changes.entry(edit.table).or_default(), rest.turn(count, is_overdue));
             let outcome = match self.selectors(&edit, turn, changes, searches).await? {
                 Ok(selectors) => self.edit(&edit, turn, selectors, changes, &mut edited_bytes).await?,

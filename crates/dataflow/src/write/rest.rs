@@ -6,6 +6,8 @@
 //!
 //! Each worker goes by its own clock. They vote on every edit, and one vote to postpone it is enough.
 
+use std::collections::VecDeque;
+
 /// The most work, in the units of a cancellation's checkpoints, that an edit's expressions do on one worker: about two
 /// seconds. An edit runs within an epoch, where no client can cancel it and every commit waits for it.
 pub(super) const MAX_EDIT_WORK: usize = 1 << 29;
@@ -33,7 +35,7 @@ impl Rest {
         match (is_overdue, self.0) {
             (true, _) => Turn::Postponed,
             (false, 0) => Turn::Whole,
-            (false, _) => Turn::Brief(MAX_EDIT_WORK / 4 / edits),
+            (false, _) => Turn::Brief(MAX_EDIT_WORK / 16 / edits),
         }
     }
 
@@ -46,9 +48,27 @@ impl Rest {
     }
 }
 
+/// An epoch's `edits` in the order that they run: by turns the one that has been postponed most, so that none waits without end,
+/// and the one that has been least, which may well be cheap. Those that never have keep their order.
+pub(super) fn in_turn<T>(mut edits: Vec<T>, postponements: impl Fn(&T) -> u32) -> Vec<T> {
+    edits.sort_by_key(&postponements);
+    let (mut left, mut ordered) = (VecDeque::from(edits), Vec::new());
+    while !left.is_empty() {
+        ordered.extend(left.pop_back_if(|edit| postponements(edit) > 0));
+        ordered.extend(left.pop_front());
+    }
+    ordered
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_edits_that_have_waited_longest_take_turns_with_the_newest() {
+        let edits = vec![('a', 0), ('b', 0), ('c', 1), ('d', 7), ('e', 0), ('f', 0)];
+        assert_eq!(String::from_iter(in_turn(edits, |it| it.1).iter().map(|it| it.0)), "dacbef");
+    }
 
     #[test]
     fn a_long_epoch_is_followed_by_two_commits_of_brief_edits_and_then_costly_ones_have_a_turn_again() {

@@ -28,7 +28,7 @@ async fn ten_rows(seed: u64) -> (Cluster, RelationId) {
 }
 
 fn edit(cluster: &mut Cluster, table: RelationId, action: Action) {
-    cluster.write(Write::Edit(Edit { table, binding: Default::default(), promised: None, action }));
+    cluster.write(Write::Edit(Edit::new(table, Default::default(), action)));
 }
 
 /// Commits, and checks the edits' outcomes and the table's rows.
@@ -49,6 +49,19 @@ fn edits_in_one_epoch_each_see_those_before() {
         let pins = vec![Pin { column: 0, values: batch_of(&[vec![Some(0)], vec![Some(77)]], 1) }];
         edit(&mut cluster, table, Action::Delete(Selection { pins, ..Selection::default() }));
         expect(cluster, table, &[Ok(10), Ok(10), Ok(10), Ok(1)], rows((1..10).map(|key| (key, key * 8)))).await;
+    });
+}
+
+#[test]
+fn an_edit_that_has_been_postponed_goes_ahead_of_newer_ones() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = ten_rows(seed).await;
+        for postponements in 0..2 {
+            let set =
+                Action::Update(Selection::default(), vec![Expr::Column(0), Op::Constant(postponements.into()).of(&[])]);
+            cluster.write(Write::Edit(Edit { postponements, ..Edit::new(table, Default::default(), set) }));
+        }
+        expect(cluster, table, &[Ok(10); 2], rows((0..10).map(|key| (key, 0)))).await;
     });
 }
 

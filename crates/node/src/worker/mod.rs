@@ -307,10 +307,15 @@ impl Cluster for Worker {
         Ok(timeout(PATIENCE, self.0.patiently(attempt)).await.unwrap_or_else(|_| Err(failure.lock().clone()))?)
     }
 
-    async fn write(&self, write: Write) -> Result<u64> {
+    async fn write(&self, mut write: Write) -> Result<u64> {
         loop {
             match self.0.patiently(|| self.0.write(write.clone(), None)).await {
-                Err(error) if error.state == SqlState::POSTPONED => sleep(RETRY_AFTER).await,
+                Err(error) if error.state == SqlState::POSTPONED => {
+                    if let Write::Edit(edit) = &mut write {
+                        edit.postponements += 1;
+                    }
+                    sleep(RETRY_AFTER).await;
+                }
                 Err(error) if error.state == SqlState::UNAVAILABLE => return Err(self.0.with_troubles(error).await),
                 outcome => return outcome,
             }

@@ -93,14 +93,8 @@ impl Session {
         }
         self.world.audit().ledger.increments_possible += 1;
         let row = vec![Expr::Column(0), Op::Add.of(&[1, 2]), Expr::Column(2)];
-        let outcome = self
-            .write(Write::Edit(Edit {
-                table,
-                binding: Default::default(),
-                promised: None,
-                action: Action::Update(Selection::default(), row),
-            }))
-            .await;
+        let edit = Edit::new(table, Default::default(), Action::Update(Selection::default(), row));
+        let outcome = self.write(Write::Edit(edit)).await;
 
         let ledger = &mut self.world.audit().ledger;
         ledger.increments_acknowledged += i64::from(outcome.is_ok());

@@ -122,7 +122,7 @@ impl Target {
     /// The write of an action that was planned for the table's present columns.
     pub(crate) fn edit(&self, action: Action) -> Edit {
         let binding = self.binding.clone().with(Premise::columns(self.table, &self.relation));
-        Edit { table: self.table, binding, action, promised: None }
+        Edit::new(self.table, binding, action)
     }
 
     /// The columns of the table's primary key.
