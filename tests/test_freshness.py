@@ -169,6 +169,35 @@ def test_a_flood_pushes_back_on_its_own_producers_and_makes_no_view_trail(counte
     assert counted.value("SELECT count(*) FROM events") > 200_000
 
 
+@known_issue("floods that begin on many tables at once overfill two intakes, and their views trail", strict=False)
+def test_floods_that_begin_on_many_tables_at_once_make_no_view_trail(launch):
+    """Until an intake has shown them all, each table is allowed the whole of one."""
+    cluster, batch = launch(**USUAL | {"workers": 1, "threads": 1}), pa.record_batch({"n": range(5000)})
+    for table in range(10):
+        query = f"SELECT count(*) FROM t{table} WHERE {hashed(12, 'n::text')} < '1'"
+        cluster.sql(f"CREATE TABLE t{table} (n bigint)", f"CREATE MATERIALIZED VIEW v{table} AS {query}")
+    pulse = Pulse(cluster)
+    pulse.control()
+    for starting in [in_background(stream_steadily, cluster, f"t{table}", lambda _: batch, 1000) for table in range(10)]:
+        starting.result()
+    for _ in range(12):
+        pulse.assert_fresh(1)
+        assert cluster.sql("SELECT name FROM seamline.views WHERE trailing") == []
+
+
+@known_issue("when rows suddenly cost over twice as much in a flood, two intakes in a row are too long", strict=False)
+def test_a_flood_whose_rows_become_dearer_leaves_unrelated_views_fresh(launch):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE t (n bigint, k bigint)")
+    for view in range(10):
+        cluster.sql(f"CREATE MATERIALIZED VIEW v{view} AS SELECT count(*) FROM t WHERE md5(repeat((n + {view})::text, k::int)) < '1'")
+    cheap, dear = (pa.record_batch({"n": range(10_000, 15_000), "k": [k] * 5000}) for k in (40, 100))
+    pulse = Pulse(cluster)
+    pulse.control()
+    stream_steadily(cluster, "t", lambda offset: dear if offset > 100 else cheap, 1000)
+    pulse.assert_fresh(20)
+
+
 def test_a_rescan_from_the_store_holds_up_no_other_view(launch):
     """A broadcast join's table has grown tenfold, past --cache, so one change to its small side fetches all of it."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "256MiB", "cache": "16MiB"})

@@ -11,7 +11,8 @@
 //!   they do on a crowded machine. A view that is joining pays for its backlog out of the same allowance. A join counts its pairs
 //!   before it forms them, so one with far too many is stopped at once.
 //! * **Total.** Changes earn time only as far as an epoch can afford it. The readers of [bulk changes](super::quota) together get
-//!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; or as little as half of that, once it has passed by the wall clock.
+//!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; or as little as half of that, once it has passed by the wall clock. For a bulk change, that
+//!   clock began with the epoch's puts.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
 //!   it has stopped, as the next may take up the same scan.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
@@ -77,6 +78,8 @@ pub(crate) struct Workload {
     pub views: usize,
     /// The views that are given a bulk change.
     pub bulk_readers: BTreeSet<RelationId>,
+    /// How long the puts have held the epoch already.
+    pub puts_took: Duration,
 }
 
 #[derive(Default)]
@@ -210,7 +213,8 @@ impl Budget {
         };
         let max_total = self.patience.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
         let taken = task_time.max(*total / self.threads);
-        let is_spent = taken > max_total || taken > max_total / 2 && *elapsed > max_total;
+        let passed = *elapsed + if is_bulk { self.workload.puts_took } else { Duration::ZERO };
+        let is_spent = taken > max_total || taken > max_total / 2 && passed > max_total;
         if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
@@ -306,6 +310,13 @@ mod tests {
         assert!(endless(&bulk, 20, rows, 1, Overrun::BulkChange).await < 2000);
         assert!(endless(&budget(1, rows), 1, rows, 2, Overrun::BulkChange).await < 3100, "on a crowded machine");
         assert_eq!(run(&bulk, 20, 200_000, SECOND, 1).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_readers_of_a_bulk_change_get_less_after_long_puts() {
+        let mut bulk = budget(1, 4_000_000);
+        (bulk.workload.bulk_readers, bulk.workload.puts_took) = ([RelationId(0)].into(), SECOND);
+        assert_eq!(endless(&bulk, 1, 4_000_000, 1, Overrun::BulkChange).await, 1000);
     }
 
     #[test]

@@ -30,7 +30,7 @@ const INTAKE_TIME: Duration = Duration::from_millis(1500);
 const UNMEASURED_SECONDS_PER_ROW: f64 = 3e-6;
 /// The most seconds that a row counts for. An epoch that takes more for each of its rows has too few to tell what they cost.
 const MAX_SECONDS_PER_ROW: f64 = 1e-3;
-/// The part of a table's time, up to [`INTAKE_TIME`], that is put down to its rows whatever the samples say. It bounds how
+/// The part of an epoch's time, up to [`INTAKE_TIME`], that is put down to its rows whatever the samples say. It bounds how
 /// far noise can raise a quota.
 const MIN_VARIABLE_SHARE: f64 = 2.0 / 3.0;
 /// An overwhelmed table has one part in this many of its quota, or of the rows that overwhelmed it if that is less.
@@ -60,6 +60,8 @@ pub(crate) struct Sample {
     /// On all workers.
     pub rows: u64,
     pub time: Duration,
+    /// That of all tables together.
+    pub epoch_time: Duration,
 }
 
 /// What a worker has learned of its tables. It outlives generations, and clones share it.
@@ -84,7 +86,7 @@ impl TableCost {
             let of_few = many.time.saturating_sub(few.time).mul_f64(few.rows as f64 / (many.rows - few.rows) as f64);
             (self.fixed, self.anchor) = (few.time.saturating_sub(of_few), Some(sample));
         }
-        let least = sample.time.min(INTAKE_TIME).mul_f64(MIN_VARIABLE_SHARE);
+        let least = sample.time.mul_f64(MIN_VARIABLE_SHARE * INTAKE_TIME.div_duration_f64(sample.epoch_time).min(1.0));
         self.seconds_per_row = sample.time.saturating_sub(self.fixed).max(least).as_secs_f64() / sample.rows as f64;
     }
 }
@@ -192,7 +194,8 @@ mod tests {
 
     /// Runs an intake of `rows` that takes `fixed` seconds and 10 µs for each. Returns the quota after it.
     fn take_in(quotas: &mut Quotas, rows: u64, fixed: f64) -> u64 {
-        quotas.observe(TABLE, Sample { rows, time: Duration::from_secs_f64(fixed + 1e-5 * rows as f64) }, 0, false);
+        let time = Duration::from_secs_f64(fixed + 1e-5 * rows as f64);
+        quotas.observe(TABLE, Sample { rows, time, epoch_time: time }, 0, false);
         quotas.share_out(&[Demand { table: TABLE, rows, largest: 1 }]);
         quotas.by_table()[&TABLE].rows
     }
@@ -206,6 +209,19 @@ mod tests {
                 assert!((149_000..151_000).contains(&rows), "{rows} rows after {first}, with {fixed} s fixed");
             }
         }
+    }
+
+    #[test]
+    fn the_fixed_costs_of_several_tables_do_not_add_up_to_shrink_their_quotas() {
+        let (mut quotas, tables, mut rows) = (quotas(0), [0, 1, 2].map(RelationId), 10);
+        quotas.set_readers(tables.map(|table| (table, 0)).into());
+        for _ in 0..40 {
+            let time = Duration::from_secs_f64(1.0 + 1e-5 * rows as f64);
+            tables.iter().for_each(|&it| quotas.observe(it, Sample { rows, time, epoch_time: 3 * time }, 0, false));
+            quotas.share_out(&tables.map(|table| Demand { table, rows, largest: 1 }));
+            rows = quotas.by_table()[&tables[0]].rows;
+        }
+        assert!((49_000..51_000).contains(&rows), "{rows}");
     }
 
     #[test]

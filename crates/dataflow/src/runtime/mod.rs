@@ -165,7 +165,7 @@ impl Dataflow {
         let row_count = row_counts.values().sum();
 
         let writes_took = began.elapsed();
-        let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands).await?;
+        let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took;
         let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
         self.pacing.observe(barrier, timed, &self.views);
@@ -288,10 +288,12 @@ impl Dataflow {
         mut changes: ByTable,
         row_count: u64,
         demands: &[Demand],
+        puts_took: Duration,
     ) -> Result<(Stopped, BTreeMap<RelationId, Duration>)> {
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
         let views = self.views.values().filter(|view| view.is_in_epoch()).count();
-        let workload = Workload { changes: row_count, views, bulk_readers: self.pacing.bulk_readers(demands) };
+        let workload =
+            Workload { changes: row_count, views, bulk_readers: self.pacing.bulk_readers(demands), puts_took };
         let budget = &Arc::new(Budget::new(host, workload, barrier.allowance.is_enforced));
         let outputs =
             self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {

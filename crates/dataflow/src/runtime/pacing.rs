@@ -103,8 +103,9 @@ impl Pacing {
     /// One for each table that was written to.
     fn samples(&self, epoch: &Timed) -> BTreeMap<RelationId, Sample> {
         let mut samples = BTreeMap::new();
+        let empty = Sample { rows: 0, time: Duration::ZERO, epoch_time: epoch.puts_took + epoch.flows_took };
         for &Demand { table, rows, .. } in epoch.demands.iter().filter(|demand| demand.rows > 0) {
-            samples.entry(table).or_insert(Sample { rows: 0, time: Duration::ZERO }).rows += rows;
+            samples.entry(table).or_insert(empty).rows += rows;
         }
         let written = Vec::from_iter(samples.keys().copied());
         let mut charge = |tables: &[RelationId], time: Duration| {
