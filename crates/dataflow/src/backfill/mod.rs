@@ -183,7 +183,7 @@ impl Backfill {
                 let progress = ahead.get_mut(&partition).expect("a partition of this worker");
                 let goal = progress.sweep.take().map_or(sealed, |(goal, _)| goal);
                 match cursor {
-                    Some(cursor) => progress.sweep = Some((goal, cursor)),
+                    Some(cursor) => progress.sweep = Some((goal, Box::new(cursor))),
                     None => progress.epoch = goal,
                 }
             }
@@ -254,7 +254,7 @@ impl Backfill {
         let alike = alike.filter(|alike| alike[0].0);
         let mut stretches = Vec::from_iter(alike.map(|alike| Stretch {
             epoch: alike[0].2.epoch,
-            sweep: alike[0].2.sweep.clone(),
+            sweep: alike[0].2.sweep.clone().map(|(goal, cursor)| (goal, *cursor)),
             uncovered: alike.iter().map(|(_, partition, progress)| (*partition, progress.uncovered.clone())).collect(),
         }));
         stretches.sort_by_key(|stretch| stretch.epoch);

@@ -17,8 +17,9 @@ pub(crate) struct Progress {
     pub uncovered: Range<Key>,
     /// V.
     pub epoch: Epoch,
-    /// If a sweep is under way: the later epoch that the rows before its cursor are as of.
-    pub sweep: Option<(Epoch, Cursor)>,
+    /// If a sweep is under way: the later epoch that the rows before its cursor are as of. Few partitions have one, and
+    /// unboxed it would double the size of all.
+    pub sweep: Option<(Epoch, Box<Cursor>)>,
     pub rows_scanned: u64,
 }
 

@@ -50,7 +50,7 @@ struct Standing {
 fn parts(partition: Partition, progress: &Progress) -> Vec<(Range<Key>, Range<Key>, Epoch)> {
     let (start, end, own) = (Key::start_of(partition), Key::start_of(partition + 1), progress.epoch);
     let whole = || start.clone()..end.clone();
-    let Some((goal, Cursor { position, within })) = progress.sweep.clone() else {
+    let Some((goal, Cursor { position, within })) = progress.sweep.clone().map(|(goal, it)| (goal, *it)) else {
         return vec![(whole(), whole(), own)];
     };
     let (row_end, partner) = within.unwrap_or((position.clone(), start.clone()));
