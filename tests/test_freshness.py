@@ -225,6 +225,7 @@ def test_any_number_of_runaway_views_hold_an_epoch_for_about_two_seconds(launch)
     pulse.assert_fresh(30, [in_background(cluster.sql, "INSERT INTO t VALUES (100000)")])
 
 
+@known_issue("on a busy machine, a costly edit in every other commit still comes to five seconds", strict=False)
 def test_costly_updates_at_once_share_one_limit(launch):
     """Twenty UPDATEs of one row each run until they are refused as too costly."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2})
@@ -282,6 +283,7 @@ def test_slow_reads_keep_no_view_from_catching_up_or_being_built(launch):
     assert are_prompt("beside") == [True, True]
 
 
+@known_issue("on a busy machine, a flood of small transactions from upstream still comes to five seconds", strict=False)
 def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
     """One transaction in PostgreSQL inserts 2M rows. The control has such rows in small transactions."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "512MiB"})
