@@ -30,6 +30,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
+- [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
@@ -39,7 +40,6 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
-- [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
@@ -57,6 +57,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A standby that reached no node kept taking the lead](a-standby-that-reached-no-node-kept-taking-the-lead.md)
 - [A statement acted on whatever had its name by then](name-taken-meanwhile.md)
 - [A statement that failed had written its rows](error-after-the-commit.md)
+- [A store that was slow for all kept newcomers out](a-slow-store-kept-newcomers-out.md)
 - [A stranger could fill a worker's memory through the Flight port](stranger-filled-memory.md)
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
@@ -74,9 +75,10 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
+- [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
-- [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
+- [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
@@ -84,10 +86,10 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
-- [A store that was slow for all kept newcomers out](a-slow-store-kept-newcomers-out.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
+- [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
@@ -109,6 +111,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Many streams expanded their dictionaries at once](dictionaries-on-many-streams.md)
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
+- [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
@@ -119,6 +122,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)
 - [Parsing could not be stopped](parsing-could-not-be-stopped.md)
 - [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
+- [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
