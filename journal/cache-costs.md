@@ -45,7 +45,7 @@ With `--memory 640MiB` the cache sat at its least, 20 MiB, and an update took th
 
 - **Its controller wound up.** Every 20 ms it took the process's excess from the cache. But what the cache frees stays resident for seconds, so an excess of
   10 MiB emptied it in half a second. It now counts what the cache has held since the last purge, and so gives up an excess once.
-- **Huge pages round up each thread's heap,** by about 100 MiB in all. Workers of under 1 GiB do without them.
+- **Huge pages round up each thread's heap,** by about 100 MiB in all. Coordinators, and workers of under 1 GiB, do without them.
 - **The eviction policy could learn nothing.** An epoch looks each part up once, and misses more parts than CLOCK-Pro remembers, so nothing ever proved hot.
   The indexes that lookups use now have a tier of their own, of up to three quarters of the cache (`store/storage/memory.rs`).
 

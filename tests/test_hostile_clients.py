@@ -1,6 +1,7 @@
 """Whatever a client sends, a worker stays within its memory, and other clients' work goes on."""
 
 import contextlib
+import itertools
 import json
 import os
 import socket
@@ -14,7 +15,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Stream, in_background, outcome, refused, until
+from harness import Cluster, Stream, in_background, known_issue, outcome, patiently, refused, until
 from harness.bucket import Bucket
 from harness.memory import within_memory
 from test_hostile_reads import QUADRATIC, await_idle
@@ -171,6 +172,74 @@ def test_what_many_idle_sessions_keep_stays_within_memory(launch):
             connection = stack.enter_context(contextlib.closing(cluster.connect()))
             assert outcome(connection, script).sqlstate in {None, "53200"}
         assert small.execute("SELECT count(*) FROM generate_series(1, 1000)").fetchone() == (1000,)
+
+
+MEDIAN = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM t"
+
+
+def with_numbers(launch, rows):
+    cluster = launch(workers=1, memory="256MiB")
+    cluster.sql(f"CREATE TABLE t AS SELECT n::float8 FROM generate_series(1, {rows}) AS numbers (n)")
+    return cluster
+
+
+@pytest.mark.timed
+def test_large_windows_that_fit_one_at_a_time_take_turns(launch):
+    """What the earlier ones have freed is still resident. Each waits only a second for the rest."""
+    cluster = with_numbers(launch, 500_000)
+    for _ in range(3):
+        assert [it.result() for it in [in_background(cluster.value, MEDIAN) for _ in range(4)]] == [250_000.5] * 4
+
+
+@known_issue("freed memory goes back too slowly while many large reads fail at once", strict=False)
+def test_many_large_windows_at_once_stay_within_memory():
+    def read():
+        with cluster.connect() as connection:
+            return outcome(connection, "SELECT max(total) FROM (SELECT sum(n) OVER () AS total FROM t) x").sqlstate
+
+    with Cluster(workers=1, memory="256MiB") as cluster:
+        cluster.sql("CREATE TABLE t AS SELECT n::float8 FROM generate_series(1, 500000) AS numbers (n)")
+        for _ in range(6):
+            assert {it.result() for it in [in_background(read) for _ in range(24)]} <= {None, "53200"}
+
+
+def test_all_the_statements_that_sessions_may_prepare_leave_room_for_a_read(launch):
+    cluster = with_numbers(launch, 250_000)
+    sessions = [cluster.clients.enter_context(cluster.connect()) for _ in range(4)]
+    query = f"SELECT {listed('n + {}', 100)} FROM t".encode()
+    for number in itertools.count():
+        if error := sessions[number % 4].pgconn.prepare(b"s%d" % number, query).error_message:
+            assert b"prepared statements" in error
+            break
+    assert cluster.value(MEDIAN) == 125_000.5
+
+
+def test_a_flood_of_idle_sessions_is_turned_away_and_ends_none(launch):
+    cluster = launch(workers=1, memory="64MiB")
+    with contextlib.ExitStack() as stack:
+        sessions = []
+        with pytest.raises(psycopg.OperationalError, match="no room for more"):
+            while len(sessions) < 900:
+                sessions.append(stack.enter_context(cluster.connect()))
+        # Longer than a session may stay overdrawn.
+        time.sleep(3)
+        assert len(sessions) >= 256
+        assert {outcome(session, "SELECT 1").sqlstate for session in sessions} == {None}
+
+
+@known_issue("a session is charged for the blocks that it has read, for as long as they are cached", strict=False)
+def test_a_session_is_not_charged_for_what_its_reads_have_cached(launch):
+    """The cache has room for the table. With it, the window would come to more than one client may hold."""
+    cluster = launch(workers=1, memory="512MiB")
+    cluster.sql("CREATE TABLE t AS SELECT n::float8 FROM generate_series(1, 1250000) AS numbers (n)")
+    words = " || ".join(f"md5((n + {number})::text)" for number in range(4))
+    cluster.sql(f"CREATE TABLE words AS SELECT repeat({words}, 8) AS word FROM generate_series(1, 110000) AS numbers (n)")
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    with cluster.connect() as connection:
+        connection.execute("SELECT max(word) FROM words")
+        assert connection.execute(MEDIAN).fetchone() == (625_000.5,)
 
 
 def test_a_copy_that_has_stalled_keeps_no_other_out(cluster):

@@ -365,6 +365,22 @@ def test_rows_far_larger_than_a_segment_are_merged_a_few_at_a_time(cluster):
     assert cluster.value("SELECT sum(n) FROM t") == 6
 
 
+def test_the_versions_of_wide_rows_cancel_exactly(launch):
+    """They are compared in place. These differ only at their ends, come back, and have copies and narrow neighbours."""
+    cluster = launch(workers=1, partitions=1)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, kind int, text text)", "CREATE TABLE kinds (kind int)")
+    query = "SELECT kind, md5(text) FROM t JOIN kinds USING (kind)"
+    cluster.create_view("v", query, broadcast_joins="never")
+    cluster.await_ready("v")
+    for step in range(12):
+        text = f"CASE WHEN id = {step} THEN NULL ELSE repeat('x', 100000) || (id + {step}) / 2 % 3 END"
+        rows = f"SELECT id, id / 3, {text} FROM generate_series(1, 6) ids (id)"
+        cluster.sql(f"INSERT INTO t {rows} ON CONFLICT (id) DO UPDATE SET text = excluded.text")
+        cluster.sql(f"INSERT INTO kinds VALUES ({step % 3})")
+        assert cluster.sql("SELECT id, kind, md5(text) FROM t ORDER BY 1") == cluster.sql(f"SELECT a, b, md5(c) FROM ({rows}) x (a, b, c) ORDER BY 1")
+        assert cluster.sql("SELECT * FROM v ORDER BY 1, 2") == cluster.sql(f"{query} ORDER BY 1, 2")
+
+
 def test_a_table_of_1600_narrow_columns_keeps_within_memory(cluster):
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, {listed('c{} boolean', 1599)})")
     fill(cluster, "t (id)", "id", range(10_000), step=2000)

@@ -9,7 +9,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, RESUME_S, Cluster, Stream, churn, in_background, known_issue, outcome
+from harness import LAGGING_COMMITS, PATIENCE_S, RESUME_S, Cluster, Stream, churn, in_background, outcome
 from harness import patiently, seconds_until, until
 from harness.bucket import Bucket
 from shop import CUSTOMERS, ORDERS, PLANS, WITNESSES
@@ -96,7 +96,6 @@ def test_a_cluster_whose_uploads_hang_pushes_back_and_loses_nothing(bucket):
         assert cluster.value("SELECT count(*) FROM blobs") == 512 * 1024
 
 
-@known_issue("a merge of rows of 1 MiB can take a worker of 64 MiB past its memory", strict=False)
 def test_a_producer_is_pushed_back_whichever_worker_its_rows_go_to(bucket):
     """All have one key, whose owner is not the producer's home."""
     with Cluster(**bucket.flags(), workers=2, memory="64MiB") as cluster:

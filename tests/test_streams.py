@@ -112,14 +112,18 @@ def test_an_acknowledgement_comes_only_after_its_epoch_is_committed(cluster):
 
 
 def test_a_stream_never_brings_a_commit_forward(launch):
-    cluster = launch(commit_every=20)
+    """Commits fall due by the clock, and a busy machine skips barriers. So here none is due, and only statements ask for any."""
+    cluster = launch(commit_every=100_000, freshness="600s")
     cluster.sql("CREATE TABLE log (n bigint)")
     stream = log_stream(cluster, [])
-    epochs = []
-    for offset in (1, 2, 3):
+    for offset in (1, 2):
         stream.send(offset, [(offset,)])
-        epochs.append(stream.await_offset(offset)["epoch"])
-    assert epochs[2] - epochs[1] >= 20
+        acknowledging = in_background(stream.await_offset, offset)
+        # That is 20 barriers, and a half as many again.
+        time.sleep(1.5)
+        assert not acknowledging.done()
+        until(lambda: offset in logged(cluster), "a statement has had it committed")
+        acknowledging.result()
 
 
 def test_a_producer_that_has_finished_sending_still_gets_its_acknowledgement(cluster):

@@ -23,6 +23,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
+- [A flood of idle sessions ended older ones](flood-of-sessions.md)
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
 - [A folder store kept the files that a crash left half written](half-written-objects.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)
@@ -124,6 +125,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
 - [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
+- [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
 - [Settings were accepted and ignored](settings-ignored.md)
@@ -137,6 +139,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
+- [The ledger refused reads that fitted](ledger-charged-too-much.md)
 - [The parser read some of PostgreSQL's syntax as something else](misread-syntax.md)
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)

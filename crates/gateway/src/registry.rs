@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use seamline_core::cluster::{SessionStatus, Sessions, Signal};
-use seamline_core::memory::Account;
+use seamline_core::memory::{self, Account};
 use seamline_core::{Error, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
@@ -19,6 +19,8 @@ use crate::guard::keeps_too_much;
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new("53300");
 const ADMIN_SHUTDOWN: SqlState = SqlState::new("57P01");
 const MAX_SESSIONS: usize = 4096;
+/// A node takes one session for so much of its memory, however full it is. An idle one holds a quarter of this.
+const MEMORY_PER_SESSION_BYTES: usize = 256 << 10;
 
 /// The open sessions, by their pids.
 #[derive(Default)]
@@ -39,6 +41,12 @@ impl Registry {
         let mut sessions = self.0.lock();
         if sessions.len() >= MAX_SESSIONS {
             return Err(TOO_MANY_CONNECTIONS.error(format!("this node already has {MAX_SESSIONS} connections")));
+        }
+        // Among equals the last resort would end any, so newcomers are turned away before it comes to that.
+        if sessions.len() >= memory::limit() / MEMORY_PER_SESSION_BYTES && memory::available() < memory::limit() / 8 {
+            let message =
+                format!("this node has {} connections, and its --memory has no room for more", sessions.len());
+            return Err(TOO_MANY_CONNECTIONS.error(message));
         }
         let mut pids = std::iter::repeat_with(|| rand::random_range(1..=i32::MAX));
         let (pid, now) = (pids.find(|pid| !sessions.contains_key(pid)).expect("endless numbers"), SystemTime::now());

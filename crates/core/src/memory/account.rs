@@ -27,6 +27,8 @@ static RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(0);
 static CACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The sum of all reservations.
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// The sum of all that sessions [keep](Reservation::kept).
+static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The open accounts, and some that have been closed.
 static ACCOUNTS: Mutex<Vec<Weak<Entry>>> = Mutex::new(Vec::new());
 /// The length of that list.
@@ -53,19 +55,20 @@ pub fn observe(resident_bytes: usize, cached_bytes: usize) {
     wake_overdrawn();
 }
 
-/// The bytes of the memory that are in use or reserved, the cache aside.
+/// The bytes of the memory that would be in use or reserved with so many `more`, the cache aside.
 ///
 /// That is the live blocks, and an eighth for what the allocator takes beyond them. The resident size counts where it is more,
-/// less an eighth for what has been freed and is on its way back to the system.
-fn used_bytes() -> usize {
-    let counted = (live_bytes() + limit() / 8).saturating_add(RESERVED_BYTES.load(Relaxed));
+/// less an eighth for what has been freed and is on its way back to the system. What is yet to be taken is not added to
+/// that size: an idle allocator keeps freed memory for any time, and hands it out again first.
+fn used_bytes(more: usize) -> usize {
+    let counted = (live_bytes() + limit() / 8).saturating_add(RESERVED_BYTES.load(Relaxed)).saturating_add(more);
     let seen = RESIDENT_BYTES.load(Relaxed).saturating_sub(limit() / 8);
     counted.max(seen).saturating_sub(CACHED_BYTES.load(Relaxed))
 }
 
 /// The bytes that work may yet take before some account must give way.
 pub fn available() -> usize {
-    limit().saturating_sub(used_bytes())
+    limit().saturating_sub(used_bytes(0))
 }
 
 fn accounts() -> MutexGuard<'static, Vec<Weak<Entry>>> {
@@ -74,7 +77,7 @@ fn accounts() -> MutexGuard<'static, Vec<Weak<Entry>>> {
 
 /// The bytes by which the node would be over its memory, if it took so many `more`.
 fn excess(more: usize) -> usize {
-    used_bytes().saturating_add(more).saturating_sub(limit())
+    used_bytes(more).saturating_sub(limit())
 }
 
 /// The accounts that must give way for an `excess`, if the `asker` took so many bytes more.
@@ -102,6 +105,7 @@ struct Entry {
     /// None for the node's own.
     owner: Option<(Kind, Balance)>,
     reserved_bytes: AtomicUsize,
+    kept_bytes: AtomicUsize,
     /// Notified when it may be overdrawn.
     woken: Notify,
 }
@@ -254,11 +258,12 @@ pub(super) fn exceeded(what: impl Display) -> Error {
 pub struct Reservation {
     account: Account,
     bytes: usize,
+    kept_bytes: usize,
 }
 
 impl Default for Reservation {
     fn default() -> Self {
-        Self { account: Account::current(), bytes: 0 }
+        Self { account: Account::current(), bytes: 0, kept_bytes: 0 }
     }
 }
 
@@ -270,22 +275,22 @@ impl Reservation {
     }
 
     /// For something that a session keeps between statements. Each byte counts, as it may keep any number of things.
-    /// They are refused long before the node is full, as only ending the session could get them back.
+    /// They are refused long before the node is full, as only ending the session could get them back. The allocator has
+    /// charged them already, so they count here only towards that limit.
     pub fn kept(bytes: usize) -> Result<Self> {
         let mut reservation = Self::default();
-        let [own, all] = [&reservation.account.0.reserved_bytes, &RESERVED_BYTES].map(|it| it.load(Relaxed) + bytes);
+        reservation.kept_bytes = bytes;
+        let [own, all] =
+            [&reservation.account.0.kept_bytes, &KEPT_BYTES].map(|it| it.fetch_add(bytes, Relaxed) + bytes);
         if own > limit() / 16 * 3 || own > SMALL_BYTES && all > limit() / 8 * 3 {
             return Err(exceeded("cursors and prepared statements may take 3/16 (3/8 for all sessions)"));
         }
-        reservation.set(bytes).map(|()| reservation)
+        reservation.account.check(0).map(|()| reservation)
     }
 
     /// Makes it cover `bytes`. If that fails, it stays as it was.
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
-        self.set(bytes.saturating_sub(SMALL_BYTES))
-    }
-
-    fn set(&mut self, wanted: usize) -> Result<()> {
+        let wanted = bytes.saturating_sub(SMALL_BYTES);
         let (reserved, more) = (&self.account.0.reserved_bytes, wanted.saturating_sub(self.bytes));
         if more > 0 {
             self.account.check(more)?;
@@ -301,6 +306,10 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.set(0).expect("less is never refused");
+        self.resize(0).expect("less is never refused");
+        if self.kept_bytes > 0 {
+            self.account.0.kept_bytes.fetch_sub(self.kept_bytes, Relaxed);
+            KEPT_BYTES.fetch_sub(self.kept_bytes, Relaxed);
+        }
     }
 }

@@ -130,10 +130,10 @@ impl Answer {
                 Response::Rows(rows) if rows.is_live => {
                     return Err(SqlState::NOT_SUPPORTED.error("SUBSCRIBE needs a PostgreSQL client, such as psql"));
                 }
-                Response::Rows(rows) => {
-                    rows.interrupt(&interrupt)
-                        .guard(self.fetch(rows, statement.tag(), limit.unwrap_or(usize::MAX)))
-                        .await?
+                Response::Rows(mut rows) => {
+                    let (interrupt, limit) = (rows.interrupt(&interrupt), limit.unwrap_or(usize::MAX));
+                    let fetched = interrupt.guard(self.fetch(&mut rows, statement.tag(), limit)).await;
+                    fetched.map_err(|error| rows.failure(error))?
                 }
                 _ => return Err(SqlState::NOT_SUPPORTED.error("COPY needs a PostgreSQL client, such as psql")),
             };
@@ -145,7 +145,7 @@ impl Answer {
         }
     }
 
-    async fn fetch(&mut self, mut rows: Rows, tag: &str, limit: usize) -> Result<Outcome> {
+    async fn fetch(&mut self, rows: &mut Rows, tag: &str, limit: usize) -> Result<Outcome> {
         let mut outcome =
             Outcome { columns: rows.fields.iter().map(|it| it.name.clone()).collect(), ..Outcome::default() };
         'batches: while let Some(batch) = rows.next(usize::MAX).await? {

@@ -21,6 +21,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cancelled statement tries to drop its view: enough to see a recovery through.
 pub(super) const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
+/// The errors that end the wait for a view, and say that it was not created.
+const UNDOING: [SqlState; 3] = [SqlState::CANCELLED, SqlState::REFUSED, SqlState::OUT_OF_MEMORY];
 
 impl Session {
     pub(super) async fn create_view(&mut self, mut command: Command, interrupt: &Interrupt) -> Result<()> {
@@ -32,12 +34,10 @@ impl Session {
         let Some(&view) = created.first() else { return Ok(()) };
         let result = match interrupt.guard(self.await_backfill(view, &name)).await {
             // The client hears the reason here, so nothing needs to stay behind to show it.
-            Err(cause) if [SqlState::CANCELLED, SqlState::REFUSED].contains(&cause.state) => {
-                self.cancel_view(view, &name, cause).await
-            }
+            Err(cause) if UNDOING.contains(&cause.state) => self.cancel_view(view, &name, cause).await,
             result => result,
         };
-        if result.as_ref().is_err_and(|error| [SqlState::CANCELLED, SqlState::REFUSED].contains(&error.state)) {
+        if result.as_ref().is_err_and(|error| UNDOING.contains(&error.state)) {
             self.transaction().applied -= 1;
         }
         result

@@ -16,6 +16,9 @@ use crate::read::gap::Gaps;
 use crate::read::probes::{Probes, Stretch};
 use crate::{Block, Layout, Sorted};
 
+/// Rows of this size are compared before they are unpacked.
+const WIDE_ROW_BYTES: usize = 16 << 10;
+
 /// The rows of some keys, added up, in the order of the keys and then in their own.
 pub struct Found {
     /// The rows.
@@ -176,12 +179,43 @@ impl Located {
 
     /// The sum of `picks`. The rows that come to nothing are left out, unless `keep_all`.
     pub(super) fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>, keep_all: bool) -> Found {
+        let picks = &*if keep_all { Cow::Borrowed(picks) } else { self.without_cancelled(picks) };
         let (mut keys, mut changes) = unpack(&self.layout, picks, wanted);
         if picks.len() > 1 || wanted.is_some() {
             let sorting = order::sort(&keys, &changes.columns, &[], self.layout.rest());
             (keys, changes) = add_up(&self.layout, &keys, &changes, sorting, keep_all);
         }
         Found { changes, keys }
+    }
+
+    /// The same sum, without the wide rows that cancel each other. They are compared in place: a row that is often replaced
+    /// has two versions in each run, and unpacking them all would take many times its size.
+    fn without_cancelled<'a>(&self, picks: &'a [Pick<u32>]) -> Cow<'a, [Pick<u32>]> {
+        let is_wide = |pick: &Pick<u32>| pick.block.row_bytes() >= WIDE_ROW_BYTES;
+        let has_sums = self.layout.first_sum() < self.layout.types().len();
+        if has_sums || !picks.iter().any(|pick| is_wide(pick) && pick.block.size().retractions > 0) {
+            return Cow::Borrowed(picks);
+        }
+        let (wide, mut left): (Vec<_>, Vec<_>) = picks.iter().cloned().partition(is_wide);
+        let columns = Vec::from_iter(wide.iter().map(|pick| pick.block.columns(self.layout.rest())));
+        let mut rows = Vec::new();
+        for (pick, Pick { ranges, .. }) in wide.iter().enumerate() {
+            rows.extend(ranges.iter().flat_map(|(key, rows)| rows.clone().map(move |row| (*key, pick, row as usize))));
+        }
+        let compare = |a: &(u32, usize, usize), b: &(u32, usize, usize)| {
+            a.0.cmp(&b.0).then_with(|| columns[a.1].compare(a.2, &columns[b.1], b.2))
+        };
+        rows.sort_by(compare);
+        let mut ranges = vec![Vec::new(); wide.len()];
+        for same in rows.chunk_by(|a, b| compare(a, b).is_eq()) {
+            let weights = same.iter().map(|&(_, pick, row)| wide[pick].block.weight_of(row..row + 1));
+            if weights.fold(0, i64::wrapping_add) != 0 {
+                same.iter().for_each(|&(key, pick, row)| ranges[pick].push((key, row as u32..row as u32 + 1)));
+            }
+        }
+        let kept = wide.iter().zip(ranges).filter(|(_, ranges)| !ranges.is_empty());
+        left.extend(kept.map(|(pick, ranges)| Pick { block: pick.block.clone(), ranges }));
+        Cow::Owned(left)
     }
 
     /// Adds up some picks that have been taken out of its own, and puts them back as one new block.
