@@ -1,7 +1,7 @@
 # The five seconds: measure, keep a reserve, say no
 
 > Each rule says how it was built, or that it wasn't. [The promise still breaks](#what-admission-came-to) where the live load alone is too much, and
-> `tests/test_freshness.py` shows that as an expected failure. Two sections have measurements; the rest is argument, and says where it is weak.
+> `tests/test_freshness.py` shows that as an expected failure. Three sections have measurements, of which [the last](#with-quotas-and-shadows) is the newest; the rest is argument, and says where it is weak.
 
 ## The problem
 
@@ -56,6 +56,52 @@ in a large merge. No rule of admission can help that, and pacing those merges di
 
 The standard run, on 16 cores, refused no view and was at most 1.54 and 1.63 s stale. Its views took 13.5 s in all, against 8.5 s for `ea64f08` beside it, since each now waits for changes to be measured on. With an intake brought forward after
 twice the length of the last, in place of three times, they took 10.2 s.
+
+## With quotas and shadows
+
+Each run is `seamline bench --workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --capacity 500000` with a fresh seed, on four cores of a 32-core EPYC VM, with its data in memory. The workers have two of those cores.
+The builds had more logging, and switches for the experiments below. Rounds A and B are of `77195af`, with seven clusters side by side. Rounds C and D are of `7adc7de`, with five and four. **So the commit and the crowding changed together,**
+and each round had a new VM but for D. Fewer than eight runs were made of each command. The capacities that were measured ran from 268,000 to 901,000 changes a second.
+An asterisk marks a run that was interrupted, after 250 to 290 s, and so was not checked. All others were exact, but for the one that a refusal ended.
+
+| most staleness, s | A | B | C | D | new views |
+| --- | --: | --: | --: | --: | --- |
+| `heavy-load-control --seconds 130` | **77.8**\* | **79.1**\* | 4.52 | | |
+| the same, with its data on disk | **59.8**\* | | | | |
+| `heavy-load --views region_daily --copies 8 --private` | **33.7** | | | **10.99** | 7 of 8 refused, both times |
+| those views at `--rate 250000`, half of the capacity | | **12.4** | 4.72 | | B: **the first was refused,** which ended the run. C: all 8 ready |
+| `load-steps --copies 2 --together` | **16.1**\* | | | **8.45**\* | A: 1 refused, none ready. D: all 16 ready |
+| `--copies 4 --private` | | | **6.89**\* | | 19 of 32 ready, none refused |
+| `--copies 2 --private --scenario slow-store` | | | **5.43**\* | | all 16 ready |
+| the standard run, with no flags, on 12 cores | | | | 1.55 | all 8 ready, in 7.5 s in all |
+
+**So four of these commands missed the five seconds in every run,** and the control and half of the capacity kept them only on the less crowded machine. These experiments on the control were not kept:
+
+| most staleness, s | A | B | C | D |
+| --- | --: | --: | --: | --: |
+| no large merges (runs pile up, to 81) | **94.4**\* | | | |
+| a quarter of the fuel | **78.5**\* | | | |
+| four cores for the workers, in place of two | **27.5**\* | | | |
+| no quota | | **51.6**\* | | |
+| no quota, and 10 GiB for each worker | | **9.37**\* | | |
+| no change to `carriers`, and so no rescans | | **9.95**\* | | |
+| the same, and no quota | | **6.76**\* | | |
+| broadcast joins replaced at once (`max_rescan` of 1 ms) | | | 3.77 | |
+| the same, and no quota | | **8.15**\* | | |
+| `--unprotected` | | | | **6.34**\* |
+
+Threads' running and waiting times were sampled from `/proc` ten times a second, and set against each intake. Two causes add up.
+
+1. **An episode is a large merge that shares a core with the epoch.** In round A, intakes went from 1.2 s to 3.1 s. Meanwhile the storing thread went from 0.02 s an intake to 1.2 s, and the epoch's thread waited 1.7 s for a core, up from 0.15 s.
+   With four cores it waited about 0.2 s at most, for the first two minutes. It is not the disk: episodes come with the data in memory too, and no flush of a control took over 0.8 s. A merge's own time is largely the copying of its output into new pages.
+2. **Rescans take the reserve.** The standing views' broadcast joins take 0.25 s of an intake at first, and 0.5 to 0.7 s two minutes later. Profiles show the runtime filter, and more and more reads that miss the memory cache. Rule 7 doesn't replace them, as it
+   reckons 1.5 ns a row, which comes to well under its 250 ms. With the joins replaced, intakes in round C stayed at about 0.8 s, where the control's grew from 1.1 s to 1.6 s. In round B, all four runs without rescans or with more memory caught up after each episode, and the other two did not.
+
+**What to try next** is to judge a broadcast join by the time that its rescans have taken. That rests on two runs, and what it costs the standard run was not measured. It would not cure `--copies 4 --private`, whose intakes grow from 0.5 s to 2 s
+at 100,000 changes a second while those joins' part stays at 0.2 s, with views that were all admitted.
+
+**Not explained.** In several runs of rounds A and B, staleness rose by a second each second for 20 s or more while intakes were short and nearly empty, with and without quotas. That fits ordinary views that trail, and a table that is overwhelmed.
+It was logged only in rounds C and D, where it didn't happen, and no view was stopped. Nor is it settled whether the quotas make an overload worse: each pair of runs was staler with them (79 against 52 s, and 10 against 7 s).
 
 ## The bound
 
