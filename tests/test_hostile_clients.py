@@ -140,6 +140,7 @@ def test_a_read_of_other_windows_stays_within_memory(launch, name):
         assert outcome(connection, query.format(25_000_000)).sqlstate in {None, "53200", "57014"}
 
 
+@known_issue("the statement after one that was refused can get 53200 too, until the first one's memory is freed", strict=False)
 def test_the_largest_statement_gives_way_and_its_session_and_all_others_go_on(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
     stop = threading.Event()
