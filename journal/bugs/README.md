@@ -38,6 +38,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)
+- [A read after a very large batch took many minutes](pages-of-a-few-rows.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)

@@ -49,7 +49,8 @@ pub enum Cut {
     BetweenKeys,
 }
 
-/// What a run may still add to a page.
+/// What may still be added to a page.
+#[derive(Clone, Copy)]
 struct Allowance {
     rows: usize,
     /// Once they are unpacked.
@@ -93,7 +94,7 @@ impl Trace {
     pub async fn page(&self, store: &Store, range: &Range<Key>, mut max_rows: usize, cut: Cut) -> Result<Page> {
         let (store, max_bytes) = (&*store.for_scan(), max_rows.saturating_mul(self.row_bytes()));
         loop {
-            let mut page = pin!(self.page_of_rows(store, range, max_rows, max_bytes, cut));
+            let mut page = pin!(self.page_of_rows(store, range, Allowance { rows: max_rows, bytes: max_bytes }, cut));
             let page = match futures::poll!(&mut page) {
                 Poll::Ready(page) => page?,
                 Poll::Pending => {
@@ -123,35 +124,53 @@ impl Trace {
         store.parts(&blocks, Access::Scan).await.map(drop)
     }
 
-    async fn page_of_rows(
+    /// Shares the rows out by how dense each run is on average. Where that misleads, as when each of many runs has a stretch
+    /// of keys to itself, the page comes out short, and is found again by how many of its rows each run had.
+    async fn page_of_rows(&self, store: &Store, range: &Range<Key>, most: Allowance, cut: Cut) -> Result<Page> {
+        let starts_in = |run: &Run| {
+            run.entries_within(range).first().map(|entry| entry.bounds.start.partition().max(range.start.partition()))
+        };
+        let first = self.runs.iter().filter_map(|run| starts_in(run)).min();
+        let density = |run: &Arc<Run>| if starts_in(run) == first { run.density() } else { 0.0 };
+        let (page, found) = self.page_by_density(store, range, most, cut, self.runs.iter().map(density).collect()).await?;
+        let is_short = (1..most.rows / 8).contains(&page.rows()) && page.bytes() < most.bytes / 8;
+        if !is_short || page.end == range.end {
+            return Ok(page);
+        }
+        let (again, _) = self.page_by_density(store, range, most, cut, found).await?;
+        Ok(if again.end > page.end { again } else { page })
+    }
+
+    /// A page in which each run may have rows in proportion to its density, and how many each then has.
+    async fn page_by_density(
         &self,
         store: &Store,
         range: &Range<Key>,
-        max_rows: usize,
-        max_bytes: usize,
+        most: Allowance,
         cut: Cut,
-    ) -> Result<Page> {
+        mut densities: Vec<f64>,
+    ) -> Result<(Page, Vec<f64>)> {
         let mut page = Page::new(&self.layout, range, cut);
-        let runs = self.runs.iter().map(|run| (run.entries_within(range), run.density()));
-        let mut runs: Vec<_> = runs.filter(|(entries, _)| !entries.is_empty()).collect();
-        let starts_in = |entries: &[Entry]| entries[0].bounds.start.partition().max(range.start.partition());
-        let first = runs.iter().map(|(entries, _)| starts_in(entries)).min();
-        runs.iter_mut().filter(|(entries, _)| Some(starts_in(entries)) > first).for_each(|(_, density)| *density = 0.0);
-        runs.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+        let runs = self.runs.iter().map(|run| run.entries_within(range)).enumerate();
+        let mut runs = Vec::from_iter(runs.filter(|(_, entries)| !entries.is_empty()));
+        runs.sort_by(|(a, _), (b, _)| densities[*b].total_cmp(&densities[*a]));
         // Most rows are shared out among the runs that have begun. The densest sets the end, and the rest are kept for
         // any that is dense just here: without them, the page would be cut short by whichever of many runs is.
-        let total = runs.iter().map(|(_, density)| density).sum::<f64>().max(f64::MIN_POSITIVE);
-        let (mut allowed, mut spare) = (Allowance { rows: 0, bytes: 0 }, max_rows / 5);
+        let total = runs.iter().map(|(run, _)| densities[*run]).sum::<f64>().max(f64::MIN_POSITIVE);
+        let (mut allowed, mut spare) = (Allowance { rows: 0, bytes: 0 }, most.rows / 5);
         let (access, mut next_segments) = (store.access_for_scan(self.unpacked_bytes()), Vec::new());
-        for (entries, density) in runs {
-            allowed.rows = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed.rows);
+        let mut run_of_pick = Vec::new();
+        for (run, entries) in runs {
+            let share = (0.8 * most.rows as f64 * densities[run] / total) as usize;
+            allowed.rows = share.max(1).saturating_add(allowed.rows);
             // Any run may have all the wide rows here. A page that is too large is found again, but must not be read first.
-            allowed.bytes = max_bytes.saturating_mul(2).max(1);
+            allowed.bytes = most.bytes.saturating_mul(2).max(1);
             let mut rest = entries;
             while let Some(entry) = rest.first().filter(|entry| entry.bounds.start < page.end) {
                 page.add_segment(store, entry, &mut allowed, access).await?;
                 rest = &rest[1..];
             }
+            run_of_pick.resize(page.picks.len(), run);
             // The next page will enter about as many segments as this one has.
             let entered = entries[..entries.len() - rest.len()].iter().filter(|it| it.bounds.start >= range.start);
             next_segments.extend(rest.iter().take(entered.count()).filter_map(Entry::extent));
@@ -160,10 +179,15 @@ impl Trace {
         if access == Access::BulkScan && !next_segments.is_empty() {
             store.disk.read_ahead(next_segments);
         }
-        if page.end < range.end {
-            page.end_at(page.end.clone());
+        densities.fill(0.0);
+        for (pick, run) in page.picks.iter_mut().zip(run_of_pick) {
+            if page.end < range.end {
+                pick.end_at(&self.layout, &page.end);
+            }
+            densities[run] += pick.rows().map(|rows| rows.len()).sum::<usize>() as f64;
         }
-        Ok(page)
+        page.picks.retain(|pick| !pick.ranges.is_empty());
+        Ok((page, densities))
     }
 }
 
@@ -441,17 +465,22 @@ impl Page {
 
     /// Leaves out its rows from `end` on.
     pub(crate) fn end_at(&mut self, end: Key) {
-        self.picks.retain_mut(|Pick { block, ranges }| {
-            if ranges.last().is_some_and(|(partition, _)| *partition < end.partition()) {
-                return true;
-            }
-            let columns = block.columns(self.layout.order());
-            ranges.retain_mut(|(partition, rows)| {
-                rows.end = columns.first_from(*partition, rows.start as usize..rows.end as usize, &end) as u32;
-                rows.start < rows.end
-            });
-            !ranges.is_empty()
-        });
+        self.picks.iter_mut().for_each(|pick| pick.end_at(&self.layout, &end));
+        self.picks.retain(|pick| !pick.ranges.is_empty());
         self.end = end;
+    }
+}
+
+impl Pick<Partition> {
+    /// Leaves out its rows from `end` on.
+    fn end_at(&mut self, layout: &Layout, end: &Key) {
+        if self.ranges.last().is_some_and(|(partition, _)| *partition < end.partition()) {
+            return;
+        }
+        let columns = self.block.columns(layout.order());
+        self.ranges.retain_mut(|(partition, rows)| {
+            rows.end = columns.first_from(*partition, rows.start as usize..rows.end as usize, end) as u32;
+            rows.start < rows.end
+        });
     }
 }

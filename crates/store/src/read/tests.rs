@@ -171,6 +171,25 @@ async fn batches_of_cold_keys_cost_about_one_read_each_once_the_indexes_of_their
     assert!(reads[2] - reads[1] < 400, "{reads:?}");
 }
 
+#[tokio::test]
+async fn pages_are_full_although_each_of_many_runs_has_a_stretch_of_keys_to_itself() {
+    let store = Store::new(bucket(), None).unwrap();
+    let stretch = |run: i64| rows(PLAIN, &Vec::from_iter(run * 1_000..(run + 1) * 1_000), 1);
+    let layout = Arc::new(stretch(0).0);
+    let in_one_partition = |run| Sorted::new(&layout, stretch(run).1.changes(), 1);
+    for runs in [Vec::from_iter(0..200), Vec::from_iter((0..200).rev())] {
+        let trace = runs.iter().fold(Trace::new(layout.clone(), Vec::new()), |it, &run| it.with(&in_one_partition(run)));
+        let (mut range, mut sizes) = (Key::everything(), Vec::new());
+        while !range.is_empty() {
+            let page = trace.page(&store, &range, 500, Cut::Anywhere).await.unwrap();
+            sizes.push(page.rows());
+            range.start = page.end;
+        }
+        assert_eq!(sizes.iter().sum::<usize>(), 200_000);
+        assert!(sizes.len() < 2_000 && sizes.iter().all(|&rows| rows <= 500), "{} pages", sizes.len());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_cold_page_waits_for_all_its_runs_together() {
     let (bucket, mut runs) = (bucket(), Vec::new());
