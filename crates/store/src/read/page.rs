@@ -132,7 +132,8 @@ impl Trace {
         };
         let first = self.runs.iter().filter_map(|run| starts_in(run)).min();
         let density = |run: &Arc<Run>| if starts_in(run) == first { run.density() } else { 0.0 };
-        let (page, found) = self.page_by_density(store, range, most, cut, self.runs.iter().map(density).collect()).await?;
+        let (page, found) =
+            self.page_by_density(store, range, most, cut, self.runs.iter().map(density).collect()).await?;
         let is_short = (1..most.rows / 8).contains(&page.rows()) && page.bytes() < most.bytes / 8;
         if !is_short || page.end == range.end {
             return Ok(page);

@@ -178,7 +178,8 @@ async fn pages_are_full_although_each_of_many_runs_has_a_stretch_of_keys_to_itse
     let layout = Arc::new(stretch(0).0);
     let in_one_partition = |run| Sorted::new(&layout, stretch(run).1.changes(), 1);
     for runs in [Vec::from_iter(0..200), Vec::from_iter((0..200).rev())] {
-        let trace = runs.iter().fold(Trace::new(layout.clone(), Vec::new()), |it, &run| it.with(&in_one_partition(run)));
+        let trace =
+            runs.iter().fold(Trace::new(layout.clone(), Vec::new()), |it, &run| it.with(&in_one_partition(run)));
         let (mut range, mut sizes) = (Key::everything(), Vec::new());
         while !range.is_empty() {
             let page = trace.page(&store, &range, 500, Cut::Anywhere).await.unwrap();
