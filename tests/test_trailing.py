@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from harness import Cluster, in_background, known_issue, patiently, refused, until
+from harness import Cluster, in_background, patiently, refused, until
 from harness.bucket import etcd
 from test_subscribe import Subscriber
 
@@ -139,14 +139,10 @@ def test_an_expression_that_runs_away_is_stopped_within_its_row_and_can_be_dropp
 
 
 @pytest.mark.timed
-@pytest.mark.parametrize(
-    "memory",
-    ["2GiB", pytest.param("512MiB", marks=known_issue("each view that trails holds a scan position for every partition", strict=False))],
-)
-def test_commits_go_on_however_many_views_have_begun_to_trail_at_different_epochs(tmp_path, memory):
+def test_commits_go_on_however_many_views_have_begun_to_trail_at_different_epochs(tmp_path):
     """The commit record must stay within etcd's 1.5 MB, with 32,768 partitions too."""
     pairs = "SELECT a.id, b.id AS other FROM ev{0} a JOIN ev{0} b ON a.k = b.k AND a.x + b.x = -1"
-    with etcd() as log, Cluster(workers=1, partitions=32768, memory=memory, store=tmp_path, meta=f"etcd://127.0.0.1:{log.port}/cluster") as cluster:
+    with etcd() as log, Cluster(workers=1, partitions=32768, store=tmp_path, meta=f"etcd://127.0.0.1:{log.port}/cluster") as cluster:
         for number in range(52):
             cluster.sql(f"CREATE TABLE ev{number} (id int PRIMARY KEY, k int, x int)")
             cluster.sql(f"CREATE MATERIALIZED VIEW pairs{number} AS {pairs.format(number)}")

@@ -6,5 +6,4 @@
 - **Also checked.** The rest of the record. Ownership takes 96 KB at most, the lineage 7 KB, and the catalog two extents.
 - **Open.** It still has up to 60 bytes for each view that trails or is being built, and 3 for each failing view on each worker. So some 25,000 such views would fill it.
 - **Cost.** The commit at which a view begins to trail waits for one more small object, and a stale read fetches it. The log's format changes.
-- **Open.** Each of those views holds a scan position for each partition. With 52 views and 32,768 partitions that took a worker of 512 MiB to 929, so a position no longer has room for the cursor of a sweep. It has still taken 782.
 - **Tests.** `test_commits_go_on_however_many_views_have_begun_to_trail_at_different_epochs`. The simulation checks each copy.

@@ -52,8 +52,8 @@ use seamline_store::{Key, Trace};
 
 pub(crate) use self::lag::Lags;
 pub(crate) use self::limiter::RateLimiter;
-use self::positions::Summary;
-pub(crate) use self::positions::{Progress, ScanPositions};
+pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
+use self::positions::{RelativeProgress, Summary};
 use self::step::Stepped;
 use self::sweep::Cursor;
 use crate::exchange::Piece;
@@ -118,7 +118,7 @@ impl Backfill {
             let end = highest.as_ref().map_or(start.clone(), |key| key.in_partition(partition).successor());
             (partition, Progress { uncovered: start..end, epoch, sweep: None, rows_scanned: 0 })
         });
-        Self::resume(input, ScanPositions::new(progress.collect()))
+        Self::resume(input, ScanPositions::new(progress))
     }
 
     /// Goes on from positions that are committed, or that cover everything.
@@ -141,21 +141,21 @@ impl Backfill {
     }
 
     /// The partitions that no step is at, and where their next steps start.
-    fn free(&self) -> impl Iterator<Item = (Partition, &Progress)> {
-        let is_free = |partition| self.running.values().all(|(_, claimed)| !claimed.contains(partition));
-        self.ahead.iter().filter(move |(partition, _)| is_free(*partition)).map(|(&it, progress)| (it, progress))
+    fn free(&self) -> impl Iterator<Item = (Partition, &RelativeProgress)> {
+        let is_free = |partition| self.running.values().all(|(_, claimed)| !claimed.contains(&partition));
+        self.ahead.iter().filter(move |(partition, _)| is_free(*partition))
     }
 
     /// The free partitions that have rows left to scan.
-    pub fn unscanned(&self) -> impl Iterator<Item = (Partition, &Progress)> {
+    pub fn unscanned(&self) -> impl Iterator<Item = (Partition, &RelativeProgress)> {
         let free = self.ahead.summary().has_uncovered.then(|| self.free());
-        free.into_iter().flatten().filter(|(_, it)| !it.uncovered.is_empty())
+        free.into_iter().flatten().filter(|(_, it)| it.has_uncovered())
     }
 
     /// The free partitions whose V is before `epoch`.
-    pub fn behind(&self, epoch: Epoch) -> impl Iterator<Item = (Partition, &Progress)> {
+    pub fn behind(&self, epoch: Epoch) -> impl Iterator<Item = (Partition, &RelativeProgress)> {
         let free = (self.ahead.summary().epoch < Some(epoch)).then(|| self.free());
-        free.into_iter().flatten().filter(move |(_, it)| it.epoch < epoch)
+        free.into_iter().flatten().filter(move |(_, it)| it.epoch() < epoch)
     }
 
     /// Starts a step of some free partitions to `sealed`, between two epochs.
@@ -168,7 +168,7 @@ impl Backfill {
         let (sealed, _) = self.running.remove(&ticket).expect("a step that is awaited");
         self.ahead.update(|ahead| {
             for (partition, scanned, rows) in stepped.reached {
-                let progress = ahead.get_mut(&partition).expect("a partition of this worker");
+                let mut progress = ahead.get(partition);
                 assert_eq!(progress.uncovered.start, scanned.start, "a range was skipped, or scanned twice");
                 match stepped.scanner.clone() {
                     _ if scanned.is_empty() => None,
@@ -178,14 +178,16 @@ impl Backfill {
                 progress.uncovered.start = scanned.end;
                 progress.epoch = sealed;
                 progress.rows_scanned += rows;
+                ahead.set(partition, &progress);
             }
             for (partition, cursor) in stepped.swept {
-                let progress = ahead.get_mut(&partition).expect("a partition of this worker");
+                let mut progress = ahead.get(partition);
                 let goal = progress.sweep.take().map_or(sealed, |(goal, _)| goal);
                 match cursor {
                     Some(cursor) => progress.sweep = Some((goal, Box::new(cursor))),
                     None => progress.epoch = goal,
                 }
+                ahead.set(partition, &progress);
             }
         });
         (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
@@ -233,29 +235,25 @@ impl Backfill {
         !has_uncovered && !is_sweeping && lowest.is_none_or(|lowest| lowest >= epoch)
     }
 
-    /// A cheap copy of [`Self::progress`].
-    pub fn positions(&self) -> ScanPositions {
-        self.progress.clone()
-    }
-
-    pub fn ahead(&self) -> &BTreeMap<Partition, Progress> {
+    pub fn ahead(&self) -> &ScanPositions {
         &self.ahead
     }
 
-    pub fn progress(&self) -> &BTreeMap<Partition, Progress> {
+    pub fn progress(&self) -> &ScanPositions {
         &self.progress
     }
 
     /// The chosen partitions, those that trail most first.
     pub fn stretches(&self, is_chosen: impl Fn(Partition) -> bool) -> Vec<Stretch> {
-        let all: Vec<_> = self.ahead.iter().map(|(&it, progress)| (is_chosen(it), it, progress)).collect();
+        let all: Vec<_> = self.ahead.iter().map(|(it, progress)| (is_chosen(it), it, progress)).collect();
         let alike =
-            all.chunk_by(|a, b| (a.0, a.2.epoch) == (b.0, b.2.epoch) && a.2.sweep.is_none() && b.2.sweep.is_none());
+            all.chunk_by(|a, b| (a.0, a.2.epoch()) == (b.0, b.2.epoch()) && !a.2.is_sweeping() && !b.2.is_sweeping());
         let alike = alike.filter(|alike| alike[0].0);
         let mut stretches = Vec::from_iter(alike.map(|alike| Stretch {
-            epoch: alike[0].2.epoch,
-            sweep: alike[0].2.sweep.clone().map(|(goal, cursor)| (goal, *cursor)),
-            uncovered: alike.iter().map(|(_, partition, progress)| (*partition, progress.uncovered.clone())).collect(),
+            epoch: alike[0].2.epoch(),
+            sweep: alike[0].2.at(alike[0].1).sweep.map(|(goal, cursor)| (goal, *cursor)),
+            uncovered:
+                alike.iter().map(|&(_, partition, progress)| (partition, progress.at(partition).uncovered)).collect(),
         }));
         stretches.sort_by_key(|stretch| stretch.epoch);
         stretches

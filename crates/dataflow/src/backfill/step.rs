@@ -120,7 +120,7 @@ impl Step {
             inputs: flow.inputs.iter().map(|&input| state.trace(input)).collect(),
             legs: backfill.stretches(is_chosen).into_iter().map(leg).collect(),
             flow,
-            partitions: backfill.progress().len(),
+            partitions: backfill.progress().partitions().len(),
             max_rows: 0,
             stop: None,
             page_rows: usize::MAX,

@@ -29,7 +29,7 @@ use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
 
 /// How far a sweep has come.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
     /// In the first input.
     pub position: Key,

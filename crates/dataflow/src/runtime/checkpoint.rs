@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
-use seamline_core::{Commit, Partition, RelationId, Result, SqlState, Upload};
+use seamline_core::{Commit, RelationId, Result, SqlState, Upload};
 use seamline_store::persevere;
 use serde::{Deserialize, Serialize};
 
 use super::{Dataflow, clock_row};
-use crate::backfill::{Backfill, Progress, ScanPositions};
+use crate::backfill::{Backfill, Ranges, ScanPositions};
 use crate::graph::{ERRORS, Fingerprint};
 
 /// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
@@ -22,7 +22,7 @@ use crate::graph::{ERRORS, Fingerprint};
 struct Positions<'a> {
     /// Each flow's place in `distinct`. The flows of all views that began to trail in one epoch have the same.
     by_flow: BTreeMap<(RelationId, usize), usize>,
-    distinct: Vec<Cow<'a, BTreeMap<Partition, Progress>>>,
+    distinct: Vec<Cow<'a, Ranges>>,
     made_by: BTreeMap<RelationId, Fingerprint>,
 }
 
@@ -31,8 +31,9 @@ impl Dataflow {
         let (mut positions, mut places) = (Positions::default(), BTreeMap::new());
         for (id, view) in &self.views {
             for (flow, backfill) in view.build.iter().flat_map(|build| &build.backfills) {
-                let place = *places.entry(std::ptr::from_ref(backfill.progress())).or_insert_with(|| {
-                    positions.distinct.push(Cow::Borrowed(backfill.progress()));
+                let ranges = backfill.progress().ranges();
+                let place = *places.entry(std::ptr::from_ref(ranges)).or_insert_with(|| {
+                    positions.distinct.push(Cow::Borrowed(ranges));
                     positions.distinct.len() - 1
                 });
                 positions.by_flow.insert((*id, *flow), place);
@@ -67,7 +68,7 @@ impl Dataflow {
         });
         let (mut made_by, mut places, mut distinct) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
-            let had = commit.ownership.partitions_of(owner).collect();
+            let had = BTreeSet::from_iter(commit.ownership.partitions_of(owner));
             let theirs: Positions =
                 postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
             // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
@@ -80,16 +81,19 @@ impl Dataflow {
             for (flow, place) in theirs.by_flow {
                 places.entry(flow).or_default().push(distinct.len() + place);
             }
-            for mut progress in theirs.distinct.into_iter().map(Cow::into_owned) {
-                progress.retain(|partition, _| kept.contains(partition));
-                distinct.push(progress);
+            let had = Arc::<[_]>::from_iter(had);
+            for ranges in theirs.distinct {
+                distinct.push((ScanPositions::from_ranges(Arc::clone(&had), ranges.into_owned()), kept));
             }
         }
 
         // Flows that shared their positions at each of the last owners go on sharing them.
         let mut united = BTreeMap::new();
-        let unite =
-            |places: &Vec<usize>| ScanPositions::new(places.iter().flat_map(|&it| distinct[it].clone()).collect());
+        let unite = |places: &Vec<usize>| {
+            let theirs = places.iter().map(|&it| &distinct[it]);
+            let ours = theirs.flat_map(|(all, kept)| all.iter().filter(|(partition, _)| kept.contains(partition)));
+            ScanPositions::new(BTreeMap::from_iter(ours).into_iter().map(|(it, progress)| (it, progress.at(it))))
+        };
         for (id, view) in &mut self.views {
             view.made_by = made_by.remove(id).unwrap_or(view.made_by);
             if view.made_by != view.graph.fingerprint {
@@ -102,7 +106,10 @@ impl Dataflow {
             for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
                 let places = places.remove(&(*id, index)).unwrap_or_default();
                 let progress = united.entry(places).or_insert_with_key(unite).clone();
-                assert!(progress.keys().eq(&self.partitions), "a partition was committed without its scan position");
+                assert!(
+                    progress.partitions() == self.partitions,
+                    "a partition was committed without its scan position"
+                );
                 build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
             }
         }

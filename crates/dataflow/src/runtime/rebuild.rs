@@ -63,10 +63,10 @@ fn backlog(view: &View, state: &State, lags: &Lags, tuning: &Tuning) -> (u64, u6
     let mut waiting = BTreeMap::new();
     for (flow, backfill) in view.backfills() {
         let mut partitions_at = BTreeMap::<_, u64>::new();
-        backfill.ahead().values().for_each(|progress| *partitions_at.entry(progress.epoch).or_default() += 1);
+        backfill.ahead().iter().for_each(|(_, progress)| *partitions_at.entry(progress.epoch()).or_default() += 1);
         for &input in flow.inputs.iter().filter(|&&input| input != rows_of(RelationId::CLOCK)) {
             let parts = partitions_at.iter().map(|(&at, count)| state.changes_since(input, at).stored_rows() * count);
-            let rows = parts.sum::<u64>() / backfill.ahead().len().max(1) as u64;
+            let rows = parts.sum::<u64>() / backfill.ahead().partitions().len().max(1) as u64;
             waiting.entry(input).and_modify(|most: &mut u64| *most = rows.max(*most)).or_insert(rows);
         }
     }

@@ -11,7 +11,7 @@ use seamline_core::cluster::PartitionScan;
 use seamline_store::{Key, Layout};
 
 use super::{Dataflow, next_worker};
-use crate::backfill::{Backfill, Progress, ScanPositions};
+use crate::backfill::{Progress, ScanPositions};
 
 /// The scan positions of one worker at one moment.
 #[derive(Clone, Default)]
@@ -44,7 +44,7 @@ impl Scans {
         };
         self.0
             .iter()
-            .flat_map(|scan| scan.progress.iter().map(|(&partition, progress)| row(scan, partition, progress)))
+            .flat_map(|scan| scan.progress.iter().map(|(partition, it)| row(scan, partition, &it.at(partition))))
             .collect()
     }
 }
@@ -53,9 +53,8 @@ impl Dataflow {
     /// Where this worker's scans stand now.
     pub fn scans(&self) -> Scans {
         let name = |id| self.catalog.get(id).expect("a relation that is in use").name.clone();
-        let unstarted = LazyCell::new(|| {
-            ScanPositions::new(self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect())
-        });
+        let unstarted =
+            LazyCell::new(|| ScanPositions::new(self.partitions.iter().map(|&it| (it, Progress::unstarted(it)))));
         let mut scans = Vec::new();
         let is_shadow = |id| self.catalog.get(id).is_some_and(|it| it.shadow().is_some());
         for (id, view) in self.views.iter().filter(|(id, view)| view.overrun().is_none() && !is_shadow(**id)) {
@@ -72,7 +71,7 @@ impl Dataflow {
                     worker: self.names[worker].clone(),
                     scanners: backfill.map(|backfill| backfill.scanners.clone()).unwrap_or_default(),
                     layout: self.state.trace(flow.inputs[0]).layout().clone(),
-                    progress: backfill.map_or_else(|| unstarted.clone(), Backfill::positions),
+                    progress: backfill.map_or_else(|| unstarted.clone(), |backfill| backfill.progress().clone()),
                 });
             }
         }

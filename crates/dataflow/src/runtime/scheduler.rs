@@ -266,8 +266,8 @@ impl Scheduler {
             let needed = view.graph.flows[index].needed_epoch(state, due);
             // A sweep has to be finished even if it has come here from another worker with no changes left to apply.
             let behind = backfill.behind(if backfill.is_sweeping_ahead() { due } else { needed });
-            let behind = behind.filter(|(_, it)| it.sweep.is_some() || it.epoch < needed);
-            let mut behind: Vec<_> = behind.map(|(partition, progress)| (progress.epoch, partition)).collect();
+            let behind = behind.filter(|(_, it)| it.is_sweeping() || it.epoch() < needed);
+            let mut behind: Vec<_> = behind.map(|(partition, progress)| (progress.epoch(), partition)).collect();
             behind.sort();
             let (epoch, flow) = (behind.first()?.0, &view.graph.flows[index]);
             let rows: u64 = flow.inputs.iter().map(|&input| state.changes_since(input, epoch).stored_rows()).sum();
@@ -278,10 +278,10 @@ impl Scheduler {
         let (_, epoch, flow, rows, behind) = behind.min()?;
         let (backfill, mut behind) = (&build.backfills[&flow], behind.into_iter().map(|(_, it)| it).peekable());
         let shards = view.graph.flows[flow].catch_up_shards(&self.host, state, epoch);
-        let count =
-            partitions_with(self.host.tuning.step_rows, rows, backfill).min(backfill.progress().len().div_ceil(shards));
+        let count = partitions_with(self.host.tuning.step_rows, rows, backfill)
+            .min(backfill.progress().partitions().len().div_ceil(shards));
         // A partition that is being swept has a step to itself.
-        let is_swept = |partition: &Partition| backfill.ahead()[partition].sweep.is_some();
+        let is_swept = |partition: &Partition| backfill.ahead().get(*partition).is_sweeping();
         let partitions = match behind.next_if(is_swept) {
             Some(swept) => [swept].into(),
             None => behind.filter(|it| !is_swept(it)).take(count).collect(),
@@ -301,13 +301,13 @@ impl Scheduler {
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
-            let unscanned = || backfill.unscanned().filter(|(_, it)| it.sweep.is_none());
+            let unscanned = || backfill.unscanned().filter(|(_, it)| !it.is_sweeping());
             unscanned().next()?;
             let input = state.trace(flow.inputs[0]);
             let all_rows = input.stored_rows();
             // Large steps add up more rows before they send them. So those that run together share out all that is left.
-            let unfinished = backfill.ahead().values().filter(|it| !it.uncovered.is_empty()).count();
-            let rows_left = all_rows as usize * unfinished / backfill.progress().len().max(1);
+            let unfinished = backfill.ahead().iter().filter(|(_, it)| it.has_uncovered()).count();
+            let rows_left = all_rows as usize * unfinished / backfill.progress().partitions().len().max(1);
             let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
             let max_rows =
                 (rows_left / (2 * self.host.threads)).max(batch_rows.div_ceil(4)).min(step_rows).min(allowance);
@@ -318,7 +318,9 @@ impl Scheduler {
                 && self.allowance.share >= 1.0
                 && flow.operator.cut() == Cut::Anywhere
                 && !self.running.iter().any(|running| running.is_split);
-            let sizes = unscanned().take(count).map(|(partition, it)| (partition, input.rows_within(&it.uncovered)));
+            let sizes = unscanned()
+                .take(count)
+                .map(|(partition, it)| (partition, input.rows_within(&it.at(partition).uncovered)));
             if may_split && let Some((partition, rows)) = sizes.into_iter().find(|(_, rows)| *rows > max_rows) {
                 let max_rows = (rows / self.part_count() + 1).min(backfill.rows_that_fit.unwrap_or(batch_rows));
                 return Some(Choice { flow: index, partitions: [partition].into(), max_rows, is_split: true });
@@ -405,7 +407,7 @@ impl Running {
 
 /// About how many of a backfill's partitions have `rows` out of `all_rows`; one at least.
 fn partitions_with(rows: usize, all_rows: u64, backfill: &Backfill) -> usize {
-    (rows * backfill.progress().len()).div_ceil(all_rows.max(1) as usize).max(1)
+    (rows * backfill.progress().partitions().len()).div_ceil(all_rows.max(1) as usize).max(1)
 }
 
 /// The sorted `views` in the order of their turns, when `last` has just had one.

@@ -220,7 +220,7 @@ impl View {
             return Ok(Err(build.overrun.unwrap_or(Overrun::Time)));
         }
         let steps = build.backfills.iter().flat_map(|(&index, backfill)| {
-            let (flow, partitions) = (&self.graph.flows[index], Vec::from_iter(backfill.progress().keys().copied()));
+            let (flow, partitions) = (&self.graph.flows[index], backfill.progress().partitions().to_vec());
             let count = backfill.epoch().map_or(1, |epoch| flow.catch_up_shards(host, state, epoch));
             shard::even_ranges(&partitions, count).into_iter().map(move |shard| {
                 Step::new(flow.clone(), backfill, |partition| shard.contains(&partition), state, ownership.clone())

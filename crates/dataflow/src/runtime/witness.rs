@@ -76,11 +76,12 @@ impl Witness {
                 held.extend(targets.map(|id| (id, state.trace(id))));
             }
             for (flow, backfill) in view.backfills() {
-                for (_, cursor) in backfill.progress().values().flat_map(|progress| &progress.sweep) {
+                let positions = Vec::from_iter(backfill.progress().iter().map(|(it, progress)| (it, progress.at(it))));
+                for (_, cursor) in positions.iter().flat_map(|(_, progress)| &progress.sweep) {
                     sweeps = (sweeps.0 + 1, sweeps.1 + usize::from(cursor.within.is_some()));
                 }
-                let standings = backfill.progress().iter().flat_map(|(&partition, progress)| {
-                    parts(partition, progress).into_iter().map(|(range, partners, epoch)| {
+                let standings = positions.iter().flat_map(|(partition, progress)| {
+                    parts(*partition, progress).into_iter().map(|(range, partners, epoch)| {
                         let inputs = flow.inputs.iter().map(|&id| (state.trace(id), state.changes_since(id, epoch)));
                         Standing { range, uncovered: progress.uncovered.clone(), partners, inputs: inputs.collect() }
                     })

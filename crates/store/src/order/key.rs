@@ -86,7 +86,7 @@ impl Key {
     /// The same place in another partition.
     pub fn in_partition(&self, partition: Partition) -> Self {
         let mut key = Self::start_of(partition);
-        key.0.extend_from_slice(&self.0[2..]);
+        key.0.extend_from_slice(self.0.get(2..).unwrap_or_default());
         key
     }
 
