@@ -27,6 +27,8 @@ use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
 /// A place of over this many bytes is worth shortening.
 const LONG_END_BYTES: usize = 64 << 10;
+/// A block of over this many bytes has a very large row. One from each of many runs would not fit in memory.
+const LARGE_BLOCK_BYTES: usize = 1 << 20;
 
 /// All the rows from the start of a range to some place in it.
 pub struct Page {
@@ -115,12 +117,14 @@ impl Trace {
     async fn preload(&self, store: &Store, range: &Range<Key>) -> Result<()> {
         let entries = self.runs.iter().filter_map(|run| run.entries_within(range).first());
         let begun = entries.filter(|entry| entry.bounds.start <= range.start);
-        let roots = Vec::from_iter(begun.filter_map(|entry| Some(entry.segment()?.root())));
+        let is_small = |address: &Address| address.extent.len <= LARGE_BLOCK_BYTES as u64;
+        let roots = Vec::from_iter(begun.filter_map(|entry| Some(entry.segment()?.root())).filter(is_small));
         let first_block = |(root, part): (&Address, Part)| match part {
             Part::Index(index) => Some(index.address(root.segment, index.block_at(&range.start))),
             Part::Block(_) => None,
         };
-        let blocks = Vec::from_iter(roots.iter().zip(store.parts(&roots, Access::Scan).await?).filter_map(first_block));
+        let blocks = roots.iter().zip(store.parts(&roots, Access::Scan).await?).filter_map(first_block);
+        let blocks = Vec::from_iter(blocks.filter(is_small));
         store.parts(&blocks, Access::Scan).await.map(drop)
     }
 
@@ -171,7 +175,16 @@ impl Trace {
                 page.add_segment(store, entry, &mut allowed, access).await?;
                 rest = &rest[1..];
             }
+            let is_large = |pick: &Pick<Partition>| pick.block.bytes().len() > LARGE_BLOCK_BYTES;
+            let has_large = page.picks[run_of_pick.len()..].iter().any(is_large);
             run_of_pick.resize(page.picks.len(), run);
+            if has_large {
+                if let Some(end) = page.end_for_bytes(most.bytes) {
+                    page.end = end;
+                }
+                let picks = std::mem::take(&mut page.picks).into_iter().zip(run_of_pick);
+                (page.picks, run_of_pick) = picks.filter_map(|(pick, run)| Some((page.cut_off(pick)?, run))).unzip();
+            }
             // The next page will enter about as many segments as this one has.
             let entered = entries[..entries.len() - rest.len()].iter().filter(|it| it.bounds.start >= range.start);
             next_segments.extend(rest.iter().take(entered.count()).filter_map(Entry::extent));
@@ -314,10 +327,7 @@ impl Page {
     /// Ends it at about these limits, if it may end anywhere. Each run gave a row at least, which is too many for a tight rate
     /// limit, or if rows are very large.
     fn trimmed(mut self, max_rows: usize, max_bytes: usize) -> Self {
-        if self.cut == Cut::Anywhere
-            && self.bytes() / 2 > max_bytes
-            && let Some(end) = self.start_of_pick_beyond(max_bytes, Pick::bytes)
-        {
+        if let Some(end) = self.end_for_bytes(max_bytes) {
             self.end_at(end);
         }
         if self.rows() > max_rows && self.cut == Cut::Anywhere {
@@ -333,6 +343,20 @@ impl Page {
             }
         }
         self
+    }
+
+    /// An earlier end that would leave it about `max_bytes`, if it has far more and may end anywhere.
+    fn end_for_bytes(&self, max_bytes: usize) -> Option<Key> {
+        if self.cut != Cut::Anywhere || self.bytes() / 2 <= max_bytes {
+            return None;
+        }
+        self.start_of_pick_beyond(max_bytes, Pick::bytes).filter(|end| *end < self.end)
+    }
+
+    /// What there is of `pick` before its end.
+    fn cut_off(&self, mut pick: Pick<Partition>) -> Option<Pick<Partition>> {
+        pick.end_at(&self.layout, &self.end);
+        (!pick.ranges.is_empty()).then_some(pick)
     }
 
     /// The first row of a pick, such that the picks that start before it have a `size` over `limit`. Rows are compared in place.
