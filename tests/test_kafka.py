@@ -13,7 +13,7 @@ from decimal import Decimal
 import pytest
 from confluent_kafka import Producer
 
-from harness import in_background, known_issue, patiently, refused, until
+from harness import in_background, known_issue, outcome, patiently, refused, until
 from harness.kafka import Front, Mock, Tansu
 from harness.keys import Keys
 from harness.relay import Relay
@@ -232,18 +232,21 @@ def test_a_message_that_cannot_be_held_holds_nothing_up(cluster, mock):
     assert "value" in cluster.value("SELECT reason FROM t_rejected")
 
 
-def test_every_kafka_table_is_read_or_refused_however_many_there_are(launch, mock):
-    """There are more than a pool has blocking threads, on a worker whose memory allows them all."""
-    cluster = launch(workers=1, memory="9GiB")
+@pytest.mark.parametrize("memory, fewest", [("512MiB", 32), ("9GiB", 520)])
+def test_every_kafka_table_is_read_or_refused_however_many_there_are(launch, mock, memory, fewest):
+    """There are more than a pool has blocking threads. Only the larger worker has the memory for them all."""
+    cluster = launch(workers=1, memory=memory)
     mock.create("t", 4)
     mock.send("t", [{"n": 1}])
 
     def create(first):
-        cluster.sql(*(f"CREATE TABLE t{n} (n int) {mock.source('t')}" for n in range(first, 520, 20)))
+        with cluster.connect() as connection:
+            return [outcome(connection, f"CREATE TABLE t{n} (n int) {mock.source('t')}").sqlstate for n in range(first, 520, 20)]
 
-    for part in [in_background(create, first) for first in range(20)]:
-        part.result()
-    until(lambda: cluster.value("SELECT count(*) FROM seamline.source_offsets") == 520, "all have the message")
+    states = [state for part in [in_background(create, first) for first in range(20)] for state in part.result()]
+    created = states.count(None)
+    assert created >= fewest and set(states) <= {None, "53000"}
+    until(lambda: cluster.value("SELECT count(*) FROM seamline.source_offsets WHERE last_offset = 0") == created, "all have the message")
 
 
 def test_a_source_that_is_down_says_so_and_resumes(cluster, tansu):
