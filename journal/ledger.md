@@ -18,7 +18,11 @@ An account is a client's connection, a stream, or a piece of work on a view. Wha
 | **a header only on an account's blocks, told by their alignment** | chosen (`core/memory/allocator.rs`) |
 
 The node's own blocks cost a test of one bit. An account's cost 8 bytes, or their alignment if that is more. Blocks that are read from the disk cache are their reader's,
-for as long as the memory cache keeps them too. What C libraries take is in no account, but the ledger also sees the resident size, fifty times a second.
+but a client has a *rebate* for each while the memory cache keeps it. Charging them to the node instead let a crowd of readers hold any number.
+What C libraries take is in no account, but the ledger also sees the resident size, fifty times a second.
+
+All of that size counts, the cache aside. An eighth was once taken off, for memory on its way back to the system. But from three quarters of the memory on, the allocator gives back
+at once what it can, and each thread trims its own heap when it runs out of work. What is left is lost to fragments, and the allowance only used up half of the slack.
 
 ## The last resort
 
@@ -31,8 +35,9 @@ An allocator can't refuse, so giving way is the owner's job, at the places where
 - A step that is known to be larger asks first: a large value, a batch of wide rows, or a window's computation. Windows also take turns (`sql/read/whole.rs`). Reserving for
   them while their input gathered refused reads that would never have computed at once.
 - Accounts that are on their way out count as gone, or one excess would fail everybody. If they are slow, and the node gets a sixteenth over, only small ones may grow.
+  A read is then [paused](bugs/refused-read-went-on-growing.md), and no session may add to what it keeps.
 
-Being overdrawn is a state and not a verdict: it ends when the memory is back. So a session whose statement has failed goes on. One that stays overdrawn for 2 s keeps the
+Being overdrawn is a state and not a verdict: it ends when the memory is back. So a session whose statement has failed goes on, once that statement's tasks have ended. One that stays overdrawn for 2 s keeps the
 memory between statements, and is ended. A write that has been sent is not stopped, since that would free nothing and leave its outcome unknown.
 
 ## What it replaced, and what stays

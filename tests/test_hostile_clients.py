@@ -15,9 +15,9 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Cluster, Stream, in_background, known_issue, outcome, patiently, refused, until
+from harness import Stream, in_background, outcome, patiently, refused, until
 from harness.bucket import Bucket
-from harness.memory import within_memory
+from harness.memory import peak_of, resident_mib, within_memory
 from test_hostile_reads import QUADRATIC, await_idle
 
 MEMORY_MIB = 512
@@ -91,10 +91,7 @@ def test_savepoints_and_settings_stay_within_memory(cluster):
             connection.execute(f"SET app.v{number} = '{'x' * 1000}'; SAVEPOINT s")
 
 
-AT_ONCE = known_issue("many pipelines of large writes at once can still take a worker past its memory", strict=False)
-
-
-@pytest.mark.parametrize("way", ["unfinished_messages", "past_results", pytest.param("pipelines", marks=AT_ONCE)])
+@pytest.mark.parametrize("way", ["unfinished_messages", "past_results", "pipelines"])
 def test_the_buffers_of_many_connections_stay_within_memory(cluster, way):
     cluster.sql("CREATE TABLE t (note text)", "CREATE TABLE sizes AS SELECT 30000000 AS n")
     insert = message(b"P", b"\0INSERT INTO t VALUES (repeat('x', 200000))\0\0\0")
@@ -140,7 +137,6 @@ def test_a_read_of_other_windows_stays_within_memory(launch, name):
         assert outcome(connection, query.format(25_000_000)).sqlstate in {None, "53200", "57014"}
 
 
-@known_issue("the statement after one that was refused can get 53200 too, until the first one's memory is freed", strict=False)
 def test_the_largest_statement_gives_way_and_its_session_and_all_others_go_on(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
     stop = threading.Event()
@@ -164,6 +160,12 @@ def test_the_largest_statement_gives_way_and_its_session_and_all_others_go_on(cl
     finally:
         stop.set()
     working.result()
+
+
+def test_a_window_that_could_never_fit_is_refused_before_it_has_filled_the_memory(cluster):
+    with peak_of(lambda: resident_mib(cluster.workers[0])) as peak, refused("53200", "5/8"):
+        cluster.sql("SELECT max(n) FROM (SELECT sum(g) OVER () AS n FROM generate_series(1, 100000000) g) x")
+    assert peak[0] < MEMORY_MIB / 2
 
 
 def test_what_many_idle_sessions_keep_stays_within_memory(launch):
@@ -195,16 +197,15 @@ def test_large_windows_that_fit_one_at_a_time_take_turns(launch):
         assert [it.result() for it in [in_background(cluster.value, MEDIAN) for _ in range(4)]] == [250_000.5] * 4
 
 
-@known_issue("freed memory goes back too slowly while many large reads fail at once", strict=False)
-def test_many_large_windows_at_once_stay_within_memory():
+def test_many_large_windows_at_once_stay_within_memory(launch):
+    cluster = with_numbers(launch, 500_000)
+
     def read():
         with cluster.connect() as connection:
             return outcome(connection, "SELECT max(total) FROM (SELECT sum(n) OVER () AS total FROM t) x").sqlstate
 
-    with Cluster(workers=1, memory="256MiB") as cluster:
-        cluster.sql("CREATE TABLE t AS SELECT n::float8 FROM generate_series(1, 500000) AS numbers (n)")
-        for _ in range(6):
-            assert {it.result() for it in [in_background(read) for _ in range(24)]} <= {None, "53200"}
+    for _ in range(6):
+        assert {it.result() for it in [in_background(read) for _ in range(24)]} <= {None, "53200"}
 
 
 def test_all_the_statements_that_sessions_may_prepare_leave_room_for_a_read(launch):
@@ -231,7 +232,6 @@ def test_a_flood_of_idle_sessions_is_turned_away_and_ends_none(launch):
         assert {outcome(session, "SELECT 1").sqlstate for session in sessions} == {None}
 
 
-@known_issue("a session is charged for the blocks that it has read, for as long as they are cached", strict=False)
 def test_a_session_is_not_charged_for_what_its_reads_have_cached(launch):
     """The cache has room for the table. With it, the window would come to more than one client may hold."""
     cluster = launch(workers=1, memory="512MiB")

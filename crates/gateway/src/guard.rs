@@ -7,10 +7,12 @@ use seamline_core::cancel::Cancel;
 use seamline_core::memory::{Account, Kind, metered};
 use seamline_core::{Error, Result, SqlState};
 use tokio::task::JoinError;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long the tasks of a statement that has been stopped may take to free its memory.
 const RELEASE_TIME: Duration = Duration::from_secs(1);
+/// The same for those of a long read, which get a core only when one is left over.
+const BACKGROUND_RELEASE_TIME: Duration = Duration::from_secs(20);
 
 /// Does `work` off the threads that serve sockets. Dropping the future stops it, even within an expression.
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
@@ -43,6 +45,14 @@ pub async fn on_own_account<T>(serving: impl Future<Output = T>) -> Result<T> {
 /// Waits, for a while, until the tasks of a statement that has failed no longer keep its account overdrawn.
 pub async fn await_release() {
     let _ = timeout(RELEASE_TIME, settled(&Account::current())).await;
+}
+
+/// Waits, for a while, until the current account has no more than so many `tasks` left.
+pub async fn await_tasks(tasks: usize) {
+    let (account, deadline) = (Account::current(), Instant::now() + BACKGROUND_RELEASE_TIME);
+    while account.tasks() > tasks && Instant::now() < deadline {
+        sleep(RELEASE_TIME / 100).await;
+    }
 }
 
 async fn settled(account: &Account) {

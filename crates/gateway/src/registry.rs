@@ -14,7 +14,7 @@ use seamline_core::memory::{self, Account};
 use seamline_core::{Error, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
-use crate::guard::keeps_too_much;
+use crate::guard::{await_release, await_tasks, keeps_too_much};
 
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new("53300");
 const ADMIN_SHUTDOWN: SqlState = SqlState::new("57P01");
@@ -34,6 +34,8 @@ struct Entry {
     terminated: CancellationToken,
     /// Whether that request has sent the cluster a change.
     has_sent_change: AtomicBool,
+    /// Whether it is waiting for the tasks of a refused statement to end. What they hold is not what the session keeps.
+    is_releasing: AtomicBool,
 }
 
 impl Registry {
@@ -62,8 +64,8 @@ impl Registry {
             query_started_at: None,
             state_changed_at: now,
         });
-        let (request, terminated, has_sent_change) = Default::default();
-        let entry = Arc::new(Entry { secret: rand::random(), status, request, terminated, has_sent_change });
+        let (secret, (request, terminated, has_sent_change, is_releasing)) = (rand::random(), Default::default());
+        let entry = Arc::new(Entry { secret, status, request, terminated, has_sent_change, is_releasing });
         sessions.insert(pid, entry.clone());
         Ok(Registration { registry: self.clone(), pid, entry })
     }
@@ -121,13 +123,32 @@ impl Registration {
         self.entry.has_sent_change.store(is_sent, Relaxed);
     }
 
+    /// Waits until a statement that has failed with `error` has given its memory back, so that the next isn't refused for it.
+    /// The current account had so many tasks before that statement.
+    pub async fn await_release(&self, error: SqlState, tasks_before: usize) {
+        if error == SqlState::OUT_OF_MEMORY {
+            self.entry.is_releasing.store(true, Relaxed);
+            await_tasks(tasks_before).await;
+            self.entry.is_releasing.store(false, Relaxed);
+        }
+        await_release().await;
+    }
+
     /// Resolves to the error for the client, once the session has been terminated, or keeps too much in the current account.
     pub fn terminated(&self) -> impl Future<Output = Error> + use<> {
         let (entry, account) = (self.entry.clone(), Account::current());
         async move {
+            let keeps_too_much = async {
+                loop {
+                    let error = keeps_too_much(&account).await;
+                    if !entry.is_releasing.load(Relaxed) {
+                        break error;
+                    }
+                }
+            };
             let (state, cause) = tokio::select! {
                 () = entry.terminated.cancelled() => (ADMIN_SHUTDOWN, " due to administrator command".into()),
-                error = keeps_too_much(&account) => (error.state, format!(": {}", error.message)),
+                error = keeps_too_much => (error.state, format!(": {}", error.message)),
             };
             let message = format!("terminating connection{cause}");
             match entry.has_sent_change.load(Relaxed) {

@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -58,26 +59,27 @@ pub fn observe(resident_bytes: usize, cached_bytes: usize) {
 /// The bytes of the memory that would be in use or reserved with so many `more`, the cache aside.
 ///
 /// That is the live blocks, and an eighth for what the allocator takes beyond them. The resident size counts where it is more,
-/// less an eighth for what has been freed and is on its way back to the system. What is yet to be taken is not added to
-/// that size: an idle allocator keeps freed memory for any time, and hands it out again first.
-fn used_bytes(more: usize) -> usize {
+/// less so many bytes that are taken to be `reusable`. Of `more`, only an eighth of the memory is added to that size: until the
+/// last eighth is reached, the allocator may have kept any amount of freed memory, and hands that out again first.
+fn used_bytes(more: usize, reusable: usize) -> usize {
     let counted = (live_bytes() + limit() / 8).saturating_add(RESERVED_BYTES.load(Relaxed)).saturating_add(more);
-    let seen = RESIDENT_BYTES.load(Relaxed).saturating_sub(limit() / 8);
+    let seen = (RESIDENT_BYTES.load(Relaxed) + more.min(limit() / 8)).saturating_sub(reusable);
     counted.max(seen).saturating_sub(CACHED_BYTES.load(Relaxed))
 }
 
-/// The bytes that work may yet take before some account must give way.
+/// About the bytes that work may yet take before some account must give way.
 pub fn available() -> usize {
-    limit().saturating_sub(used_bytes(0))
+    limit().saturating_sub(used_bytes(0, limit() / 8))
 }
 
 fn accounts() -> MutexGuard<'static, Vec<Weak<Entry>>> {
     ACCOUNTS.lock().expect("no panic while listing")
 }
 
-/// The bytes by which the node would be over its memory, if it took so many `more`.
+/// The bytes by which the node would be over its memory, if it took so many `more`. All that is resident counts: well
+/// before the limit the allocator gives back whatever it can, so what it still has is of no use to anyone.
 fn excess(more: usize) -> usize {
-    used_bytes(more).saturating_sub(limit())
+    used_bytes(more, 0).saturating_sub(limit())
 }
 
 /// The accounts that must give way for an `excess`, if the `asker` took so many bytes more.
@@ -106,6 +108,9 @@ struct Entry {
     owner: Option<(Kind, Balance)>,
     reserved_bytes: AtomicUsize,
     kept_bytes: AtomicUsize,
+    rebated_bytes: AtomicUsize,
+    /// Each task that runs for it holds a clone.
+    tasks: Arc<()>,
     /// Notified when it may be overdrawn.
     woken: Notify,
 }
@@ -153,8 +158,14 @@ impl Account {
         self.held_bytes() + self.0.reserved_bytes.load(Relaxed)
     }
 
+    /// How many futures are being [run](Self::run) for it.
+    pub fn tasks(&self) -> usize {
+        Arc::strong_count(&self.0.tasks) - 1
+    }
+
     fn held_bytes(&self) -> usize {
-        self.0.owner.as_ref().map_or(0, |(_, balance)| balance.bytes())
+        let allocated = self.0.owner.as_ref().map_or(0, |(_, balance)| balance.bytes());
+        allocated.saturating_sub(self.0.rebated_bytes.load(Relaxed))
     }
 
     /// Calls `work`, and charges what it allocates on this thread. That alone stops nothing.
@@ -170,7 +181,7 @@ impl Account {
         // Work can take hundreds of megabytes between two observations.
         if self.held_bytes() > before.max(SMALL_BYTES) {
             wake_overdrawn();
-            if self.is_too_large(0) {
+            if self.bytes() > max_account_bytes() {
                 self.0.woken.notify_waiters();
             }
         }
@@ -179,20 +190,45 @@ impl Account {
 
     /// The same for each poll of a future. The tasks that it spawns are not covered.
     pub async fn run<T>(self, work: impl Future<Output = T>) -> T {
+        let _task = self.0.tasks.clone();
         let mut work = pin!(work);
         poll_fn(|context| self.call(|| work.as_mut().poll(context))).await
     }
 
-    /// One step of work can double what it holds, and no allocation can be refused. So none gets near the whole.
-    fn is_too_large(&self, more: usize) -> bool {
-        self.bytes().saturating_add(more) > limit() / 8 * 5
+    /// The same, for work that its owner drops once the account is overdrawn. It is paused while the account may not grow,
+    /// so it takes nothing more, however long it is until it is dropped, or until others have given way.
+    pub async fn run_throttled<T>(self, work: impl Future<Output = T>) -> T {
+        let _task = self.0.tasks.clone();
+        let mut work = pin!(work);
+        loop {
+            let while_allowed = poll_fn(|context| match self.check(0) {
+                Ok(()) => self.call(|| work.as_mut().poll(context)).map(Some),
+                Err(_) => Poll::Ready(None),
+            });
+            if let Some(outcome) = while_allowed.await {
+                return outcome;
+            }
+            self.0.woken.notify_waiters();
+            sleep(RECHECK_EVERY).await;
+        }
     }
 
     /// Fails with `53200` unless it may go on growing, by `more` bytes for now. It may pass again later.
     pub fn check(&self, more: usize) -> Result<()> {
         self.check_rank(more)?;
-        // The largest may be slow to give way. Far beyond the limit, their memory no longer counts as good as freed.
-        if excess(0) > limit() / 16 && self.bytes().saturating_add(more) > SMALL_BYTES && !self.is_modest(more) {
+        if self.is_modest(more) { Ok(()) } else { self.check_backlog(more) }
+    }
+
+    /// The same between two statements, when all that it holds is what its client keeps. Being modest is no excuse then: each
+    /// newcomer would keep its even share, on top of what the largest have yet to give back.
+    pub fn check_kept(&self) -> Result<()> {
+        self.check_rank(0)?;
+        self.check_backlog(0)
+    }
+
+    /// The largest may be slow to give way. Far beyond the limit, their memory no longer counts as good as freed.
+    fn check_backlog(&self, more: usize) -> Result<()> {
+        if excess(0) > limit() / 16 && self.bytes().saturating_add(more) > SMALL_BYTES {
             let is_alike = |other: &Self| other.kind() == self.kind();
             if giving_way(usize::MAX, Some(self), more).iter().any(is_alike) {
                 return Err(exceeded("other work has yet to give back its part"));
@@ -228,7 +264,7 @@ impl Account {
         let bytes = self.bytes().saturating_add(more);
         match self.kind() {
             None if bytes > limit() / 4 => Err(exceeded("the values that scans compute for statements may take 1/4")),
-            Some(_) if self.is_too_large(more) => Err(exceeded("one client or view may hold 5/8")),
+            Some(_) if bytes > max_account_bytes() => check_size(bytes),
             _ if !self.is_modest(more) && giving_way(excess(more), Some(self), more).contains(self) => {
                 Err(exceeded(format!("this is among the largest work, at {} KiB, and nothing is left", bytes >> 10)))
             }
@@ -248,9 +284,46 @@ impl Account {
     }
 }
 
+/// The most that one account may hold. One step of work can double what it holds, and no allocation can be refused. So none
+/// gets near the whole.
+fn max_account_bytes() -> usize {
+    limit() / 8 * 5
+}
+
+/// Fails with `53200` if no account may ever hold so many `bytes`, whatever else the node holds.
+pub fn check_size(bytes: usize) -> Result<()> {
+    if bytes > max_account_bytes() { Err(exceeded("one client or view may hold 5/8")) } else { Ok(()) }
+}
+
 /// The error for a limit, which is told as a part of the node's memory.
 pub(super) fn exceeded(what: impl Display) -> Error {
     SqlState::OUT_OF_MEMORY.error(format!("out of memory: {what} of this worker's --memory ({} MiB)", limit() >> 20))
+}
+
+/// Takes a block off the account of the client that it was allocated for, until this is dropped. A cache keeps one beside the
+/// block: that client can't free it, and pays for it again only if it still holds the block after its eviction.
+pub struct Rebate {
+    account: Weak<Entry>,
+    bytes: usize,
+}
+
+impl Rebate {
+    /// For `bytes` of the current account's. Only a client's lasts long enough to need one.
+    pub fn new(bytes: usize) -> Option<Self> {
+        CURRENT.with_borrow(|account| {
+            let Account(entry) = account.as_ref().filter(|it| it.kind() == Some(Kind::Client))?;
+            entry.rebated_bytes.fetch_add(bytes, Relaxed);
+            Some(Self { account: Arc::downgrade(entry), bytes })
+        })
+    }
+}
+
+impl Drop for Rebate {
+    fn drop(&mut self) {
+        if let Some(entry) = self.account.upgrade() {
+            entry.rebated_bytes.fetch_sub(self.bytes, Relaxed);
+        }
+    }
 }
 
 /// A charge to the current account for memory that its work is about to take, until this is dropped. Work reserves before a

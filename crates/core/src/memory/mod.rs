@@ -19,7 +19,7 @@ mod rule;
 
 use std::sync::Mutex;
 
-pub use self::account::{Account, Reservation, available, limit, observe, set_limit};
+pub use self::account::{Account, Rebate, Reservation, available, check_size, limit, observe, set_limit};
 pub use self::allocator::Counting;
 use self::allocator::thread_bytes;
 pub use self::headroom::Headroom;

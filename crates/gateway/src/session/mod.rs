@@ -91,7 +91,7 @@ pub struct Session {
     serials: Arc<Serials>,
     vault: Vault,
     login: Login,
-    registration: Registration,
+    pub registration: Registration,
     notices: mpsc::UnboundedSender<Notice>,
     settings: Arc<Settings>,
     /// Begun by the first statement that needs one.
@@ -412,7 +412,7 @@ impl Session {
     }
 
     /// Whether changes are held until `COMMIT`.
-    fn is_atomic(&self) -> bool {
+    pub fn is_atomic(&self) -> bool {
         let has_held = self.transaction.as_ref().is_some_and(|transaction| !transaction.held.changes.is_empty());
         self.block() == Block::Open && (has_held || self.settings.atomic_blocks())
     }
@@ -449,7 +449,7 @@ impl Session {
         if !ends_block
             && !matches!(parsed.control(), Some(Control::Close(_) | Control::Deallocate(_) | Control::DiscardAll))
         {
-            Account::current().check(0)?;
+            Account::current().check_kept()?;
         }
         self.report_activity(Some(parsed));
         self.transaction().held.admit(parsed)

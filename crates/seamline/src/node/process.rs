@@ -4,7 +4,9 @@
 //! are the pools that serve clients and sources, where it costs one of them its statement or session, and a view's flows,
 //! where it fails that view. Otherwise any input that found a bug could take down one worker after another.
 
+use std::cell::Cell;
 use std::io::IsTerminal;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -31,6 +33,9 @@ const SPARE_READ_THREADS: usize = 3;
 /// which on a smaller worker is most of what the cache could have.
 const MIN_BYTES_FOR_HUGE_PAGES: u64 = 1 << 30;
 const WATCH_EVERY: Duration = Duration::from_millis(20);
+
+/// How many times the process has been seen above its high-water mark.
+static SHORTAGES: AtomicU64 = AtomicU64::new(0);
 
 /// A set of threads with one job.
 #[derive(Clone, Copy, PartialEq)]
@@ -83,6 +88,7 @@ impl Pool {
             builder.max_blocking_threads(threads + SPARE_READ_THREADS);
         }
         builder.on_thread_start(move || priority::enter(rank)).on_thread_stop(priority::leave);
+        builder.on_thread_park(trim_heap);
         Ok(Box::leak(Box::new(builder.build()?)))
     }
 
@@ -111,6 +117,16 @@ pub fn processor_time() -> Duration {
 pub fn forgo_huge_pages() {
     // SAFETY: it only sets a flag of the process, and takes no pointers.
     unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+}
+
+/// Gives back the free pages of the calling thread's heap, if memory has been short since it last did. No other thread can.
+fn trim_heap() {
+    thread_local!(static TRIMMED_AT: Cell<u64> = const { Cell::new(0) });
+    let shortages = SHORTAGES.load(Relaxed);
+    if TRIMMED_AT.replace(shortages) != shortages {
+        // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
+        unsafe { libmimalloc_sys::mi_collect(true) };
+    }
 }
 
 /// Gives the ledger `memory_bytes` and tells it what the process holds, and returns `store` with a memory cache that takes what all else leaves.
@@ -145,7 +161,6 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             cache_bytes = watched.stats().memory_bytes.max(cache_bytes);
             let spare_bytes = (cache_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
-            memory::observe(bytes as usize, watched.stats().memory_bytes.saturating_sub(min_cache_bytes) as usize);
             // Collecting doesn't reach what other threads' heaps have freed, so they must give that back themselves.
             let purge_delay = if bytes > high_water { Duration::ZERO } else { PURGE_DELAY };
             // SAFETY: it only sets a number, which the allocator reads whenever it frees a page.
@@ -153,9 +168,11 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
                 libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, purge_delay.as_millis() as _)
             };
             if bytes > high_water {
-                // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
-                unsafe { libmimalloc_sys::mi_collect(true) };
+                SHORTAGES.fetch_add(1, Relaxed);
+                trim_heap();
             }
+            let left_bytes = if bytes > high_water { held().unwrap_or(bytes) } else { bytes };
+            memory::observe(left_bytes as usize, watched.stats().memory_bytes.saturating_sub(min_cache_bytes) as usize);
             if bytes > high_water || last_purge.elapsed() > PURGED_WITHIN {
                 (cache_bytes, last_purge) = (0, Instant::now());
             }

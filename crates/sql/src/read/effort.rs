@@ -3,9 +3,12 @@
 //! Nothing says beforehand what a query will cost, and at a low priority a short one would wait behind every backfill.
 //! So each starts where it is called, and its [`Effort`] counts the processor time of all its tasks. Once that is more
 //! than any short read takes, they move to threads that get only the time that is left over.
+//!
+//! There each may wait long for a core. If a read's tasks were stopped by their parents alone, the last would go on taking
+//! memory for seconds after the first had gone. So all are stopped at once, and none runs while their account may not grow.
 
 use std::any::Any;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
@@ -16,6 +19,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt};
 use seamline_core::memory::Account;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 const SHORT: Duration = Duration::from_millis(200);
 
@@ -42,18 +46,33 @@ pub fn move_long_reads(elsewhere: impl Fn(Task) -> Task + Send + Sync + 'static,
 pub struct Effort {
     nanoseconds: Arc<AtomicU64>,
     account: Account,
+    stopped: CancellationToken,
 }
 
 impl Default for Effort {
     fn default() -> Self {
-        Self { nanoseconds: Arc::default(), account: Account::current() }
+        Self { nanoseconds: Arc::default(), account: Account::current(), stopped: CancellationToken::new() }
     }
 }
 
 impl Effort {
+    /// The same effort, for parts that all stop once the guard is dropped.
+    pub(super) fn stoppable(self) -> (Self, DropGuard) {
+        let stopped = CancellationToken::new();
+        (Self { stopped: stopped.clone(), ..self }, stopped.drop_guard())
+    }
+
     /// Does a part of the read. Dropping the future stops it, wherever it is by then.
     pub async fn run<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> T {
-        let mut work = Box::pin(CURRENT.scope(self.clone(), self.account.clone().run(work)));
+        let (stopped, work) = (self.stopped.clone(), Box::pin(self.account.clone().run_throttled(work)));
+        let mut work = Box::pin(CURRENT.scope(self.clone(), async move {
+            tokio::select! {
+                biased;
+                // The work has been dropped by now, and so will be whoever waits for it.
+                () = stopped.cancelled() => pending().await,
+                outcome = work => outcome,
+            }
+        }));
         let Some(LongReads { elsewhere, processor_time }) = LONG_READS.get() else { return work.await };
         let while_short = poll_fn(|context| {
             if Duration::from_nanos(self.nanoseconds.load(Relaxed)) > SHORT {

@@ -162,9 +162,10 @@ impl Query {
 
     /// Starts it with one batch size.
     async fn attempt(self: Arc<Self>, sources: Sources, size: Arc<BatchSize>, effort: Effort) -> Result<Batches> {
+        let (effort, stop) = effort.stoppable();
         let (opening, guard) = evaluator::planning(self.open(sources, size, effort.clone()));
         let batches = effort.clone().run(opening).await?;
-        Ok(effort.draw(batches).inspect(move |_| _ = &guard).fuse().boxed())
+        Ok(effort.draw(batches).inspect(move |_| _ = (&guard, &stop)).fuse().boxed())
     }
 
     async fn open(self: Arc<Self>, sources: Sources, size: Arc<BatchSize>, effort: Effort) -> Result<Batches> {

@@ -1,7 +1,8 @@
 //! Memory for a window that needs all of its input at once.
 //!
 //! DataFusion gathers that input, and then copies it and computes every value in one step, which nothing can stop. So large
-//! steps take turns, and each first asks the ledger for what it will take. A read that would not fit fails before its step.
+//! steps take turns, and each first asks the ledger for what it will take. A read that would not fit fails before its step,
+//! and one that could never fit fails as soon as its input shows that.
 
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -19,7 +20,7 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PhysicalExpr, PlanProperties, WindowExpr,
 };
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_core::memory::{self, Account, Queue, Turn};
 
@@ -27,9 +28,9 @@ use super::external;
 
 /// What a window function takes for each partition: an array of its own.
 const PARTITION_BYTES: usize = 256;
-/// What an aggregate of the whole partition takes for each row: its value, and a copy.
+/// The least that an aggregate of the whole partition takes for each row: its value, and a copy.
 const AGGREGATE_ROW_BYTES: usize = 24;
-/// The same for any other function, whose frames and values are found row by row.
+/// The same for an exact sum of floats, and for any other function, whose frames and values are found row by row.
 const ROW_BYTES: usize = 96;
 /// How long other steps wait for a large one.
 const LEASE: Duration = Duration::from_secs(10);
@@ -65,12 +66,16 @@ pub fn bounded(window: &WindowAggExec) -> Result<Arc<dyn ExecutionPlan>> {
 /// Passes `batches` on to the `calls`, and ends only once it has the turn to compute those, which it gives to `hold`.
 fn gather(batches: Batches, calls: Vec<Arc<dyn WindowExpr>>, hold: impl FnOnce(Turn) + Send + 'static) -> Batches {
     let bytes = Arc::new(AtomicUsize::new(0));
-    let counted = bytes.clone();
+    let (counted, mut gathered_bytes) = (bytes.clone(), 0);
     let batches = batches.map(move |batch| {
         let batch = copied(&batch?)?;
+        gathered_bytes += bytes_of(&batch)?;
         counted.fetch_add(bytes_for(&calls, &batch)?, Relaxed);
+        memory::check_size(gathered_bytes + counted.load(Relaxed)).map_err(external)?;
         Ok(batch)
     });
+    // A sort can hand over all its rows without a wait, and a read is paused or stopped only when it waits.
+    let batches = batches.then(|batch| tokio::task::yield_now().map(|()| batch));
     let end = async move {
         let (mut turn, bytes) = (Turn::default(), bytes.load(Relaxed));
         QUEUE.grow(&mut turn, bytes).await;
@@ -98,10 +103,18 @@ fn bytes_for(calls: &[Arc<dyn WindowExpr>], batch: &RecordBatch) -> Result<usize
     let of_call = |call: &Arc<dyn WindowExpr>| {
         let is_aggregate =
             call.as_any().is::<PlainAggregateWindowExpr>() && call.get_window_frame().end_bound.is_unbounded();
-        partitions * PARTITION_BYTES + batch.num_rows() * if is_aggregate { AGGREGATE_ROW_BYTES } else { ROW_BYTES }
+        let row_bytes = match call.field()?.data_type() {
+            ty if !is_aggregate || ty.is_binary() => ROW_BYTES,
+            ty => AGGREGATE_ROW_BYTES.max(2 * ty.primitive_width().unwrap_or(0)),
+        };
+        Ok(partitions * PARTITION_BYTES + batch.num_rows() * row_bytes)
     };
-    let copy = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-    Ok(copy.sum::<Result<usize, _>>()? + calls.iter().map(of_call).sum::<usize>())
+    Ok(bytes_of(batch)? + calls.iter().map(of_call).sum::<Result<usize>>()?)
+}
+
+/// What a copy of `batch` takes.
+fn bytes_of(batch: &RecordBatch) -> Result<usize> {
+    Ok(batch.columns().iter().map(|column| column.to_data().get_slice_memory_size()).sum::<Result<usize, _>>()?)
 }
 
 /// The rows of `input`, each part of which passes through `adapt` with its number.

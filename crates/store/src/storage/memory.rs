@@ -7,11 +7,13 @@
 //! Eviction in each is `quick_cache`'s variant of CLOCK-Pro: a part that is read once leaves before any that is read again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use seamline_core::memory::Rebate;
 use seamline_core::{Extent, ObjectName};
 
 use crate::segment::{Address, Part};
@@ -23,7 +25,27 @@ const MAX_SHARDS: u64 = 32;
 const HOT_SHARE: f64 = 0.8;
 
 /// The hasher is fixed so that a simulation repeats exactly.
-type Tier = Cache<Extent, Part, ByBytes, FixedState>;
+type Tier = Cache<Extent, Cached, ByBytes, FixedState>;
+
+/// A part as the cache keeps it.
+#[derive(Clone)]
+pub(crate) struct Cached {
+    part: Part,
+    _rebate: Option<Arc<Rebate>>,
+}
+
+impl Cached {
+    /// A part that was allocated for the current account, which doesn't pay for it while it is cached.
+    pub fn of_reader(part: Part) -> Self {
+        Self { _rebate: Rebate::new(part.memory_bytes()).map(Arc::new), part }
+    }
+}
+
+impl From<Part> for Cached {
+    fn from(part: Part) -> Self {
+        Self { part, _rebate: None }
+    }
+}
 
 pub(crate) struct MemoryCache {
     indexes: Tier,
@@ -36,9 +58,9 @@ pub(crate) struct MemoryCache {
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Extent, Part> for ByBytes {
-    fn weight(&self, _: &Extent, part: &Part) -> u64 {
-        part.memory_bytes() as u64
+impl Weighter<Extent, Cached> for ByBytes {
+    fn weight(&self, _: &Extent, cached: &Cached) -> u64 {
+        cached.part.memory_bytes() as u64
     }
 }
 
@@ -56,24 +78,25 @@ impl MemoryCache {
 
     pub fn get(&self, address: Address) -> Option<Part> {
         let promoted = address.is_index().then(|| self.indexes.get(&address.extent)).flatten();
-        promoted.or_else(|| self.others.get(&address.extent))
+        promoted.or_else(|| self.others.get(&address.extent)).map(|it| it.part)
     }
 
     /// The same for a lookup, which moves an index to the upper tier.
     pub fn get_for_lookup(&self, address: Address) -> Option<Part> {
         if !address.is_index() {
-            return self.others.get(&address.extent);
+            return self.get(address);
         }
-        self.indexes.get(&address.extent).or_else(|| {
+        let cached = self.indexes.get(&address.extent).or_else(|| {
             let (extent, index) = self.others.remove(&address.extent)?;
             self.insert_for_lookup(extent, index.clone());
             Some(index)
-        })
+        });
+        cached.map(|it| it.part)
     }
 
     /// A block, for a reader that doesn't count as a use.
     pub fn peek(&self, block: Extent) -> Option<Part> {
-        self.others.peek(&block)
+        self.others.peek(&block).map(|it| it.part)
     }
 
     /// Whether it is here. This doesn't count as a use.
@@ -81,15 +104,15 @@ impl MemoryCache {
         self.others.contains_key(&extent) || self.indexes.contains_key(&extent)
     }
 
-    pub fn insert(&self, extent: Extent, part: Part) {
-        self.others.insert(extent, part);
+    pub fn insert(&self, extent: Extent, part: impl Into<Cached>) {
+        self.others.insert(extent, part.into());
     }
 
     /// The same for a lookup, which puts an index in the upper tier.
-    pub fn insert_for_lookup(&self, extent: Extent, part: Part) {
-        let Part::Index(_) = part else { return self.insert(extent, part) };
-        let promoted_bytes = self.promoted_bytes.fetch_add(part.memory_bytes() as u64, Ordering::Relaxed);
-        self.indexes.insert(extent, part);
+    pub fn insert_for_lookup(&self, extent: Extent, cached: Cached) {
+        let Part::Index(_) = cached.part else { return self.insert(extent, cached) };
+        let promoted_bytes = self.promoted_bytes.fetch_add(cached.part.memory_bytes() as u64, Ordering::Relaxed);
+        self.indexes.insert(extent, cached);
         if promoted_bytes >= self.capacity_bytes() / 64 {
             self.set_capacity(self.capacity_bytes());
         }

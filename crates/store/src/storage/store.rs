@@ -19,7 +19,7 @@ use crate::budget::{Budget, detached};
 use crate::segment::{Address, Part, Stored};
 use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
-use crate::storage::memory::MemoryCache;
+use crate::storage::memory::{Cached, MemoryCache};
 use crate::storage::waits::ScanWaits;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
 use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Symptom, Trace};
@@ -82,6 +82,15 @@ struct RecentManifests {
     own: VecDeque<(Extent, Arc<Manifest>)>,
     /// All who want one at the same time share one fetch.
     fetched: VecDeque<(Extent, Arc<OnceCell<Arc<Manifest>>>)>,
+}
+
+/// Where a part was read from. That decides whose account it was allocated for.
+#[derive(Clone)]
+enum Origin {
+    /// The reader's.
+    Disk,
+    /// The node's, as readers share their fetches.
+    Bucket,
 }
 
 impl Store {
@@ -312,28 +321,32 @@ impl Store {
         }
         // The next page of a bulk scan may start in its last block.
         let is_bypassed = access == Access::BulkScan && read.len() > 1 && self.memory.is_full();
-        for (address, part) in missing.iter().zip(&read).skip(if is_bypassed { read.len() - 1 } else { 0 }) {
+        for (address, (part, origin)) in missing.iter().zip(&read).skip(if is_bypassed { read.len() - 1 } else { 0 }) {
+            let part = match origin {
+                Origin::Disk => Cached::of_reader(part.clone()),
+                Origin::Bucket => part.clone().into(),
+            };
             match access {
-                Access::Lookup => self.memory.insert_for_lookup(address.extent, part.clone()),
-                Access::Scan | Access::BulkScan => self.keep(address.extent, part.clone()),
+                Access::Lookup => self.memory.insert_for_lookup(address.extent, part),
+                Access::Scan | Access::BulkScan => self.memory.insert(address.extent, part),
             }
         }
-        let mut read = read.into_iter();
+        let mut read = read.into_iter().map(|(part, _)| part);
         Ok(cached.into_iter().filter_map(|part| part.or_else(|| read.next())).collect())
     }
 
     /// Reads some parts together: from the disk cache, or else with their segments from the bucket.
-    async fn read(&self, addresses: &[Address]) -> Result<Vec<Part>> {
+    async fn read(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
         let (store, addresses) = (self.clone(), addresses.to_vec());
         let reading = async move {
             let _reserved = store.lane.reads.reserve(addresses.iter().map(|it| it.extent.len).sum()).await;
             store.read_reserved(&addresses).await
         };
-        // The reader holds the parts whether or not the cache does, and so pays for them even if it had to wait its turn.
+        // The reader pays for the parts that it holds and the cache doesn't, even if it had to wait its turn.
         detached(Account::current().run(Box::pin(reading))).await
     }
 
-    async fn read_reserved(&self, addresses: &[Address]) -> Result<Vec<Part>> {
+    async fn read_reserved(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
         let (mut parts, mut absent) = (vec![None; addresses.len()], BTreeMap::<_, Vec<_>>::new());
         self.heat(addresses.iter().map(|address| address.extent));
         let on_disk = self.disk.read(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
@@ -344,7 +357,7 @@ impl Store {
         }
         for (at, (address, bytes)) in addresses.iter().zip(on_disk).enumerate() {
             match bytes {
-                Some(bytes) => parts[at] = Some(address.open(bytes)?),
+                Some(bytes) => parts[at] = Some((address.open(bytes)?, Origin::Disk)),
                 None => absent.entry(address.segment).or_default().push(at),
             }
         }
@@ -364,7 +377,9 @@ impl Store {
         };
         let mut fetches = stream::iter(Vec::from_iter(absent.into_iter().map(fetch))).buffer_unordered(at_once);
         while let Some((fetched, wanted)) = fetches.try_next().await? {
-            wanted.into_iter().for_each(|at| parts[at] = fetched.get(&addresses[at].extent).cloned());
+            for at in wanted {
+                parts[at] = fetched.get(&addresses[at].extent).map(|part| (part.clone(), Origin::Bucket));
+            }
         }
         parts.into_iter().map(|part| part.ok_or_else(|| SqlState::CORRUPT.error("a segment lacks a block"))).collect()
     }

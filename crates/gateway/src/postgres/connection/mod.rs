@@ -18,7 +18,7 @@ use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use seamline_core::login::Login;
-use seamline_core::memory::{self, measured};
+use seamline_core::memory::{self, Account, measured};
 use seamline_core::write::{Put, Write};
 use seamline_core::{Result, SqlState};
 use seamline_sql::{Claim, CopyIn, Field, Parsed};
@@ -30,7 +30,7 @@ use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
-use crate::guard::{await_release, compute, panicked};
+use crate::guard::{compute, panicked};
 use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
@@ -128,6 +128,7 @@ impl<'a> Connection<'a> {
             };
             self.request.get_or_insert_with(|| self.session.start_request());
             let flushes = ends_request || matches!(message, Frontend::Flush(_));
+            let tasks_before = Account::current().tasks();
             let handled = AssertUnwindSafe(self.handle(message)).catch_unwind().await;
             let handled = handled.unwrap_or_else(|panic| Err(panicked(panic).into()));
             if let Err(failure @ (Failure::Fatal(_) | Failure::Disconnected)) = handled {
@@ -138,10 +139,10 @@ impl<'a> Connection<'a> {
                 self.session.await_client();
                 self.send_notices();
                 if let Err(Failure::Statement(error, place)) = settled.and(handled) {
-                    let detail = self.session.fail(&error);
+                    let (state, detail) = (error.state, self.session.fail(&error));
                     self.wire.send_error(error, detail, place);
                     self.skipping = true;
-                    await_release().await;
+                    self.session.registration.await_release(state, tasks_before).await;
                 }
                 if ends_request { self.end_request().await? } else { self.wire.flush().await? }
             }
@@ -331,9 +332,14 @@ impl<'a> Connection<'a> {
         self.settle_under(Claim::default()).await
     }
 
-    async fn settle_under(&mut self, claim: Claim) -> Result<()> {
+    async fn settle_under(&mut self, mut claim: Claim) -> Result<()> {
         let Some(mut gathered) = self.gathered.take() else { return Ok(()) };
         let (answers, interrupt) = (self.wire.output.split_off(gathered.answers_from), self.interrupt());
+        // A write that has been sent can't give way, so many small inserts wait their turn like one large one. A block does so
+        // under its own claim.
+        if gathered.inserts.len() > 1 && !self.session.is_atomic() {
+            interrupt.guard(claim.grow_to(gathered.bytes)).await?;
+        }
         let mut written = self.session.write(gathered.to_write()?, claim, gathered.inserts.len(), &interrupt).await;
         for _ in 0..MAX_REPLANS {
             if written.as_ref().is_err_and(|error| error.state == SqlState::CONFLICT) {
