@@ -35,3 +35,5 @@ A spare is not used to repair its twin: readers, the backup among them, write no
 
 Room that is freed early is lost to whatever fills the disk. So the reserve is freed only for a `DROP` that is waiting, and in slices for a node that has to
 write before a `DROP` can reach it. A standby takes no slice while the leader answers, or the two would use it up by taking turns.
+
+Until the reserve is whole again, workers admit no writes, so the cluster's own rows can't take it. Refusing only the uploads of rows lost: a drop whose epoch had any would never commit.

@@ -11,6 +11,7 @@ import threading
 import time
 from pathlib import Path
 
+import psycopg
 import pyarrow as pa
 import pytest
 from pyarrow import flight
@@ -606,6 +607,37 @@ def test_a_drop_that_was_too_small_to_help_leaves_room_for_another(small_disk, l
             time.sleep(0.1)
         assert_goes_through(30, cluster, f"DROP TABLE IF EXISTS {table}")
         cluster.pass_commits(2)
+
+
+def test_any_number_of_drops_get_through_although_writers_wait_for_the_room(small_disk, launch):
+    """None but the last frees anything."""
+    cluster = launch(store=small_disk, workers=2)
+    tables = [f"small_{number}" for number in range(14)]
+    cluster.sql(*[f"CREATE TABLE {table} (word text)" for table in [*tables, "bulk"]])
+    cluster.sql(*[f"CREATE MATERIALIZED VIEW v{digit} AS SELECT * FROM bulk WHERE word LIKE '{digit}%'" for digit in range(10)])
+    cluster.sql("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 100000) AS numbers (n)")
+    until((small_disk / "reserve").exists, "room is set aside")
+
+    def write():
+        while True:
+            with contextlib.suppress(psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown):
+                cluster.sql("INSERT INTO bulk SELECT md5(n::text || now()::text) FROM generate_series(1, 5000) AS numbers (n)")
+
+    def is_stuck():
+        before = cluster.value("SELECT count(*) FROM bulk")
+        time.sleep(1.5)
+        return "No space left" in node_errors(cluster) and cluster.value("SELECT count(*) FROM bulk") == before
+
+    fill(small_disk)
+    writers = [in_background(write) for _ in range(4)]
+    for table in [*tables, "bulk"]:
+        until(is_stuck, "the store is full")
+        assert_goes_through(30, cluster, f"DROP TABLE IF EXISTS {table} CASCADE")
+    for writer in writers:
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            writer.result()
+    assert_goes_through(30, cluster, "CREATE TABLE IF NOT EXISTS later (id int PRIMARY KEY)")
+    assert_goes_through(30, cluster, "INSERT INTO later VALUES (1)")
 
 
 def test_a_backup_to_a_full_disk_ends_with_an_error(small_disk, launch):

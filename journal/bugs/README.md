@@ -22,6 +22,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
+- [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
 - [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
 - [A flood of idle sessions ended older ones](flood-of-sessions.md)
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
@@ -39,6 +40,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)
 - [A read after a very large batch took many minutes](pages-of-a-few-rows.md)
+- [A read that had been refused went on taking memory](refused-read-went-on-growing.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
@@ -48,6 +50,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
+- [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
 - [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
@@ -109,6 +112,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
 - [Many Kafka tables took a worker past its memory](kafka-tables-added-up.md)
 - [Many costly views, or one that waited for the store, held an epoch for any length of time](a-limit-for-each-costly-view.md)
+- [Many pipelines at once took a worker past its memory](pipelines-took-no-turn.md)
 - [Many readers made every view late, and slow ones stopped all backfills](readers-held-up-epochs.md)
 - [Many streams expanded their dictionaries at once](dictionaries-on-many-streams.md)
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
@@ -151,6 +155,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
 - [Views that began to trail at different epochs made the commit record too large for the log](commit-record-outgrew-the-log.md)
 - [Views that didn't fit were let in, and a backfill was never stopped](views-that-did-not-fit.md)
+- [Views that trailed took a worker past its memory, with their scan positions alone](scan-positions-for-every-partition.md)
 - [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)

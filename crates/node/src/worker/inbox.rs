@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
 use seamline_core::inlet::{Batch, Offset};
 use seamline_core::write::{Action, Edit, Put, Replay, RowSizes, Write};
-use seamline_core::{Barrier, Epoch, EpochReport, RelationId, Result, SqlState, batches};
+use seamline_core::{Barrier, Epoch, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -68,7 +68,7 @@ pub(super) struct Inbox {
     /// How many [`Call`]s there are.
     calls: AtomicUsize,
     closed: CancellationToken,
-    /// See [`Barrier::congested`].
+    /// See [`Barrier::congested`]. So it is too while the store lacks its reserve, and until that is known.
     congested: watch::Sender<bool>,
     /// None once it is closed.
     state: Mutex<Option<State>>,
@@ -109,7 +109,7 @@ impl Inbox {
             turnstile: Turnstile::default(),
             calls: AtomicUsize::new(0),
             closed: CancellationToken::new(),
-            congested: watch::Sender::new(false),
+            congested: watch::Sender::new(true),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }
     }
@@ -117,6 +117,11 @@ impl Inbox {
     /// Every write waits for this. Statements do too, as a client whose statement has timed out sends the next.
     pub(super) async fn uncongested(&self) {
         let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
+    }
+
+    pub(super) fn set_congested(&self, is_congested: bool) {
+        let state = self.state.lock();
+        self.congested.send_replace(is_congested && state.is_some());
     }
 
     pub(super) fn set_quotas(&self, quotas: BTreeMap<RelationId, Quota>) {
@@ -221,9 +226,9 @@ impl Inbox {
         writes
     }
 
-    /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
+    /// Takes the outcomes of the writes that were taken last. An error means that
     /// the epoch must not commit.
-    pub(super) fn settle(&self, barrier: &Barrier, outcomes: Vec<Result<u64>>, report: &mut EpochReport) -> Result<()> {
+    pub(super) fn settle(&self, barrier: &Barrier, outcomes: Vec<Result<u64>>) -> Result<()> {
         let mut state = self.state.lock();
         let state = state.as_mut().ok_or_else(recovering)?;
         let mut outcomes = outcomes.into_iter();
@@ -235,7 +240,6 @@ impl Inbox {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }
         state.oversize = None;
-        self.congested.send_replace(barrier.congested || report.is_congested());
         Ok(())
     }
 

@@ -71,9 +71,11 @@ impl Seat {
         let calls = worker.calls.clone();
         seat.spawn(&worker.host.foreground, async move {
             let began = Instant::now();
+            let lacks_reserve = host.store.bucket().lacks_reserve().await;
+            this.inbox.set_congested(lacks_reserve);
             let dataflow = this.open(&host, &environment, calls, arriving).await?;
             tracing::info!("generation {} is open after {:.0?}", this.terms.generation, began.elapsed());
-            match this.run(&host, &environment.hooks, dataflow, to_run).await? {}
+            match this.run(&host, &environment.hooks, dataflow, to_run, lacks_reserve).await? {}
         });
         seat
     }
@@ -148,6 +150,7 @@ impl Seat {
         hooks: &Hooks,
         mut dataflow: Dataflow,
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
+        mut lacks_reserve: bool,
     ) -> Result<Infallible> {
         let (mut last, mut has_taken_in) = (self.terms.epoch(), false);
         self.inbox.set_quotas(dataflow.quotas());
@@ -175,7 +178,10 @@ impl Seat {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }
             self.inbox.set_quotas(dataflow.quotas());
-            self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;
+            self.inbox.settle(&barrier, sealed.outcomes)?;
+            // It is drawn on only between generations.
+            lacks_reserve = lacks_reserve && host.store.bucket().lacks_reserve().await;
+            self.inbox.set_congested(lacks_reserve || barrier.congested || sealed.report.is_congested());
             sealed.report.time = Some(self.clock.read());
             *self.scans.lock() = Some(dataflow.scans());
             if !barrier.definitions.is_empty() {

@@ -2,6 +2,7 @@
 //!
 //! The leader frees all of it for a drop. But a drop must reach a leader, and a node that restarts has to write before it can
 //! lead or follow. So half of the reserve is for that, and is freed a little at a time: others may be filling the disk too.
+//! What has been freed is not for rows: writes wait until the reserve is whole again, as that drop may be too small to help.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -10,11 +11,13 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::Bucket;
+use super::{Bucket, unavailable};
 
 const RESERVE: &str = "reserve";
 /// Half of this is room for one commit without rows: manifests, a catalog, and entries of the log.
 const RESERVE_BYTES: u64 = 8 << 20;
+/// What is left free for commits without rows when the reserve is taken back.
+const SLACK_BYTES: u64 = 512 << 10;
 /// No reserve is kept on a disk with more room than this.
 const NEARLY_FULL_BYTES: u64 = 2 << 30;
 /// How much a node that starts takes from the reserve at a time, and how often.
@@ -30,13 +33,12 @@ impl Bucket {
 
     /// If it is on a disk: sets some room aside while that is nearly full, and says whether any is.
     ///
-    /// Room that has been freed for a drop is left alone until the cluster `has_committed`. Half of it is then taken back,
-    /// as that drop may have been too small to help.
+    /// Room that has been freed for a drop is left alone until the cluster `has_committed`, and is then taken back.
     pub fn keep_reserve(&self, has_committed: bool) -> Option<bool> {
         let (path, free) = (self.reserve()?, self.free_bytes()?);
         let added = match RESERVE_BYTES.saturating_sub(length(&path)) {
             lacking if free > RESERVE_BYTES + lacking => lacking,
-            RESERVE_BYTES if has_committed => free / 2,
+            lacking if has_committed => lacking.min(free.saturating_sub(SLACK_BYTES)),
             _ => 0,
         };
         if free > NEARLY_FULL_BYTES {
@@ -46,6 +48,18 @@ impl Bucket {
             let _ = file.and_then(|mut file| file.write_all(&vec![1; added as usize]));
         }
         Some(length(&path) > 0)
+    }
+
+    /// Whether writes must wait for the reserve to be made whole. That is then the bucket's [trouble](Self::trouble).
+    pub async fn lacks_reserve(&self) -> bool {
+        let (Some(path), bucket) = (self.reserve(), self.clone()) else { return false };
+        let look =
+            move || length(&path) < RESERVE_BYTES && bucket.free_bytes().is_some_and(|it| it < 2 * RESERVE_BYTES);
+        let is_lacking = tokio::task::spawn_blocking(look).await.unwrap_or(false);
+        if is_lacking {
+            self.noted(unavailable("No space left, but for what is set aside for a DROP"));
+        }
+        is_lacking
     }
 
     /// Whether it has less room than it keeps in reserve.
