@@ -174,7 +174,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         let flags = [
             (scenario == Scenario::SlowStore, "--slow-store"),
             (matches!(scenario, Scenario::KillLeader | Scenario::SilentLeader), "--coordinators=2"),
-            (options.unprotected || scenario == Scenario::Jam, "--protection=off"),
+            (options.unprotected, "--protection=off"),
         ];
         let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then_some(flag.to_owned()));
         let flags = flags.chain(options.up.clone()).collect();

@@ -53,10 +53,12 @@ pub(super) async fn brake(run: &Run, view: &View, rate: u64) -> Result<()> {
     run.catch_up().await
 }
 
-/// Sends `sql` once the view's scan is seen to move, and goes on watching that.
+/// Sends `sql` once the view's scan is seen to move, or to be held back by the jam, and goes on watching that.
 async fn interrupt(run: &Run, name: &str, sql: &str) -> Result<Delays> {
     let (first, watched) = (scanned(run, name).await?, format!("{name} has scanned"));
-    until(&watched, async || Ok(scanned(run, name).await? > first)).await?;
+    let held_back = format!("SELECT 1 FROM seamline.views WHERE name = '{name}' AND throttled_by = 'live load'");
+    until(&watched, async || Ok(scanned(run, name).await? > first || !run.cluster.query(&held_back).await?.is_empty()))
+        .await?;
     let mut last = scanned(run, name).await?;
     let (sent, mut moved) = (Instant::now(), Duration::ZERO);
     let watch = async {

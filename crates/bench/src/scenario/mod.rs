@@ -65,8 +65,7 @@ pub enum Scenario {
     HotDimension,
     /// First, SELECTs that are larger than memory are run
     HugeReads,
-    /// First, under all the load that the cluster takes, the first view is paused and dropped mid-scan, five times.
-    /// Protection is off, as it would stop the scan before that
+    /// First, under all the load that the cluster takes, the first view is paused and dropped mid-scan, five times
     Jam,
     /// The views are built twice: the second time with --scanners workers added that are only for backfills
     Scanners,
@@ -125,7 +124,6 @@ impl Scenario {
             self,
             Self::SmallMemory
                 | Self::SlowStore
-                | Self::Jam
                 | Self::KillWorker
                 | Self::KillLeader
                 | Self::SilentWorker
