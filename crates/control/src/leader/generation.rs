@@ -266,15 +266,26 @@ impl LiveGeneration {
         out.push(Action::Send(self.links, FromLeader::Stop));
     }
 
-    pub(crate) fn command(&mut self, asker: Asker, command: Command, roster: &Roster, out: &mut Vec<Action>) {
+    /// `committed` is the catalog of the last commit.
+    pub(crate) fn command(
+        &mut self,
+        (asker, command): (Asker, Command),
+        committed: &Catalog,
+        roster: &Roster,
+        out: &mut Vec<Action>,
+    ) {
         // What was sent before a `FLUSH` belongs in the next commit.
-        if matches!(command, Command::Flush | Command::HoldCommits(_)) {
+        if matches!(command.inner(), Command::Flush | Command::HoldCommits(_)) {
             self.cadence.force_intake();
         }
         if matches!(command, Command::Fenced(of, _) if of != self.terms.generation) {
             return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
         }
-        if let Command::HoldCommits(held) = command {
+        if let Command::HoldCommits(held) = *command.inner() {
+            // A change of rights that the hold keeps from being committed must not keep it from being ended.
+            if let Err(error) = command.binding().check(if held { &self.catalog } else { committed }) {
+                return out.push(answer(asker, Err(error)));
+            }
             self.cadence.held = held;
             return match &mut self.committing {
                 Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),

@@ -492,7 +492,7 @@ impl Leader {
         match &mut self.phase {
             Phase::Running(live) if live.goes_on() => {
                 for (_, asker, command) in take(&mut self.commands) {
-                    live.command(asker, command, &self.roster, out);
+                    live.command((asker, command), &self.catalog, &self.roster, out);
                 }
                 live.pause_merges(self.handover.pauses_merges());
                 out.extend(live.barrier(now, self.clock.read(now.elapsed, now.wall), &self.roster));

@@ -85,3 +85,17 @@ fn a_commit_without_an_intake_does_not_put_off_the_regular_one() {
     story.wait(700).create("t", None).expect("2; 3; 4! +t; committed 4; ok");
     story.wait(299).expect("5").wait(1).expect("6!; committed 6");
 }
+
+#[test]
+fn commits_are_held_only_for_a_client_that_still_has_the_right_and_a_hold_can_always_be_ended() {
+    use seamline_core::binding::Binding;
+    use seamline_core::login::Login;
+    use seamline_core::user::{Role, User, UserChange, Verifier};
+
+    let hold = |held| Command::HoldCommits(held).bound(Binding::to_role(&Login::Anonymous, Role::Admin));
+    let admin = User { id: 1, role: Role::Admin, verifier: Verifier::new("secret", [0; 16]) };
+    let mut story = Story::running(true);
+    story.command(hold(true)).command(Command::User("ada".into(), UserChange::Create(admin))).wait(1_000).skip();
+    assert!(story.command(hold(false)).wait(1_000).trace.iter().any(|line| line.starts_with("committed")));
+    story.skip().command(hold(true)).expect(SqlState::UNAUTHENTICATED.as_str());
+}

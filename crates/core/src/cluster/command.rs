@@ -148,7 +148,7 @@ impl Command {
     /// The same command, on condition that `binding` holds. One that changes nothing needs no condition.
     pub fn bound(self, binding: Binding) -> Self {
         match self {
-            Self::Flush | Self::HoldCommits(_) => self,
+            Self::Flush => self,
             Self::Bound(mut first, command) => {
                 first.merge(binding);
                 Self::Bound(first, command)
