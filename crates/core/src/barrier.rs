@@ -40,7 +40,7 @@ pub struct Allowance {
     /// The fraction of its threads' time that scans may take; at 1 there is no limit. It is 0 while a commit is stuck,
     /// and then no step starts at all, as a failure would undo its work.
     pub share: f64,
-    /// Whether new views take no steps at all, be it to scan or to catch up. Ready views that trail still do.
+    /// Whether new views take no steps at all, be it to scan or to catch up. Ready views that trail still do, and paused ones catch up.
     pub stops_new_views: bool,
     /// Whether a view that takes too long in an epoch is stopped, and trails. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,

@@ -238,14 +238,17 @@ impl Builds {
             if !is_ready {
                 build.advance(conditions, view, stage, &parts);
             }
-            // A ready view fails with its upstream, if at all, and then comes back with it. A paused one needs no room yet.
-            let is_excused = match is_ready {
-                true => build.admission.obstacle == Some(Obstacle::Upstream),
-                false => stop.is_some() && view.rate_limit == Some(0),
-            };
+            // A paused view needs no room yet, but must keep up with the live changes in the end.
+            let mut elapsed = conditions.elapsed;
+            if stop.is_some() && view.rate_limit == Some(0) {
+                let is_behind = parts.iter().any(|part| part.is_behind);
+                if is_behind { elapsed /= admission::PAUSED_WAITS_LONGER } else { build.admission.made_progress() }
+            }
+            // A ready view fails with its upstream, if at all, and then comes back with it.
+            let is_excused = is_ready && build.admission.obstacle == Some(Obstacle::Upstream);
             let counts = conditions.counts && !is_excused;
             let may_be_refused = build.is_new && !view.is_being_repaired;
-            let overdue = counts.then(|| build.admission.wait(conditions.elapsed, may_be_refused)).flatten();
+            let overdue = counts.then(|| build.admission.wait(elapsed, may_be_refused)).flatten();
             self.has_refused |= overdue.is_some() && stop == Some(Stop::Full);
             if let Some(error) = hopeless.filter(|_| !catalog.superseded().any(|view| view == id)).or(overdue) {
                 build.admission = Admission::default();

@@ -123,6 +123,15 @@ fn a_full_cluster_neither_refuses_a_paused_view_nor_keeps_out_one_that_has_trail
 }
 
 #[test]
+fn a_paused_view_that_stays_behind_on_a_full_cluster_is_refused_as_its_backlog_would_have_no_bound() {
+    let mut story = backfilling(true);
+    story.command(Command::SetRateLimit("v".into(), Some(0))).live(100, true, |_| 300);
+    story.symptoms(|_, report| fall_behind(report));
+    assert_eq!(committed_state(story.live(590, true, |_| 300)), "stage0");
+    assert_eq!(committed_state(story.live(20, true, |_| 300)), "failed");
+}
+
+#[test]
 fn neither_a_pause_nor_a_stuck_commit_gets_a_view_refused() {
     let mut story = backfilling(true);
     story.command(Command::SetRateLimit("v".into(), Some(0))).wait(200_000);

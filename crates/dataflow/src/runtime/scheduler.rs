@@ -127,7 +127,9 @@ impl Scheduler {
     /// Starts as many steps as it may, between two epochs.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
-        let may_step = |id: &_| !self.allowance.stops_new_views || !views[id].is_new();
+        // A view that is paused may wait for any time, so it goes on catching up, or its backlog would have no bound.
+        let is_paused = |view: &View| view.build.as_ref().is_some_and(|build| build.limiter.is_paused());
+        let may_step = |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || is_paused(&views[id]);
         let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
         let is_full = output_bytes(views) >= Some(MAX_WAITING_SHIPMENTS * self.shipment_bytes());
         if self.allowance.share == 0.0 || is_full {

@@ -195,6 +195,21 @@ fn a_view_that_trails_takes_its_backlog_through_crashes_and_moves() {
 }
 
 #[test]
+fn a_paused_view_keeps_up_while_new_views_are_stopped() {
+    for_seeds(4, |seed| async move {
+        let rate_limit = seed % 2;
+        let (mut cluster, table) = loaded(seed, 2, 6).await;
+        cluster.create_view(totals(table), Some(rate_limit), Placement::Owner);
+        cluster.allowance.stops_new_views = true;
+        for epoch in 0..60 {
+            write(&mut cluster, table, 0..30, Some(epoch));
+            cluster.commit().await;
+        }
+        assert_eq!(cluster.is_behind, rate_limit > 0);
+    });
+}
+
+#[test]
 fn a_view_of_a_one_row_view_follows_it_from_an_empty_table() {
     for_seeds(10, |seed| async move {
         let mut cluster = Cluster::start(seed, 2, 4).await;

@@ -40,6 +40,8 @@ pub struct Cluster {
     pub catalog: Catalog,
     /// The rows that each view has scanned, as last reported.
     pub rows_scanned: BTreeMap<RelationId, u64>,
+    /// Whether any view was behind the live changes in the last epoch.
+    pub is_behind: bool,
     /// As of the last epoch or restart.
     pub scans: Vec<PartitionScan>,
     pub network: Arc<Network>,
@@ -92,6 +94,7 @@ impl Cluster {
             rows_scanned: BTreeMap::new(),
             scans: Vec::new(),
             network: Arc::default(),
+            is_behind: false,
             allowance: Allowance::default(),
             objects,
             tuning,
@@ -369,6 +372,7 @@ impl Cluster {
         let mut sealed = try_join_all(running).await.unwrap();
         self.look_at_scans();
         let reports = Vec::from_iter(sealed.iter().map(|sealed| sealed.report.clone()));
+        self.is_behind = reports.iter().flat_map(|report| &report.builds).any(|it| it.is_behind);
         self.trailing = reports[0].builds.iter().filter_map(|it| Some((it.view, it.overrun?))).collect();
         if commit {
             let last = self.committed.as_ref();
