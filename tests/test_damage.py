@@ -257,10 +257,40 @@ def test_a_drop_gets_past_an_object_whose_reads_hang(stack, launch):
     assert_goes_through(15, cluster, "INSERT INTO asked VALUES (1)")
 
 
-@known_issue("an epoch waits for an object whose reads hang, as that can't be told from an outage")
+@pytest.mark.timed
 def test_an_object_whose_reads_hang_stops_only_what_needs_it(stack, launch):
     cluster = stall_a_write_on_an_object(stack.enter_context(Bucket()), launch)
     assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
+
+
+def test_a_file_whose_reads_hang_fails_its_statements_and_serves_again_once_it_is_put_back(launch):
+    """It is a FIFO, whose `open` blocks for good."""
+    cluster, hidden = launch(workers=1), {}
+    cluster.sql("CREATE TABLE other (id int PRIMARY KEY)", "CREATE TABLE harmed (id int PRIMARY KEY, word text)")
+    cluster.sql(f"INSERT INTO harmed SELECT n, '{MARKED}' FROM generate_series(1, 100) AS numbers (n)")
+    harm_marked_rows(cluster, lambda path: (hidden.update({path: path.read_bytes()}), path.unlink(), os.mkfifo(path)))
+    with cluster.connect() as connection:
+        read = lambda: outcome(connection, "SELECT max(word) FROM harmed").sqlstate  # noqa: E731
+        until(lambda: outcome(connection, "INSERT INTO harmed VALUES (7, '')").sqlstate == "58030", "the write has failed")
+        patiently(cluster.sql, "INSERT INTO other VALUES (1)")
+        assert read() == "58030"
+        for path, content in hidden.items():
+            (copy := cluster.folder / "copy").write_bytes(content)
+            copy.replace(path)
+        until(lambda: read() is None, "it can be read again")
+
+
+def test_silence_that_singles_no_object_out_is_not_taken_for_damage(stack, launch):
+    """First no read of an object is answered, and then only the smallest are, as with a wrong MTU."""
+    cluster, _ = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
+    bucket.drops = lambda _, data, __: data.startswith(b"GET /bucket/cluster/objects/")
+    in_background(cluster.sql, "INSERT INTO asked VALUES (7)")
+    time.sleep(7)
+    bucket.drops = lambda _, data, is_request: not is_request and len(data) > 1400
+    time.sleep(8)
+    bucket.drops = lambda *_: False
+    patiently(cluster.sql, "FLUSH")
+    assert not cluster.logged("is unreadable")
 
 
 def answer_reads(bucket, status, is_affected):
@@ -354,21 +384,27 @@ def test_dropping_a_harmed_table_leaves_no_damage_behind(launch, tmp_path):
     assert backup.returncode == 0, backup.stderr
 
 
+def follow_and_harm(cluster, upstream, words):
+    """Follows a table of 3,000 rows for each of the `words`, or an empty one for None, and harms the rows that are MARKED.
+    The table `t` must be among them."""
+    for table, word in words.items():
+        upstream.sql(f"CREATE TABLE {table} (id int PRIMARY KEY, word text)")
+        if word is not None:
+            upstream.sql(f"INSERT INTO {table} SELECT n, '{word}' FROM generate_series(1, 3000) n")
+        cluster.sql(f"CREATE TABLE {table} {upstream.source(table)}")
+    # The offsets move on, and are merged into other objects.
+    for key in range(12):
+        upstream.sql(f"INSERT INTO t VALUES ({-key}, '')")
+        catch_up(cluster, upstream)
+    time.sleep(2)
+    harm_marked_rows(cluster, lambda path: path.write_bytes(path.read_bytes().replace(b"MARKER", b"MARKET")))
+
+
 def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
     with Upstream() as upstream:
         cluster = launch(workers=1)
-        upstream.sql("CREATE TABLE t (id int PRIMARY KEY, word text)")
-        upstream.sql(f"INSERT INTO t SELECT n, '{MARKED}' FROM generate_series(1, 3000) n")
-        upstream.sql("CREATE TABLE sound (id int PRIMARY KEY)")
-        cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE TABLE other (id int)")
-        cluster.sql(f"CREATE TABLE sound {upstream.source('sound')}")
-        # The offsets move on, and are merged into other objects.
-        for key in range(12):
-            upstream.sql(f"INSERT INTO t VALUES ({-key}, '')")
-            catch_up(cluster, upstream)
-        time.sleep(2)
-        harm_marked_rows(cluster, lambda path: path.write_bytes(path.read_bytes().replace(b"MARKER", b"MARKET")))
-
+        cluster.sql("CREATE TABLE other (id int)")
+        follow_and_harm(cluster, upstream, {"t": MARKED, "sound": None})
         upstream.sql("UPDATE t SET word = '' WHERE id = 7")
         time.sleep(15)
         assert recoveries(cluster) <= 3, patiently(cluster.sql, "SELECT state, error FROM seamline.sources")
@@ -385,16 +421,7 @@ def test_a_large_transaction_that_truncates_a_damaged_table_costs_no_recovery(la
     """Its parts are tried against the committed rows, as another table's damage has been met."""
     with Upstream() as upstream:
         cluster = launch(workers=1, memory="256MiB")
-        for table, word in ("first", MARKED), ("t", MARKED), ("sound", ""):
-            upstream.sql(f"CREATE TABLE {table} (id int PRIMARY KEY, word text)")
-            upstream.sql(f"INSERT INTO {table} SELECT n, '{word}' FROM generate_series(1, 3000) n")
-            cluster.sql(f"CREATE TABLE {table} {upstream.source(table)}")
-        # The offsets move on, and are merged into other objects.
-        for key in range(12):
-            upstream.sql(f"INSERT INTO t VALUES ({-key}, '')")
-            catch_up(cluster, upstream)
-        time.sleep(2)
-        harm_marked_rows(cluster, lambda path: path.write_bytes(path.read_bytes().replace(b"MARKER", b"MARKET")))
+        follow_and_harm(cluster, upstream, {"first": MARKED, "t": MARKED, "sound": ""})
         upstream.sql("UPDATE first SET word = '' WHERE id = 7")
         patiently(await_error, cluster, "first", "stopped")
 
@@ -461,6 +488,18 @@ def test_a_backup_reads_the_spare_of_an_unreadable_catalog(launch, tmp_path):
         make_unreadable(catalog)
     backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path)
     assert backup.returncode == 0, backup.stderr
+
+
+@pytest.mark.parametrize("harm", [truncate, Path.unlink, make_unreadable])
+def test_a_spare_repairs_its_twin(launch, harm):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int)")
+    cluster.kill()
+    [catalog] = [path for path in (cluster.folder / "store/objects").iterdir() if b"harmed" in path.read_bytes()]
+    content = catalog.read_bytes()
+    harm(catalog)
+    cluster.start()
+    until(lambda: catalog.is_file() and catalog.read_bytes() == content, "the catalog is whole again")
 
 
 @known_issue("a cluster that has lost both copies of a manifest stops until one is put back")

@@ -2,8 +2,9 @@
 //!
 //! An outage is waited out. Damage is an error for whatever needs the object, and has views built anew. So:
 //!
-//! > A read reports damage only if the store has *answered*, time and again, in a way that singles the object out, and the
-//! > object has no sound spare. Silence, broken connections and throttling are never damage.
+//! > A read reports damage only if the store has, time and again, singled the object out, and the object has no sound spare.
+//!
+//! It does so by its answers, or by [hanging](super::hangs) on that object alone. Broken connections and throttling are never damage.
 
 use std::collections::BTreeMap;
 use std::error::Error as StdError;
@@ -18,20 +19,21 @@ use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
+use super::hangs::is_hang;
 use super::hedge::{Attempt, Direction};
 use super::{Bucket, FORMAT, OBJECTS, PROBE, SPARES, unavailable};
 
 /// How many reads must be wrong in the same way. A small block can be garbled alike a few times by chance.
 const READS_TO_SHOW_DAMAGE: usize = 6;
 /// For how long, and how often at least, the store must refuse to read an object while it reads another.
-const REFUSED_FOR: Duration = Duration::from_secs(5);
+pub(super) const REFUSED_FOR: Duration = Duration::from_secs(5);
 const MIN_REFUSALS: usize = 3;
 /// The pause after a read that has failed.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A read that fails is repeated for this long, since an error in an epoch costs a recovery.
 const GLITCH: Duration = Duration::from_secs(1);
 /// For this long after an object was last found unreadable, one more refusal is proof enough.
-const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+pub(super) const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 /// The files that have been found unreadable, and when they last were.
 #[derive(Debug, Default)]
@@ -50,9 +52,14 @@ impl Unreadable {
 }
 
 impl Bucket {
+    /// The same, for a node of the cluster. Having read a spare, it repairs the object with that.
+    pub fn repairing(self) -> Self {
+        Self { repairs: true, ..self }
+    }
+
     /// Reads part of an object, and verifies it.
     pub async fn get(&self, extent: Extent) -> Result<Bytes> {
-        or_spare(|folder| self.get_from(folder, extent)).await.map_err(|error| self.noted(error))
+        self.or_spare(extent, |folder| self.get_from(folder, extent)).await.map_err(|error| self.noted(error))
     }
 
     /// The same for some extents of one object, in order, by one request. Any that it doesn't bring whole is got alone.
@@ -61,7 +68,9 @@ impl Bucket {
         if extents.len() == 1 {
             return Ok(vec![self.get(first).await]);
         }
-        let all = self.download(&path(OBJECTS, first.object), Some(first.offset..end), end - first.offset).await;
+        let all = self
+            .download_unless_it_hangs(&path(OBJECTS, first.object), Some(first.offset..end), end - first.offset)
+            .await;
         let (all, mut parts) = (all.unwrap_or_default(), Vec::new());
         for &extent in extents {
             let part = all.get((extent.offset - first.offset) as usize..).and_then(|it| it.get(..extent.len as usize));
@@ -88,30 +97,68 @@ impl Bucket {
             })
         };
         let get_from = |folder| async move {
-            match self.download_object(folder, object, (None, end), |bytes| unsound(bytes).is_none()).await {
+            match self.download_object(folder, extents[0], (None, end), |bytes| unsound(bytes).is_none()).await {
                 Ok(bytes) => unsound(&bytes).map_or(Ok(bytes), |extent| Err(damaged(extent))),
                 Err(error) => {
                     Err(self.diagnose(&path(folder, object), Extent { len: 0, offset: 0, ..extents[0] }, error).await)
                 }
             }
         };
-        or_spare(get_from).await
+        self.or_spare(extents[0], get_from).await
     }
 
-    /// [Downloads](Self::download) from an object in `folder`. If that is refused, a spare that `is_sound` is taken at once:
+    /// What `get` finds in the folder of objects, or if that is damaged at `extent`, in that of spares.
+    async fn or_spare<F: Future<Output = Result<Bytes>>>(
+        &self,
+        extent: Extent,
+        get: impl Fn(&'static str) -> F,
+    ) -> Result<Bytes> {
+        match get(OBJECTS).await {
+            Err(damage) if damage.is_damage() => match get(SPARES).await {
+                Ok(bytes) => {
+                    tracing::warn!("{}, so its spare is read", damage.message);
+                    self.repair(extent, damage.state == SqlState::MISSING);
+                    Ok(bytes)
+                }
+                Err(error) => Err(if error.is_damage() { damage } else { error }),
+            },
+            got => got,
+        }
+    }
+
+    /// Copies a spare over its object, in the background, if that can lose nothing: the object `is_missing`, or all of the spare
+    /// is the sound `extent`. If the object has just been collected, it will be again.
+    fn repair(&self, Extent { object, offset, len, checksum }: Extent, is_missing: bool) {
+        if !self.repairs {
+            return;
+        }
+        let bucket = self.clone();
+        tokio::spawn(async move {
+            let Ok(spare) = bucket.get_file(SPARES, &object.to_string()).await else { return };
+            if is_missing || (offset, len, checksum) == (0, spare.len() as u64, crc32fast::hash(&spare)) {
+                match bucket.put(object, spare).await {
+                    Ok(()) => tracing::info!("object {object} has been repaired from its spare"),
+                    Err(error) => tracing::warn!("object {object} can't be repaired: {error}"),
+                }
+            }
+        });
+    }
+
+    /// [Downloads](Self::download) from the object of `extent` in `folder`. If that is refused, a spare that `is_sound` is taken at once:
     /// only giving up needs proof of damage, which takes longer than some readers wait.
     async fn download_object(
         &self,
         folder: &str,
-        object: ObjectName,
+        extent @ Extent { object, .. }: Extent,
         (range, bytes): (Option<Range<u64>>, u64),
         is_sound: impl Fn(&[u8]) -> bool,
     ) -> object_store::Result<Bytes> {
-        match self.download(&path(folder, object), range.clone(), bytes).await {
+        match self.download_unless_it_hangs(&path(folder, object), range.clone(), bytes).await {
             Err(error) if folder == OBJECTS && is_refusal(&error) => {
                 match self.download(&path(SPARES, object), range, bytes).await {
                     Ok(spare) if is_sound(&spare) => {
                         tracing::warn!("object {object} can't be read, so its spare is: {error}");
+                        self.repair(extent, false);
                         Ok(spare)
                     }
                     _ => Err(error),
@@ -152,7 +199,7 @@ impl Bucket {
         let (began, mut refusals) = (Instant::now(), Vec::new());
         let is_sound = |bytes: &[u8]| crc32fast::hash(bytes) == extent.checksum;
         loop {
-            match self.download_object(folder, extent.object, (Some(range_of(&extent)), extent.len), is_sound).await {
+            match self.download_object(folder, extent, (Some(range_of(&extent)), extent.len), is_sound).await {
                 Ok(bytes) => match crc32fast::hash(&bytes) {
                     checksum if checksum == extent.checksum => return Ok(bytes),
                     checksum => wrong_checksums.push(checksum),
@@ -190,7 +237,12 @@ impl Bucket {
 
     /// Whether a read failed because the file is missing or too short. Stores have no one way to say the latter.
     async fn diagnose(&self, path: &Path, extent: Extent, error: object_store::Error) -> Error {
-        if !is_refusal(&error) && self.folder.is_none() && !matches!(error, object_store::Error::NotFound { .. }) {
+        if is_hang(&error) {
+            let object = extent.object;
+            return SqlState::UNREADABLE
+                .error(format!("object {object} is unreadable: the store answers for others, and not for it"));
+        } else if !is_refusal(&error) && self.folder.is_none() && !matches!(error, object_store::Error::NotFound { .. })
+        {
             return unavailable(error);
         }
         if let Err(error) = self.check_label().await {
@@ -206,23 +258,9 @@ impl Bucket {
     }
 
     /// Whether a file beside the objects can be read. It is written first, as old ones may have been archived.
-    async fn reads_other_objects(&self) -> bool {
+    pub(super) async fn reads_other_objects(&self) -> bool {
         let _ = self.put_file(OBJECTS, PROBE, FORMAT.as_slice().into()).await;
         self.get_file(OBJECTS, PROBE).await.is_ok_and(|bytes| *bytes == *FORMAT)
-    }
-}
-
-/// What `get` finds in the folder of objects, or if that is damaged, in that of spares.
-async fn or_spare<F: Future<Output = Result<Bytes>>>(get: impl Fn(&'static str) -> F) -> Result<Bytes> {
-    match get(OBJECTS).await {
-        Err(damage) if damage.is_damage() => match get(SPARES).await {
-            Ok(bytes) => {
-                tracing::warn!("{}, so its spare is read", damage.message);
-                Ok(bytes)
-            }
-            Err(error) => Err(if error.is_damage() { damage } else { error }),
-        },
-        got => got,
     }
 }
 

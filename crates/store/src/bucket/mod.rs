@@ -7,9 +7,10 @@
 //! and from then on a store that lacks the cluster's file is out of reach, rather than empty.
 //!
 //! A few small objects lead to all others, or belong to no relation that could be dropped: manifests, catalogs and the rows of
-//! built-in tables. Each of these *vital* objects has a *spare*, a second copy in another folder, which is read if it is damaged.
+//! built-in tables. Each of these *vital* objects has a *spare*, a second copy in another folder, which is read if it is damaged, and then repairs it.
 
 mod damage;
+mod hangs;
 mod hedge;
 mod probe;
 mod reserve;
@@ -35,6 +36,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use self::damage::Unreadable;
+use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
 use crate::budget::Budget;
 use crate::watch::Watch;
@@ -84,6 +86,10 @@ pub struct Bucket {
     traffic: Arc<[Traffic; 2]>,
     uploads: Arc<Budget>,
     unreadable: Arc<Unreadable>,
+    /// See [`Self::repairing`].
+    repairs: bool,
+    /// Unless it is [waiting out hangs](Self::waiting_out_hangs).
+    hanging: Option<Arc<Hanging>>,
     /// If it has been [`Self::slowed`], the requests so far.
     slowed: Option<Arc<AtomicU64>>,
 }
@@ -102,6 +108,8 @@ impl Bucket {
             traffic: Arc::default(),
             uploads: Arc::new(Budget::new(MAX_UPLOAD_BYTES)),
             unreadable: Arc::default(),
+            repairs: false,
+            hanging: Some(Arc::default()),
             slowed: None,
         }
     }

@@ -42,7 +42,7 @@ impl Bucket {
     }
 
     /// Later attempts make new connections, as those in the pool may be dead.
-    fn client_for(&self, attempt: u32) -> &Arc<dyn ObjectStore> {
+    pub(super) fn client_for(&self, attempt: u32) -> &Arc<dyn ObjectStore> {
         self.unpooled.as_ref().filter(|_| attempt > 0).unwrap_or(&self.objects)
     }
 
