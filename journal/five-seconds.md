@@ -155,7 +155,7 @@ The first plan was one deadline by the wall clock, after which a view had four t
 **5. The governor reaches zero.** New views take no steps, to scan or to catch up, while load is over 0.8 or staleness is over 4.5 s. Their shipments and merges then end for want of input. Otherwise the scans' share follows
 staleness, around a set point of 4 s, and starts again from a sixteenth. Backpressure shows as load, and no longer as staleness.
 - A stop for staleness lasts 10 s at most. If that hasn't helped, the store is slow by itself, which is no reason to refuse every view.
-- Catch-ups are stopped, but not throttled: a view that needs a tenth of a core could never be built on a sixteenth. Ready views that trail are not stopped at all, as the promise is about them too.
+- Catch-ups are stopped, but not throttled: a view that needs a tenth of a core could never be built on a sixteenth. Ready views that trail are not stopped at all, as the promise is about them too. Nor are a paused view's catch-ups, as its backlog would have no bound.
 - **A view that is 10 s behind doesn't scan.** So scanning is progress only for a view that keeps up, and the backlog of one that doesn't is bounded by the 50 s after which it is refused.
   Of the views that have only to catch up, the oldest goes first, so that some get in when not all can.
 - **The disk cache has two classes.** An object is *hot* for 600 commits after an epoch has read or written it, or a merge of a ready relation, or a second home. Other objects have the free room, or an eighth of the cache, and evict only each other.
@@ -177,7 +177,7 @@ So the argument in `store/state/fuel.rs` that merges keep up still holds, and no
 
 **9. Partitions go only to a warm worker.** A worker is warm when a pass of prefetching takes under a second. Then the barriers pause merges, whose output would be cold, and it must be warm once more within 8 s; if not, merges go on for 16 s, and it starts over.
 One that could fetch all its gain in a second needs no pause.
-A newcomer stays `joining` until then, with the reason in `seamline.nodes`, and after a minute others join without it. A drain that isn't warm after 6 of its 10 s, or that won't be at the rate so far, warms the second homes instead, and goes to them, as a failure does.
+A newcomer stays `joining` until then, with the reason in `seamline.nodes`, and after a minute others join without it. One that gets no warmer from the bucket [copies from the owners](rebalancing.md#a-slow-path-to-the-bucket). A drain that isn't warm after 6 of its 10 s, or that won't be at the rate so far, warms the second homes instead, and goes to them, as a failure does.
 A handover's fetches start small: at full size they filled a slow path for 20 s, and the second homes went cold behind them. *Deletes* `JOIN_PATIENCE`, and the test of halving in `catch_up`.
 
 In all, eleven named constants go, with five special cases, and about fifteen figures come. So the loop gets no smaller. The gain is that its main figures are times, which follow from the bound.

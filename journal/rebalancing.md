@@ -47,3 +47,17 @@ None of these runs reached its check of the views: the last ended with a failed 
 with `--rows 60000000 --copies 6 --rate 50000` passed it after two drains and joins. Those and a third pair cost 4.3 s at most.
 
 **Left out.** Unfinished views' state isn't warmed, nor more than half of the cache.
+
+## A slow path to the bucket
+
+**Problem.** To get warm, a worker must fetch all that the owners write to its share, merges included, faster than they write it. As an owner it would have to fetch none of that.
+So a worker that could well carry its share stayed `joining` for ever.
+
+**Chosen.** If it lacks as much as it did 10 s before, it asks the owners for the segments, which they have in their disk caches. The bucket supplies only what those have lost, which is old and doesn't grow.
+It asks once more as its generation opens, for what the last commits have added. Each segment is verified as if it came from the bucket.
+
+- **A few partitions at a time.** A commit's rows are one segment for all partitions, up to 2 MiB, so a small share costs nearly as much to follow as a large one. And each step would end all streams.
+- **A deadline,** after which it joins cold. That is what broke the five seconds.
+- **Always asking the owners.** An ordinary join would then take gigabytes through the workers that run the epochs, where the bucket has bandwidth to spare.
+
+A worker that can't receive that much from its peers either is misconfigured: as a member it would have to exchange and store about as much. It harms nobody, and `seamline.nodes` says what it waits for.

@@ -10,7 +10,7 @@
   from joining. With `--second-homes off`, or if a worker and its second home leave together, a late drain still goes to cold workers.
   **Still open:** with 1 MB a second for all workers together, one drain in two was just over 5 s late. The next generation took 5 s to open,
   probably as its manifests queued behind prefetches.
-- **Cost.** A worker that can't keep up with the commits stays `joining`, and `seamline.nodes` says why. Merges pause for up to 8 s in 24. After a late drain
+- **Cost.** A worker stays `joining` until it keeps up with the commits, [if need be from its peers](a-slow-newcomer-never-got-its-share.md). Merges pause for up to 8 s in 24. After a late drain
   shares are uneven for a minute or more. `Barrier` and `Warmed` have a new field each.
 - **Tests.** `test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow`, `test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow`; six
   in `control/scenarios/membership.rs`, and two in `node/worker/prefetch.rs`.

@@ -51,7 +51,7 @@ pub use read::slices::Slices;
 pub use read::vector::Vector;
 pub use state::{Bulk, RunWriter, Sizes, State};
 pub use storage::catalogs::Catalogs;
-pub use storage::prefetcher::{Fetched, Prefetcher};
+pub use storage::prefetcher::{AskOwner, Fetched, Prefetcher};
 pub use storage::store::Store;
 pub use task::{joined, persevere};
 pub use trace::Trace;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
@@ -16,7 +17,7 @@ use seamline_core::{Extent, Member, PeerAddress, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Caller, Host, Request, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::exchange::grid_of;
 use super::peers::LivePeers;
@@ -25,6 +26,8 @@ use crate::Environment;
 use crate::network::{Link, Purpose};
 
 const KEEP_IDLE_FOR: Duration = Duration::from_secs(10);
+/// How long a worker that is left out tries to reach a member. What it needs for that may be just what has failed.
+const LINK_PATIENCE_IF_LEFT_OUT: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 enum Call {
@@ -40,6 +43,8 @@ enum Call {
     Sessions,
     /// For the session with this pid. Answered with a `Result<bool>`: whether there is one.
     Signal(i32, Signal),
+    /// Answered with a `Result<Vec<Option<Bytes>>>`: what the disk cache has of these.
+    OnDisk(Vec<Extent>),
 }
 
 /// What becomes of a write that was passed on.
@@ -89,6 +94,10 @@ impl Calls {
 
     pub(super) async fn signal(&self, address: &PeerAddress, pid: i32, signal: Signal) -> Result<bool> {
         self.ask(address, Call::Signal(pid, signal)).await
+    }
+
+    pub(super) async fn on_disk(&self, address: &PeerAddress, extents: Vec<Extent>) -> Result<Vec<Option<Bytes>>> {
+        self.ask(address, Call::OnDisk(extents)).await
     }
 
     fn reuse(&self, address: &PeerAddress) -> Option<Link> {
@@ -146,6 +155,7 @@ impl Shared {
                 Call::Costs(manifest) => sender.send(&self.own_costs(manifest).await).await,
                 Call::Sessions => sender.send(&Result::<_>::Ok(self.own_sessions())).await,
                 Call::Signal(pid, signal) => sender.send(&Result::<_>::Ok(self.signal_own_session(pid, signal))).await,
+                Call::OnDisk(extents) => sender.send(&Result::<_>::Ok(self.host.store.on_disk(&extents).await)).await,
                 Call::Write(write) => sender.send(&Passed::Done(self.write(write, Some(&mut link)).await)).await,
                 Call::Dataflow(request) => tokio::select! {
                     biased;
@@ -162,12 +172,20 @@ impl Shared {
         Ok(scans.ok_or_else(recovering)?.rows())
     }
 
-    /// Has a member of the last commit carry out a statement.
-    pub(super) async fn pass_on(&self, write: Write) -> Result<u64> {
+    /// A link to another member of the last commit.
+    async fn link_to_a_member(&self) -> Result<(PeerAddress, Link)> {
         let latest = self.snapshots.latest().await?;
         let member = latest.commit.members.iter().find(|member| member.name != self.me.name).ok_or_else(recovering)?;
         let (address, peers) = (&member.address, &self.calls.live_peers);
-        let mut link = peers.unless_gone(address, self.calls.link(address)).await?;
+        Ok((address.clone(), peers.unless_gone(address, self.calls.link(address)).await?))
+    }
+
+    /// Has a member of the last commit carry out a statement.
+    pub(super) async fn pass_on(&self, write: Write) -> Result<u64> {
+        let (address, mut link) = match self.check_included() {
+            Ok(()) => self.link_to_a_member().await?,
+            Err(why) => timeout(LINK_PATIENCE_IF_LEFT_OUT, self.link_to_a_member()).await.map_err(|_| why)??,
+        };
         link.sender.send(&Call::Write(write)).await?;
         let mut answer = link.receiver.recv().await?;
         if let Passed::IsItWanted = answer {
@@ -177,7 +195,7 @@ impl Shared {
         let Passed::Done(outcome) = answer else {
             return Err(SqlState::OUTCOME_UNKNOWN.error("the worker that took the write was lost before it answered"));
         };
-        self.calls.put_back(&member.address, link);
+        self.calls.put_back(&address, link);
         outcome
     }
 

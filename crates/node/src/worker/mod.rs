@@ -24,6 +24,7 @@ mod snapshots;
 mod status;
 mod turnstile;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -86,6 +87,8 @@ struct Shared {
     sessions: OnceLock<Arc<dyn Sessions>>,
     /// From the news of a join or a drain, until the next change of seat.
     warming: Mutex<Option<AbortOnDropHandle<()>>>,
+    /// Whether that has turned from the bucket to the partitions' owners.
+    warms_from_owners: AtomicBool,
     /// The partitions that it would get if their owners failed.
     second_home: watch::Sender<Vec<Partition>>,
     draining: CancellationToken,
@@ -134,6 +137,7 @@ impl Worker {
             costs: LatestCosts::default(),
             sessions: OnceLock::new(),
             warming: Mutex::default(),
+            warms_from_owners: AtomicBool::new(false),
             second_home: watch::Sender::default(),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
@@ -179,6 +183,13 @@ impl Shared {
     /// Whether it has no seat, and none is about to come: it is a scanner, or warms its cache to join.
     fn is_outsider(&self) -> bool {
         self.is_scanner() || self.warming.lock().is_some() && self.seat().is_err()
+    }
+
+    fn check_included(&self) -> Result<()> {
+        self.left_out
+            .borrow()
+            .as_ref()
+            .map_or(Ok(()), |why| Err(unavailable(format!("this worker is left out: {why}"))))
     }
 
     fn seat(&self) -> Result<Arc<Seat>> {
@@ -242,7 +253,8 @@ impl Shared {
 
     /// `sender` is the link to the worker that has passed the write on, if one has.
     async fn write(&self, write: Write, sender: Option<&mut Link>) -> Result<u64> {
-        if self.is_outsider() && sender.is_none() {
+        let is_left_out = self.check_included().is_err() && self.seat().is_err() && self.leader().is_ok();
+        if (self.is_outsider() || is_left_out) && sender.is_none() {
             return self.pass_on(write).await;
         }
         let seat = self.seat()?;
@@ -355,11 +367,7 @@ impl Cluster for Worker {
     }
 
     fn check_included(&self) -> Result<()> {
-        self.0
-            .left_out
-            .borrow()
-            .as_ref()
-            .map_or(Ok(()), |why| Err(unavailable(format!("this worker is left out: {why}"))))
+        self.0.check_included()
     }
 
     fn cache_stats(&self) -> CacheStats {

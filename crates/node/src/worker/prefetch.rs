@@ -3,15 +3,20 @@
 //! A worker *follows* partitions by fetching, about once a second, what the latest commit has of them and its cache lacks.
 //! It follows those that a join or a drain is about to bring, and those of which it is the second home. No answer
 //! rests on either, only freshness.
+//!
+//! Over a slow path to the bucket, the commits may bring more than a worker can fetch. A handover would then never end, so it
+//! turns to the partitions' owners, whose caches have all that they have lately written.
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use seamline_control::message::{Ticket, ToLeader, Warmth};
-use seamline_core::{Epoch, Partition, Result};
-use seamline_store::{Fetched, Prefetcher};
-use tokio::time::{Instant, sleep};
+use futures::FutureExt;
+use seamline_control::message::{Start, Ticket, ToLeader, Warmth};
+use seamline_core::{Epoch, Partition, Result, WorkerIndex};
+use seamline_store::{AskOwner, Fetched, Prefetcher};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
@@ -27,18 +32,21 @@ const QUICK: Duration = Duration::from_secs(1);
 const FEW_BYTES: u64 = 512 << 10;
 /// The most by which a handover's fetch is larger than the one before.
 const MAX_GROWTH: f64 = 8.0;
+/// The time in which a handover must come nearer to its end, or else turns to the owners.
+const TRIAL: Duration = Duration::from_secs(10);
 
 impl Shared {
     /// Follows the partitions of a handover until the generation changes, and tells the leader whenever it is warm.
     pub(super) fn start_warming(self: &Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
+        self.warms_from_owners.store(false, Ordering::Relaxed);
         let warming = (!partitions.is_empty()).then(|| self.clone().warm(leader, ticket, partitions));
         *self.warming.lock() = warming.map(|it| AbortOnDropHandle::new(self.host.storing.spawn(it)));
     }
 
     async fn warm(self: Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
         let (mut prefetcher, mut gauge) = (Prefetcher::new(self.host.store.in_background()), Gauge::default());
+        let began = Instant::now();
         loop {
-            let began = Instant::now();
             let warmth = match self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes).await {
                 Ok((commit, fetched)) => {
                     let (mib, left_mib) = (fetched.cold_bytes >> 20, fetched.left_bytes >> 20);
@@ -47,7 +55,12 @@ impl Shared {
                             "it has fetched {mib} MiB of the partitions that it gains, and lacks {left_mib}"
                         );
                     }
-                    gauge.read(commit, fetched, began.elapsed())
+                    if gauge.has_stalled(&fetched, began.elapsed()) && prefetcher.ask_owner.is_none() {
+                        tracing::info!("it is getting no warmer from the bucket, and turns to the partitions' owners");
+                        prefetcher.ask_owner = Some(self.ask_owner());
+                        self.warms_from_owners.store(true, Ordering::Relaxed);
+                    }
+                    gauge.read(commit, fetched)
                 }
                 // No wait would mend that.
                 Err(error) if error.is_damage() => Some(Warmth::Lasting),
@@ -61,6 +74,29 @@ impl Shared {
             if warmth.is_some_and(Warmth::is_warm) {
                 sleep(PAUSE).await;
             }
+        }
+    }
+
+    fn ask_owner(&self) -> AskOwner {
+        let calls = self.calls.clone();
+        Box::new(move |owner, extents| {
+            let calls = calls.clone();
+            async move { calls.on_disk(&owner, extents).await }.boxed()
+        })
+    }
+
+    /// If it has turned to the owners, copies from them what their last commits have added to the partitions that it
+    /// gains as member `me` of a generation. Its first epochs would have to wait for the bucket otherwise.
+    pub(super) fn finish_warming(&self, terms: &Start, me: WorkerIndex) -> impl Future<Output = ()> + use<> {
+        let commit = self.warms_from_owners.swap(false, Ordering::Relaxed).then(|| terms.commit.clone()).flatten();
+        let (store, mut prefetcher) = (self.host.store.clone(), Prefetcher::new(self.host.store.in_background()));
+        prefetcher.ask_owner = Some(self.ask_owner());
+        let (mut gain, name) = (Vec::from_iter(terms.ownership.partitions_of(me)), self.me.name.clone());
+        async move {
+            let Some(commit) = commit else { return };
+            gain.retain(|&partition| commit.members[commit.ownership.owner(partition)].name != name);
+            let Ok(catalog) = store.catalog(&commit.catalog).await else { return };
+            let _ = timeout(2 * QUICK, prefetcher.fetch(&commit, &gain, &catalog, u64::MAX)).await;
         }
     }
 
@@ -93,8 +129,7 @@ impl Shared {
         }
     }
 
-    /// Fetches `partitions` as of the latest commit, whose epoch it returns. Unfinished views are left out,
-    /// as no epoch waits for those.
+    /// Fetches `partitions` as of the latest commit, whose epoch it returns.
     async fn prefetch(
         &self,
         prefetcher: &mut Prefetcher,
@@ -102,8 +137,7 @@ impl Shared {
         max_bytes: u64,
     ) -> Result<(Epoch, Fetched)> {
         let latest = self.snapshots.latest().await?;
-        let is_wanted = |id| latest.catalog.get(id).is_none_or(|relation| relation.is_ready());
-        Ok((latest.commit.epoch, prefetcher.fetch(&latest.commit, partitions, is_wanted, max_bytes).await?))
+        Ok((latest.commit.epoch, prefetcher.fetch(&latest.commit, partitions, &latest.catalog, max_bytes).await?))
     }
 }
 
@@ -117,18 +151,28 @@ struct Gauge {
     total: (u64, Duration),
     /// The most bytes that those have shown it to fetch in [`QUICK`].
     quick_bytes: u64,
+    /// When the present [`TRIAL`] began, and the bytes that it lacked then.
+    trial: Option<(Duration, u64)>,
 }
 
 impl Default for Gauge {
     fn default() -> Self {
-        Self { next_bytes: FEW_BYTES, total: Default::default(), quick_bytes: FEW_BYTES }
+        Self { next_bytes: FEW_BYTES, total: Default::default(), quick_bytes: FEW_BYTES, trial: None }
     }
 }
 
 impl Gauge {
+    /// Whether a fetch that ends `now` has found as much lacking as one did a [`TRIAL`] ago.
+    fn has_stalled(&mut self, fetched: &Fetched, now: Duration) -> bool {
+        let lacking = fetched.cold_bytes + fetched.left_bytes;
+        let ended = self.trial.take_if(|(since, _)| now >= *since + TRIAL);
+        self.trial.get_or_insert((now, lacking));
+        ended.is_some_and(|(_, lacked)| lacking >= lacked && fetched.wanted_bytes > self.quick_bytes)
+    }
+
     /// What a fetch of a commit shows, if anything. After a slow one, later commits have as much again that is cold.
-    fn read(&mut self, commit: Epoch, fetched: Fetched, took: Duration) -> Option<Warmth> {
-        let Fetched { wanted_bytes, cold_bytes, left_bytes } = fetched;
+    fn read(&mut self, commit: Epoch, fetched: Fetched) -> Option<Warmth> {
+        let Fetched { wanted_bytes, cold_bytes, left_bytes, took } = fetched;
         self.total = (self.total.0 + cold_bytes, self.total.1 + took);
         let shown = self.total.0 as f64 / self.total.1.div_duration_f64(QUICK).max(1.0);
         self.quick_bytes = self.quick_bytes.max(shown as u64);
@@ -153,8 +197,22 @@ mod tests {
 
     /// What a fetch shows that took `mib` in so many `seconds`, of partitions that have 100 MiB.
     fn read(gauge: &mut Gauge, (mib, left_mib): (u64, u64), seconds: f64) -> Option<Warmth> {
-        let fetched = Fetched { wanted_bytes: 100 * MIB, cold_bytes: mib * MIB, left_bytes: left_mib * MIB };
-        gauge.read(Epoch(7), fetched, Duration::from_secs_f64(seconds))
+        gauge.read(Epoch(7), fetched((mib, left_mib), seconds))
+    }
+
+    fn fetched((mib, left_mib): (u64, u64), seconds: f64) -> Fetched {
+        let took = Duration::from_secs_f64(seconds);
+        Fetched { wanted_bytes: 100 * MIB, cold_bytes: mib * MIB, left_bytes: left_mib * MIB, took }
+    }
+
+    #[test]
+    fn a_handover_has_stalled_once_it_lacks_as_much_as_ten_seconds_before() {
+        let mut gauge = Gauge::default();
+        let mut has_stalled = |(at, left_mib)| gauge.has_stalled(&fetched((1, left_mib), 2.0), Duration::from_secs(at));
+        assert_eq!(
+            [(2, 50), (6, 60), (12, 49), (20, 70), (22, 49)].map(&mut has_stalled),
+            [false, false, false, false, true]
+        );
     }
 
     #[test]

@@ -68,12 +68,13 @@ impl Seat {
             ended: CancellationToken::new(),
         });
         let (this, host, environment) = (seat.clone(), worker.host.clone(), worker.environment.clone());
-        let calls = worker.calls.clone();
+        let (calls, last_warming) = (worker.calls.clone(), worker.finish_warming(&seat.terms, me));
         seat.spawn(&worker.host.foreground, async move {
             let began = Instant::now();
             let lacks_reserve = host.store.bucket().lacks_reserve().await;
             this.inbox.set_congested(lacks_reserve);
-            let dataflow = this.open(&host, &environment, calls, arriving).await?;
+            let (dataflow, ()) =
+                futures::try_join!(this.open(&host, &environment, calls, arriving), last_warming.map(Ok))?;
             tracing::info!("generation {} is open after {:.0?}", this.terms.generation, began.elapsed());
             match this.run(&host, &environment.hooks, dataflow, to_run, lacks_reserve).await? {}
         });

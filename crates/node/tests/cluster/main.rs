@@ -111,7 +111,7 @@ async fn a_worker_that_has_heartbeats_but_cannot_be_dialed_is_left_out() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_worker_that_is_left_out_passes_streams_on() {
+async fn a_worker_that_is_left_out_passes_streams_and_writes_on() {
     let (rig, a, b) = Rig::start().await;
     rig.close_port("a");
     for name in PRODUCERS {
@@ -125,6 +125,8 @@ async fn a_worker_that_is_left_out_passes_streams_on() {
     assert!(came_at.elapsed() < Duration::from_secs(1));
     stream.send(1, row(1)).await.unwrap().await.unwrap();
     assert_eq!(rows(&b).await, [1]);
+    a.write(Write::Put(row(2))).await.unwrap();
+    assert_eq!(rows(&b).await, [1, 2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,50 +1,63 @@
 //! Fills the disk cache with partitions that another worker owns, and that may come to this one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use bytes::Bytes;
+use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::{Commit, ObjectName, Partition, RelationId, Result};
+use seamline_core::{Catalog, Commit, Extent, ObjectName, Partition, PeerAddress, Result};
+use tokio::time::Instant;
 
 use crate::Store;
 use crate::storage::disk::Spared;
 
 /// How many objects are fetched from at a time. A large one takes eight requests.
 const OBJECTS_AT_ONCE: usize = 8;
+/// About the most bytes that an owner is asked for at a time.
+const COPY_BYTES: u64 = 4 << 20;
+
+/// Asks another worker for what it has [on disk](Store::on_disk) of some extents.
+pub type AskOwner =
+    Box<dyn Fn(PeerAddress, Vec<Extent>) -> BoxFuture<'static, Result<Vec<Option<Bytes>>>> + Send + Sync>;
 
 /// Fetches partitions, and keeps their objects from being swept out of the cache, as no state of this worker names them.
 pub struct Prefetcher {
     store: Store,
     spared: BTreeMap<ObjectName, Spared>,
+    /// If it is set, the bucket is asked only for what the partitions' owners don't have in their caches.
+    pub ask_owner: Option<AskOwner>,
 }
 
 /// The bytes that one fetch was to have in the cache, and those of them that were not there.
 pub struct Fetched {
     /// All.
     pub wanted_bytes: u64,
-    /// Those that came from the bucket.
+    /// Those that it has fetched.
     pub cold_bytes: u64,
     /// Those that it has left for a later fetch.
     pub left_bytes: u64,
+    /// The time that the cold ones took.
+    pub took: Duration,
 }
 
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        Self { store, spared: BTreeMap::new() }
+        Self { store, spared: BTreeMap::new(), ask_owner: None }
     }
 
-    /// Fetches what some relations have in `partitions` at a commit.
+    /// Fetches what `partitions` have at a commit. The unfinished views of its `catalog` are left out, as no epoch waits for those.
     /// It takes half of the cache at most, and prefers small runs, as they serve the most lookups for their size.
-    /// It stops once `max_bytes` have come from the bucket.
+    /// It stops once `max_bytes` have been fetched.
     pub async fn fetch(
         &mut self,
         commit: &Commit,
         partitions: &[Partition],
-        is_wanted: impl Fn(RelationId) -> bool,
+        catalog: &Catalog,
         max_bytes: u64,
     ) -> Result<Fetched> {
-        let store = &self.store;
+        let (store, is_wanted) = (&self.store, |id| catalog.get(id).is_none_or(|relation| relation.is_ready()));
         let owners = BTreeSet::from_iter(partitions.iter().map(|&partition| commit.ownership.owner(partition)));
         let manifests =
             try_join_all(owners.iter().map(|&owner| store.manifest(commit.members[owner].manifest))).await?;
@@ -55,14 +68,14 @@ impl Prefetcher {
             let traces = manifest.traces.iter().filter(|(id, _)| is_wanted(id.relation));
             for run in traces.flat_map(|(_, trace)| &trace.runs) {
                 let needed = run.entries.iter().filter(|entry| entry.reached(&kept).next().is_some());
-                runs.push(Vec::from_iter(needed.filter_map(|entry| Some((entry.extent()?, entry)))));
+                runs.push(Vec::from_iter(needed.filter_map(|entry| Some((entry.extent()?, entry, owner)))));
             }
         }
-        runs.sort_by_cached_key(|run| run.iter().map(|(extent, _)| extent.len).sum::<u64>());
+        runs.sort_by_cached_key(|run| run.iter().map(|(extent, ..)| extent.len).sum::<u64>());
 
         let (mut free_bytes, mut spared, mut cold) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
-        let (mut cold_bytes, mut left_bytes) = (0, 0);
-        for (extent, entry) in runs.into_iter().flatten() {
+        let (mut cold_bytes, mut left_bytes, mut by_owner) = (0, 0, BTreeMap::<_, Vec<_>>::new());
+        for (extent, entry, owner) in runs.into_iter().flatten() {
             let Some(left) = free_bytes.checked_sub(extent.len) else { break };
             free_bytes = left;
             spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
@@ -70,6 +83,7 @@ impl Prefetcher {
                 continue;
             } else if cold_bytes < max_bytes {
                 cold.extend(entry.segment());
+                by_owner.entry(owner).or_default().push(extent);
                 cold_bytes += extent.len;
             } else {
                 left_bytes += extent.len;
@@ -77,11 +91,35 @@ impl Prefetcher {
         }
         self.spared = spared;
 
+        let began = Instant::now();
+        for (owner, extents) in by_owner {
+            if let Err(error) = self.copy(&commit.members[owner].address, &extents).await {
+                tracing::info!("{} doesn't send what it has cached: {error}", commit.members[owner].name);
+            }
+        }
+
         // An object at a time, so that requests are few and large.
         cold.sort_by_key(|segment| (segment.extent.object, segment.extent.offset));
         let fetches =
             Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
         stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
-        Ok(Fetched { wanted_bytes: store.disk.capacity_bytes / 2 - free_bytes, cold_bytes, left_bytes })
+        let wanted_bytes = store.disk.capacity_bytes / 2 - free_bytes;
+        Ok(Fetched { wanted_bytes, cold_bytes, left_bytes, took: began.elapsed() })
+    }
+
+    /// Copies segments from their `owner`'s disk cache to this one's, if it is to ask owners.
+    async fn copy(&self, owner: &PeerAddress, mut segments: &[Extent]) -> Result<()> {
+        let Some(ask_owner) = &self.ask_owner else { return Ok(()) };
+        while !segments.is_empty() {
+            let starts = segments.iter().scan(0, |bytes, it| Some(std::mem::replace(bytes, *bytes + it.len)));
+            let batch;
+            (batch, segments) = segments.split_at(starts.take_while(|start| *start < COPY_BYTES).count());
+            for (extent, bytes) in batch.iter().zip(ask_owner(owner.clone(), batch.to_vec()).await?) {
+                if let Some(bytes) = bytes.filter(|bytes| crc32fast::hash(bytes) == extent.checksum) {
+                    self.store.disk.write(extent.object, extent.offset, bytes).await;
+                }
+            }
+        }
+        Ok(())
     }
 }

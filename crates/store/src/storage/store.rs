@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -104,8 +105,9 @@ impl Store {
 
     fn assemble(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, fetch_bytes: u64) -> Self {
         let lane_bytes = fetch_bytes.saturating_mul(READERS_AT_ONCE);
-        let lanes = [lane_bytes, lane_bytes, fetch_bytes, fetch_bytes];
-        let [lane, background_lane, read_lane, long_read_lane] = lanes.map(|lane_bytes| {
+        let patient = bucket.clone().waiting_out_hangs();
+        let lanes = [(lane_bytes, &bucket), (lane_bytes, &patient), (fetch_bytes, &bucket), (fetch_bytes, &bucket)];
+        let [lane, background_lane, read_lane, long_read_lane] = lanes.map(|(lane_bytes, bucket)| {
             let fetcher = Arc::new(Fetcher::new(bucket.clone(), disk.clone(), memory.clone(), lane_bytes));
             Arc::new(Lane { reads: Budget::new(lane_bytes), fetcher })
         });
@@ -139,7 +141,7 @@ impl Store {
     }
 
     /// The same, for work that no epoch may wait for. Its fetches take turns only with each other: they come by the
-    /// hundred, and go on only when their threads get time.
+    /// hundred, and go on only when their threads get time. It may wait any time for an object whose reads hang.
     pub fn in_background(&self) -> Self {
         Self { lane: self.background_lane.clone(), ..self.cold() }
     }
@@ -224,6 +226,11 @@ impl Store {
     pub async fn probe_disk(&self, patience: Duration) -> Result<()> {
         let probed = tokio::time::timeout(patience, self.disk.probe()).await;
         probed.map_err(|_| SqlState::UNAVAILABLE.error("the disk of its cache doesn't answer"))
+    }
+
+    /// What the disk cache has of some extents, verified.
+    pub async fn on_disk(&self, extents: &[Extent]) -> Vec<Option<Bytes>> {
+        self.disk.read(extents).await
     }
 
     /// The catalog that a commit's `layers` make. The last one is remembered.
