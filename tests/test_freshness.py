@@ -12,7 +12,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import Stream, Upstream, in_background, known_issue
+from harness import RESUME_S, Stream, Upstream, in_background, known_issue, patiently
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.following import catch_up
@@ -83,6 +83,20 @@ def test_a_backfill_leaves_the_disk_cache_to_the_existing_views(launch):
     assert lag_s() <= PROMISE_S
 
 
+def test_a_view_is_built_or_refused_with_a_disk_cache_of_half_the_state(launch):
+    """Updates fall anywhere in a table of 100 MB, so epochs and the backfill both read from the store."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "128MiB", "cache": "48MiB"})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+    fill(cluster, "t", "id, md5(id::text) || md5((-id)::text)", range(1_400_000), step=50_000)
+    pulse, keys = Pulse(cluster), random.Random(1)
+    updates = lambda _: pa.record_batch({"id": pa.array(keys.sample(range(1_400_000), 300), pa.int32()), "text": ["x"] * 300})  # noqa: E731
+    lag_s = stream_steadily(cluster, "t", updates, 10)
+    pulse.control(2)
+    building = in_background(run_or_be_refused, cluster, "CREATE MATERIALIZED VIEW v AS SELECT id / 10, min(text) FROM t GROUP BY 1")
+    pulse.assert_fresh(90, [building])
+    assert building.done() and lag_s() <= PROMISE_S
+
+
 def test_a_limited_view_that_cannot_keep_up_is_refused_before_it_fills_the_store(launch):
     """Its backlog keeps every change that it has yet to see, which here is 10 MB a second."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
@@ -144,6 +158,20 @@ def test_a_drop_gets_through_an_overload(counted):
     time.sleep(10)
     for view in 1, 2:
         assert answers_within(PROMISE_S, counted, f"DROP MATERIALIZED VIEW v{view}")
+
+
+@known_issue("in a flood, a pause or a DROP waits for the running intake and often for the next, which is over 2 s", strict=False)
+def test_a_pause_and_a_drop_are_answered_within_two_seconds_in_a_flood(counted):
+    """This is `seamline bench --scenario jam` in small."""
+    counted.sql("INSERT INTO events SELECT generate_series(1, 1000)")
+    for view in "abc":
+        counted.create_view(view, "SELECT max(n) FROM events", rate=1)
+    batch = pa.record_batch({"n": range(5000)})
+    stream_steadily(counted, "events", lambda _: batch, 1000)
+    time.sleep(4)
+    for view in "abc":
+        assert answers_within(2, counted, f"ALTER MATERIALIZED VIEW {view} SET backfill_rate_limit = 0")
+        assert answers_within(2, counted, f"DROP MATERIALIZED VIEW {view}")
 
 
 def test_one_large_delete_leaves_unrelated_views_fresh(launch):
@@ -303,6 +331,25 @@ def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
         pulse.assert_fresh(60, [in_background(insert, range(500_000, 2_500_000), 2_000_000)])
 
 
+@known_issue("a second bulk change waits for its table's views to catch up, and so do the other tables of its slot", strict=False)
+def test_large_transactions_in_a_row_leave_the_other_tables_of_their_slot_fresh(launch):
+    """Each takes under a second to apply to its table, and ten to its view."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    with Upstream() as upstream:
+        for table in "t", "other":
+            upstream.sql(f"CREATE TABLE {table} (id int PRIMARY KEY)")
+            cluster.sql(f"CREATE TABLE {table} {upstream.source(table)}")
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE md5(repeat(id::text, 4000)) < '1'")
+        upstream.sql("INSERT INTO t SELECT -generate_series(1, 5000)")
+        catch_up(cluster, upstream)
+        for count, first in enumerate([0, 200_000], 1):
+            upstream.sql(f"INSERT INTO t SELECT {first} + generate_series(1, 200000)", f"INSERT INTO other VALUES ({count})")
+            began = time.monotonic()
+            while cluster.value("SELECT count(*) FROM other") < count:
+                assert time.monotonic() < began + PROMISE_S, f"after transaction {count}"
+                time.sleep(0.1)
+
+
 def test_a_truncation_upstream_leaves_unrelated_views_fresh(launch):
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     with Upstream() as upstream:
@@ -395,7 +442,7 @@ def test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launc
 
 
 def test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch):
-    """Only the newcomer's path to the bucket is slow. It may stay `joining`."""
+    """Only the newcomer's path to the bucket is slow: too slow to fetch all that the others write."""
     bucket = stack.enter_context(Bucket())
     cluster = launch(**bucket.flags(), workers=2, partitions=24, barrier_interval="250ms", second_homes="off")
     fill_with_wide_rows(cluster, 60_000)
@@ -405,3 +452,17 @@ def test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch
     path.drops = Bandwidth(1_500_000, of_requests=False)
     cluster.start_newcomer("worker-2", environment={"AWS_ENDPOINT": path.endpoint})
     load.assert_on_time(since, 65)
+    assert cluster.shares().get("worker-2") == 8, cluster.states()
+
+
+@known_issue("a worker whose path to the bucket is too narrow for its share passes enough of its small probes to stay in", strict=False)
+def test_a_worker_that_is_much_slower_than_the_others_costs_no_freshness(stack, launch):
+    bucket = stack.enter_context(Bucket())
+    cluster, path = launch(**bucket.flags(), barrier_interval="250ms"), stack.enter_context(Relay(bucket.port))
+    cluster.restart("worker-2", environment={"AWS_ENDPOINT": path.endpoint})
+    patiently(cluster.sql, "CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    load = Upserts(cluster, 60_000, 200)
+    time.sleep(2)
+    path.drops = Bandwidth(200_000, of_requests=True)
+    time.sleep(RESUME_S)
+    load.assert_on_time(time.monotonic(), 3)

@@ -1,6 +1,8 @@
 """A node or a path that still answers, but can't do its work, stops only what needs it."""
 
 import contextlib
+import itertools
+import json
 import os
 import re
 import signal
@@ -19,6 +21,7 @@ from pyarrow import flight
 from harness import RESUME_S, Cluster, Stream, in_background, known_issue, patiently, seconds_until, until
 from harness.bucket import Bucket, etcd
 from harness.cluster import BINARY, with_flags
+from harness.loads import hashed
 from harness.relay import Bandwidth, Relay
 
 SCHEMA = pa.schema([("id", pa.int64()), ("v", pa.string())])
@@ -36,9 +39,10 @@ def send_one(cluster, producer):
 
 
 class Producer:
-    """Sends a batch whenever the last is acknowledged. After `UNAVAILABLE` it goes to the next worker at once."""
+    """Sends a batch whenever the last is acknowledged. After `UNAVAILABLE` it goes to the next worker at once, if it `moves_on`."""
 
-    def __init__(self, cluster, name, worker):
+    def __init__(self, cluster, name, worker, moves_on=True):
+        self.moves_on = moves_on
         self.times, self.errors, self.stop = [time.monotonic()], [], threading.Event()
         cluster.clients.callback(self.stop.set)
         in_background(self._run, cluster, name, worker)
@@ -53,7 +57,7 @@ class Producer:
                     self.times.append(time.monotonic())
             except flight.FlightUnavailableError as error:
                 self.errors.append((round(time.monotonic() - self.times[-1], 1), worker % len(cluster.workers), str(error)[49:100]))
-                worker += 1
+                worker += self.moves_on
 
     def longest_wait(self):
         times = [*self.times, time.monotonic()]
@@ -232,6 +236,31 @@ def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
 
 
 @pytest.mark.timed
+@known_issue("a worker that fails every generation, and passes every probe, is never left out")
+def test_a_worker_that_fails_every_generation_is_left_out(stack, launch):
+    """A proxy throttles its reads of the objects that hold the table's rows, and none of its other requests."""
+    bucket, with_rows = stack.enter_context(Bucket()), set()
+    cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
+
+    def note_rows(_connection, data, _is_request):
+        if (put := re.match(rb"PUT (\S+) .*?content-length: (\d+)", data, re.I | re.S)) and int(put[2]) > 20_000:
+            with_rows.add(put[1])
+
+    def throttle(connection, data, _is_request):
+        if data.startswith(b"GET /") and data.split()[1] in with_rows:
+            connection.client.sendall(b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            return True
+
+    bucket.drops, relay.drops = note_rows, throttle
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
+    cluster.stop(worker := cluster.node("worker-1"), signal.SIGKILL)
+    argv = with_flags(worker.argv, {"dir": cluster.folder / "empty"})
+    cluster.spawn_node(argv, worker.name, {"AWS_ENDPOINT": relay.endpoint})
+    until(lambda: len(cluster.shares()) == 2, "it is back")
+    assert seconds_until(lambda: cluster.sql(upsert(3000)), RESUME_S) is not None, f"nothing commits: {cluster.states()}"
+
+
+@pytest.mark.timed
 def test_streams_resume_within_ten_seconds_of_a_cut_between_the_only_two_workers(launch):
     """Producers try the other worker at once after each error."""
     cluster, relays = two_workers_behind_relays(launch)
@@ -318,6 +347,60 @@ def test_a_store_that_is_slow_for_all_keeps_no_newcomer_out(stack, launch):
     bucket.delay = lambda method, path: time.sleep(2.2 * (method == "PUT" and "/objects/" in path))
     cluster.start_newcomer("worker-1")
     until(lambda: len(cluster.shares()) == 2, "it has partitions")
+
+
+# Faults on a busy cluster, and faults that overlap
+
+
+def with_producers(launch):
+    cluster = launch(coordinators=2, threads=1, barrier_interval="250ms")
+    cluster.sql("CREATE TABLE t (id bigint, v text)")
+    return cluster, [Producer(cluster, f"p{number}", 0, moves_on=False) for number in range(3)]
+
+
+def assert_resume(producers):
+    """Acknowledgements of the next second don't count, as they may be of a commit from before the fault."""
+    began = time.monotonic()
+    while any(producer.times[-1] < began + 1 for producer in producers):
+        assert time.monotonic() < began + RESUME_S, [producer.errors[-3:] for producer in producers]
+        time.sleep(0.05)
+
+
+@pytest.mark.timed
+def test_streams_resume_within_ten_seconds_of_losing_a_worker_or_the_leader_of_a_busy_cluster(launch):
+    """Another table is sent all the rows that the cluster takes."""
+    (cluster, producers), batch = with_producers(launch), pa.record_batch({"n": range(5000)})
+    cluster.sql("CREATE TABLE events (n bigint)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM events WHERE {hashed(12, 'n::text')} < '1'")
+    cluster.clients.callback((is_over := threading.Event()).set)
+
+    def flood():
+        while not is_over.wait(0.1):
+            with contextlib.suppress(pa.ArrowException):
+                stream = Stream(cluster, "events", batch.schema, os.urandom(8).hex())
+                for offset in itertools.count(1):
+                    stream.send_raw(batch, json.dumps({"offset": offset}))
+
+    nodes = cluster.workers[2], cluster.leader()
+    in_background(flood)
+    time.sleep(4)
+    for node in nodes:
+        cluster.stop(node, signal.SIGKILL)
+        assert_resume(producers)
+
+
+@pytest.mark.timed
+def test_streams_resume_within_ten_seconds_of_the_last_of_overlapping_faults(launch):
+    """A worker hangs, the leader hangs as it recovers from that, and another worker dies as the standby takes over."""
+    cluster, producers = with_producers(launch)
+    leader = cluster.leader()
+    assert_resume(producers)
+    with cluster.paused(cluster.workers[1]):
+        time.sleep(1.5)
+        with cluster.paused(leader):
+            time.sleep(1.5)
+            cluster.stop(cluster.workers[2], signal.SIGKILL)
+            assert_resume(producers)
 
 
 # What a stall is laid to
