@@ -7,12 +7,13 @@ import random
 import re
 import signal
 import subprocess
+import threading
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import RESUME_S, Stream, Upstream, in_background, known_issue, patiently
+from harness import PATIENCE_S, RESUME_S, Stream, Upstream, in_background, known_issue, patiently
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.following import catch_up
@@ -160,18 +161,20 @@ def test_a_drop_gets_through_an_overload(counted):
         assert answers_within(PROMISE_S, counted, f"DROP MATERIALIZED VIEW v{view}")
 
 
-@known_issue("in a flood, a pause or a DROP waits for the running intake and often for the next, which is over 2 s", strict=False)
-def test_a_pause_and_a_drop_are_answered_within_two_seconds_in_a_flood(counted):
-    """This is `seamline bench --scenario jam` in small."""
-    counted.sql("INSERT INTO events SELECT generate_series(1, 1000)")
-    for view in "abc":
-        counted.create_view(view, "SELECT max(n) FROM events", rate=1)
-    batch = pa.record_batch({"n": range(5000)})
-    stream_steadily(counted, "events", lambda _: batch, 1000)
-    time.sleep(4)
-    for view in "abc":
-        assert answers_within(2, counted, f"ALTER MATERIALIZED VIEW {view} SET backfill_rate_limit = 0")
-        assert answers_within(2, counted, f"DROP MATERIALIZED VIEW {view}")
+@known_issue("in a flood, a pause or a DROP waits for the running intake and then for a commit, which is over 2 s", strict=False)
+def test_a_pause_and_a_drop_are_answered_within_two_seconds_in_a_flood():
+    """The first two rounds of the jam."""
+    flags = "--scenario jam --workers 2 --threads 1 --memory 2GiB --rows 4000000 --views lane_market"
+    with subprocess.Popen([BINARY, "bench", *flags.split()], stdout=subprocess.PIPE, text=True) as bench:
+        (deadline := threading.Timer(PATIENCE_S, bench.terminate)).start()
+        try:
+            rounds = (line for line in bench.stdout if line.startswith("pause:"))
+            for _ in range(2):
+                line = next(rounds)
+                assert max(map(float, re.findall(r"([\d.]+) s\b", line))) <= 2, line
+        finally:
+            deadline.cancel()
+            bench.terminate()
 
 
 def test_one_large_delete_leaves_unrelated_views_fresh(launch):
@@ -339,7 +342,7 @@ def test_large_transactions_in_a_row_leave_the_other_tables_of_their_slot_fresh(
         for table in "t", "other":
             upstream.sql(f"CREATE TABLE {table} (id int PRIMARY KEY)")
             cluster.sql(f"CREATE TABLE {table} {upstream.source(table)}")
-        cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE md5(repeat(id::text, 4000)) < '1'")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE md5(repeat(id::text, 4000)) < '1'")
         upstream.sql("INSERT INTO t SELECT -generate_series(1, 5000)")
         catch_up(cluster, upstream)
         for count, first in enumerate([0, 200_000], 1):

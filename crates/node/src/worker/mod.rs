@@ -87,8 +87,8 @@ struct Shared {
     sessions: OnceLock<Arc<dyn Sessions>>,
     /// From the news of a join or a drain, until the next change of seat.
     warming: Mutex<Option<AbortOnDropHandle<()>>>,
-    /// Whether that has turned from the bucket to the partitions' owners.
-    warms_from_owners: AtomicBool,
+    /// Whether its path to the bucket has proved so slow that it fetches others' partitions from their owners.
+    follows_owners: AtomicBool,
     /// The partitions that it would get if their owners failed.
     second_home: watch::Sender<Vec<Partition>>,
     draining: CancellationToken,
@@ -137,7 +137,7 @@ impl Worker {
             costs: LatestCosts::default(),
             sessions: OnceLock::new(),
             warming: Mutex::default(),
-            warms_from_owners: AtomicBool::new(false),
+            follows_owners: AtomicBool::new(false),
             second_home: watch::Sender::default(),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),

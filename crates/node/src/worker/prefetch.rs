@@ -5,7 +5,8 @@
 //! rests on either, only freshness.
 //!
 //! Over a slow path to the bucket, the commits may bring more than a worker can fetch. A handover would then never end, so it
-//! turns to the partitions' owners, whose caches have all that they have lately written.
+//! turns to the partitions' owners, whose caches have all that they have lately written. So does all its following from then on,
+//! which would otherwise clog that path until the worker failed its probes.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -38,7 +39,6 @@ const TRIAL: Duration = Duration::from_secs(10);
 impl Shared {
     /// Follows the partitions of a handover until the generation changes, and tells the leader whenever it is warm.
     pub(super) fn start_warming(self: &Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
-        self.warms_from_owners.store(false, Ordering::Relaxed);
         let warming = (!partitions.is_empty()).then(|| self.clone().warm(leader, ticket, partitions));
         *self.warming.lock() = warming.map(|it| AbortOnDropHandle::new(self.host.storing.spawn(it)));
     }
@@ -47,7 +47,15 @@ impl Shared {
         let (mut prefetcher, mut gauge) = (Prefetcher::new(self.host.store.in_background()), Gauge::default());
         let began = Instant::now();
         loop {
-            let warmth = match self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes) => outcome,
+                () = self.left_out_for_the_bucket() => {
+                    self.turn_to_owners();
+                    continue;
+                }
+            };
+            let warmth = match outcome {
                 Ok((commit, fetched)) => {
                     let (mib, left_mib) = (fetched.cold_bytes >> 20, fetched.left_bytes >> 20);
                     if mib > 0 {
@@ -55,10 +63,8 @@ impl Shared {
                             "it has fetched {mib} MiB of the partitions that it gains, and lacks {left_mib}"
                         );
                     }
-                    if gauge.has_stalled(&fetched, began.elapsed()) && prefetcher.ask_owner.is_none() {
-                        tracing::info!("it is getting no warmer from the bucket, and turns to the partitions' owners");
-                        prefetcher.ask_owner = Some(self.ask_owner());
-                        self.warms_from_owners.store(true, Ordering::Relaxed);
+                    if gauge.has_stalled(&fetched, began.elapsed()) {
+                        self.turn_to_owners();
                     }
                     gauge.read(commit, fetched)
                 }
@@ -77,26 +83,44 @@ impl Shared {
         }
     }
 
-    fn ask_owner(&self) -> AskOwner {
+    /// Returns once it is next left out while its requests to the bucket fare badly.
+    async fn left_out_for_the_bucket(&self) {
+        let mut left_out = self.left_out.subscribe();
+        while left_out.changed().await.is_ok() {
+            if left_out.borrow().is_some() && self.host.store.bucket().symptom().is_some() {
+                return;
+            }
+        }
+    }
+
+    fn turn_to_owners(&self) {
+        if !self.follows_owners.swap(true, Ordering::Relaxed) {
+            tracing::info!("it is getting no warmer from the bucket, and turns to the partitions' owners");
+        }
+    }
+
+    /// The way to the owners, if it has turned to them.
+    fn ask_owner(&self) -> Option<AskOwner> {
         let calls = self.calls.clone();
-        Box::new(move |owner, extents| {
+        let ask: AskOwner = Box::new(move |owner, extents| {
             let calls = calls.clone();
             async move { calls.on_disk(&owner, extents).await }.boxed()
-        })
+        });
+        self.follows_owners.load(Ordering::Relaxed).then_some(ask)
     }
 
     /// If it has turned to the owners, copies from them what their last commits have added to the partitions that it
     /// gains as member `me` of a generation. Its first epochs would have to wait for the bucket otherwise.
     pub(super) fn finish_warming(&self, terms: &Start, me: WorkerIndex) -> impl Future<Output = ()> + use<> {
-        let commit = self.warms_from_owners.swap(false, Ordering::Relaxed).then(|| terms.commit.clone()).flatten();
-        let (store, mut prefetcher) = (self.host.store.clone(), Prefetcher::new(self.host.store.in_background()));
-        prefetcher.ask_owner = Some(self.ask_owner());
+        let turned = self.ask_owner().and_then(|ask| Some((ask, terms.commit.clone()?)));
+        let store = self.host.store.in_background();
         let (mut gain, name) = (Vec::from_iter(terms.ownership.partitions_of(me)), self.me.name.clone());
         async move {
-            let Some(commit) = commit else { return };
+            let Some((ask, commit)) = turned else { return };
             gain.retain(|&partition| commit.members[commit.ownership.owner(partition)].name != name);
             let Ok(catalog) = store.catalog(&commit.catalog).await else { return };
-            let _ = timeout(2 * QUICK, prefetcher.fetch(&commit, &gain, &catalog, u64::MAX)).await;
+            let _ =
+                timeout(2 * QUICK, Prefetcher::new(store).fetch(&commit, &catalog, &gain, u64::MAX, Some(ask))).await;
         }
     }
 
@@ -137,7 +161,10 @@ impl Shared {
         max_bytes: u64,
     ) -> Result<(Epoch, Fetched)> {
         let latest = self.snapshots.latest().await?;
-        Ok((latest.commit.epoch, prefetcher.fetch(&latest.commit, partitions, &latest.catalog, max_bytes).await?))
+        Ok((
+            latest.commit.epoch,
+            prefetcher.fetch(&latest.commit, &latest.catalog, partitions, max_bytes, self.ask_owner()).await?,
+        ))
     }
 }
 
@@ -162,12 +189,12 @@ impl Default for Gauge {
 }
 
 impl Gauge {
-    /// Whether a fetch that ends `now` has found as much lacking as one did a [`TRIAL`] ago.
+    /// Whether a fetch that ends `now` was slow, and has found as much lacking as one did a [`TRIAL`] ago.
     fn has_stalled(&mut self, fetched: &Fetched, now: Duration) -> bool {
         let lacking = fetched.cold_bytes + fetched.left_bytes;
         let ended = self.trial.take_if(|(since, _)| now >= *since + TRIAL);
         self.trial.get_or_insert((now, lacking));
-        ended.is_some_and(|(_, lacked)| lacking >= lacked && fetched.wanted_bytes > self.quick_bytes)
+        ended.is_some_and(|(_, lacked)| lacking >= lacked && fetched.took > QUICK)
     }
 
     /// What a fetch of a commit shows, if anything. After a slow one, later commits have as much again that is cold.

@@ -25,8 +25,6 @@ pub type AskOwner =
 pub struct Prefetcher {
     store: Store,
     spared: BTreeMap<ObjectName, Spared>,
-    /// If it is set, the bucket is asked only for what the partitions' owners don't have in their caches.
-    pub ask_owner: Option<AskOwner>,
 }
 
 /// The bytes that one fetch was to have in the cache, and those of them that were not there.
@@ -44,18 +42,20 @@ pub struct Fetched {
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        Self { store, spared: BTreeMap::new(), ask_owner: None }
+        Self { store, spared: BTreeMap::new() }
     }
 
     /// Fetches what `partitions` have at a commit. The unfinished views of its `catalog` are left out, as no epoch waits for those.
     /// It takes half of the cache at most, and prefers small runs, as they serve the most lookups for their size.
     /// It stops once `max_bytes` have been fetched.
+    /// With `ask_owner`, the bucket supplies only what the partitions' owners don't have in their caches.
     pub async fn fetch(
         &mut self,
         commit: &Commit,
-        partitions: &[Partition],
         catalog: &Catalog,
+        partitions: &[Partition],
         max_bytes: u64,
+        ask_owner: Option<AskOwner>,
     ) -> Result<Fetched> {
         let (store, is_wanted) = (&self.store, |id| catalog.get(id).is_none_or(|relation| relation.is_ready()));
         let owners = BTreeSet::from_iter(partitions.iter().map(|&partition| commit.ownership.owner(partition)));
@@ -93,7 +93,9 @@ impl Prefetcher {
 
         let began = Instant::now();
         for (owner, extents) in by_owner {
-            if let Err(error) = self.copy(&commit.members[owner].address, &extents).await {
+            if let Some(ask) = &ask_owner
+                && let Err(error) = self.copy(ask, &commit.members[owner].address, &extents).await
+            {
                 tracing::info!("{} doesn't send what it has cached: {error}", commit.members[owner].name);
             }
         }
@@ -107,9 +109,8 @@ impl Prefetcher {
         Ok(Fetched { wanted_bytes, cold_bytes, left_bytes, took: began.elapsed() })
     }
 
-    /// Copies segments from their `owner`'s disk cache to this one's, if it is to ask owners.
-    async fn copy(&self, owner: &PeerAddress, mut segments: &[Extent]) -> Result<()> {
-        let Some(ask_owner) = &self.ask_owner else { return Ok(()) };
+    /// Copies segments from their `owner`'s disk cache to this one's.
+    async fn copy(&self, ask_owner: &AskOwner, owner: &PeerAddress, mut segments: &[Extent]) -> Result<()> {
         while !segments.is_empty() {
             let starts = segments.iter().scan(0, |bytes, it| Some(std::mem::replace(bytes, *bytes + it.len)));
             let batch;
