@@ -13,7 +13,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import PATIENCE_S, RESUME_S, Stream, Upstream, in_background, known_issue, patiently
+from harness import PATIENCE_S, RESUME_S, Stream, Upstream, in_background, known_issue, patiently, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.following import catch_up
@@ -456,6 +456,19 @@ def test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch
     cluster.start_newcomer("worker-2", environment={"AWS_ENDPOINT": path.endpoint})
     load.assert_on_time(since, 65)
     assert cluster.shares().get("worker-2") == 8, cluster.states()
+
+
+def test_a_newcomer_whose_fetches_clog_its_path_to_the_bucket_joins_and_stays(stack, launch):
+    """Behind one segment its probes fail, be that of its share or later of its second homes."""
+    bucket = stack.enter_context(Bucket())
+    cluster, path = launch(**bucket.flags(), workers=2, barrier_interval="250ms"), stack.enter_context(Relay(bucket.port))
+    fill_with_wide_rows(cluster, 20_000)
+    load, path.drops = Upserts(cluster, 20_000, 200), Bandwidth(200_000, of_requests=False)
+    cluster.start_newcomer("worker-2", environment={"AWS_ENDPOINT": path.endpoint})
+    until(lambda: len(cluster.shares()) == 3, "it has its share")
+    generations = cluster.logged("starts from epoch")
+    load.assert_on_time(time.monotonic(), 14)
+    assert cluster.logged("starts from epoch") == generations
 
 
 @known_issue("a worker whose path to the bucket is too narrow for its share passes enough of its small probes to stay in", strict=False)
