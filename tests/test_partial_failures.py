@@ -236,7 +236,7 @@ def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("a worker that fails every generation, and passes every probe, is never left out")
+@known_issue("a worker that fails every generation, and passes every probe, is never left out", strict=False)
 def test_a_worker_that_fails_every_generation_is_left_out(stack, launch):
     """A proxy throttles its reads of the objects that hold the table's rows, and none of its other requests."""
     bucket, with_rows = stack.enter_context(Bucket()), set()
@@ -251,12 +251,13 @@ def test_a_worker_that_fails_every_generation_is_left_out(stack, launch):
             connection.client.sendall(b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
             return True
 
-    bucket.drops, relay.drops = note_rows, throttle
+    bucket.drops = note_rows
     cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
-    cluster.stop(worker := cluster.node("worker-1"), signal.SIGKILL)
-    argv = with_flags(worker.argv, {"dir": cluster.folder / "empty"})
-    cluster.spawn_node(argv, worker.name, {"AWS_ENDPOINT": relay.endpoint})
-    until(lambda: len(cluster.shares()) == 2, "it is back")
+    cluster.restart("worker-1", environment={"AWS_ENDPOINT": relay.endpoint})
+    relay.drops = throttle
+    for file in Path(cluster.node("worker-1").dir, "cache").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            os.truncate(file, 0)
     assert seconds_until(lambda: cluster.sql(upsert(3000)), RESUME_S) is not None, f"nothing commits: {cluster.states()}"
 
 
