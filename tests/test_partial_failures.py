@@ -236,8 +236,8 @@ def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("a worker that fails every generation, and passes every probe, is never left out", strict=False)
-def test_a_worker_that_fails_every_generation_is_left_out(stack, launch):
+@known_issue("a worker that fails at its real work, and passes every probe, is never left out", strict=False)
+def test_a_worker_that_passes_its_probes_but_cannot_do_its_work_is_left_out(stack, launch):
     """A proxy throttles its reads of the objects that hold the table's rows, and none of its other requests."""
     bucket, with_rows = stack.enter_context(Bucket()), set()
     cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
