@@ -26,14 +26,14 @@ use super::{Bucket, FORMAT, OBJECTS, PROBE, SPARES, unavailable};
 /// How many reads must be wrong in the same way. A small block can be garbled alike a few times by chance.
 const READS_TO_SHOW_DAMAGE: usize = 6;
 /// For how long, and how often at least, the store must refuse to read an object while it reads another.
-pub(super) const REFUSED_FOR: Duration = Duration::from_secs(5);
+const REFUSED_FOR: Duration = Duration::from_secs(5);
 const MIN_REFUSALS: usize = 3;
 /// The pause after a read that has failed.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A read that fails is repeated for this long, since an error in an epoch costs a recovery.
 const GLITCH: Duration = Duration::from_secs(1);
 /// For this long after an object was last found unreadable, one more refusal is proof enough.
-pub(super) const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 /// The files that have been found unreadable, and when they last were.
 #[derive(Debug, Default)]

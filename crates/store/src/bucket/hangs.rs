@@ -21,15 +21,16 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Bucket;
-use super::damage::{REFUSED_FOR, REMEMBERED_FOR};
 
-/// The rounds that show a hang, and the least time that each lasts. With two more ahead of them, they make up [`REFUSED_FOR`].
+/// The rounds that show a hang, and the least time that each lasts. With two more ahead of them, they make up 5 s.
 const ROUNDS: u32 = 8;
 const ROUND: Duration = Duration::from_millis(500);
 /// How many times as long as the other file has taken a round lasts at least.
 const MARGIN: u32 = 3;
-/// An object is tried again after one part in this many of the time for which it has hung.
+/// An object is tried again after one part in this many of the time for which it has hung, within these bounds.
 const BACKOFF: u32 = 4;
+const MIN_PAUSE: Duration = Duration::from_secs(5);
+const MAX_PAUSE: Duration = Duration::from_secs(600);
 /// What the error of a read that hangs has for its store.
 const HANG: &str = "hang";
 
@@ -44,9 +45,9 @@ impl Hanging {
 
     fn insert(&self, path: &Path) {
         let (mut files, now) = (self.0.lock(), Instant::now());
-        files.retain(|_, (_, next_try)| now < *next_try + REMEMBERED_FOR);
+        files.retain(|_, (_, next_try)| now < *next_try + MAX_PAUSE);
         let since = files.get(path).map_or(now, |(since, _)| *since);
-        files.insert(path.clone(), (since, now + ((now - since) / BACKOFF).clamp(REFUSED_FOR, REMEMBERED_FOR)));
+        files.insert(path.clone(), (since, now + ((now - since) / BACKOFF).clamp(MIN_PAUSE, MAX_PAUSE)));
     }
 }
 
