@@ -72,6 +72,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [order-within-a-key](order-within-a-key.md) | range and as-of joins without all pairs; windows that read only around a change |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
+| [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |

@@ -367,16 +367,16 @@ AS_JDBC_SENDS = {"client_encoding": "UTF8", "DateStyle": "ISO", "TimeZone": "Ame
 
 
 def test_a_zone_or_an_encoding_that_a_client_starts_with_is_honoured_or_refused(cluster):
-    """But JDBC sends its machine's zone unasked, so that is let in with a warning."""
+    """JDBC sends its machine's zone unasked, so that is honoured."""
     for asked in [{"TimeZone": "Asia/Tokyo"}, {"timezone": "Asia/Tokyo"}, {"client_encoding": "LATIN1"}]:
         assert b"C0A000" in started_with(cluster, **asked).get(b"E", b""), asked
     for asked in [{"TimeZone": "Etc/UTC"}, {"client_encoding": "'utf-8'"}, {"client_encoding": "SQL_ASCII"}, AS_JDBC_SENDS | {"TimeZone": "GMT"}]:
         assert started_with(cluster, **asked).keys() & {b"D", b"E", b"N"} == {b"D"}, asked
     jdbc = started_with(cluster, "SHOW TimeZone", **AS_JDBC_SENDS)
-    assert jdbc[b"D"].endswith(b"UTC") and b"America/New_York" in jdbc[b"N"]
+    assert jdbc[b"D"].endswith(b"America/New_York") and b"N" not in jdbc
+    assert b"C22023" in started_with(cluster, **AS_JDBC_SENDS | {"TimeZone": "Mars/Olympus"})[b"E"]
 
 
-@known_issue("a JDBC client's times without an offset are taken as UTC, where PostgreSQL takes them in the zone of its machine")
 def test_the_zone_that_jdbc_sends_is_honoured(cluster):
     query = "SELECT timestamptz '2024-01-01 12:00' = timestamptz '2024-01-01 17:00+00'"
     assert started_with(cluster, query, **AS_JDBC_SENDS)[b"D"].endswith(b"t")

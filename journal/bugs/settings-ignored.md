@@ -2,8 +2,8 @@
 
 - **Showed as.** A time zone in a connection's `options` was dropped, and times were stored as other ones than were meant.
 - **Cause.** Refusals were swallowed at the start of a connection, and several settings took any value.
-- **Fix.** Each is honoured or refused, wherever it is given. Only the `TimeZone` that JDBC sends unasked is passed over, with a warning,
-  and UTC is reported back. That driver is known by the `DateStyle` that it always sends too.
+- **Fix.** Each is honoured or refused, wherever it is given. The `TimeZone` that JDBC sends unasked is
+  [honoured](zone-of-jdbc-passed-over.md). That driver is known by the `DateStyle` that it always sends too.
 - **Also checked.** Every setting:
 
   | setting | found | now |

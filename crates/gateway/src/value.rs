@@ -12,7 +12,7 @@ use arrow::datatypes::{
 };
 use bytes::{Buf, BufMut, BytesMut};
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{Interval, Lists, Type, parse_char, print_char};
+use seamline_sql::{Interval, Lists, Type, Zone, parse_char, print_char};
 
 const BAD_ENCODING: SqlState = SqlState::new("22021");
 const BAD_BINARY: SqlState = SqlState::new("22P03");
@@ -33,11 +33,11 @@ pub enum Format {
 type Located<T> = Result<T, (usize, Error)>;
 
 /// A column from its values, of which `None` is NULL.
-pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<ArrayRef> {
+pub fn read(ty: Type, format: Format, zone: Zone, values: &[Option<&[u8]>]) -> Located<ArrayRef> {
     let parse = |texts: Vec<Option<String>>| ty.parse(texts.iter().map(Option::as_deref));
     let array: ArrayRef = match (format, ty) {
         (Format::Text, _) | (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
-            return ty.parse(each::<_, Vec<_>>(values, text)?);
+            return ty.parse_in(zone, each::<_, Vec<_>>(values, text)?);
         }
         (_, Type::Jsonb) => {
             let versioned = |bytes| text(<[u8]>::strip_prefix(bytes, &[JSONB_VERSION]).ok_or_else(|| malformed(ty))?);
@@ -71,14 +71,22 @@ pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<Array
 }
 
 /// Appends the value at `row`, which is not NULL. `scratch` saves an allocation for each value.
-pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &mut String, out: &mut BytesMut) {
+fn write(
+    ty: Type,
+    format: Format,
+    zone: Zone,
+    array: &dyn Array,
+    row: usize,
+    scratch: &mut String,
+    out: &mut BytesMut,
+) {
     scratch.clear();
     match (format, ty) {
         (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
             out.put_slice(array.as_string::<i32>().value(row).as_bytes())
         }
         (Format::Text, _) => {
-            ty.print(array, row, scratch);
+            ty.print_in(zone, array, row, scratch);
             out.put_slice(scratch.as_bytes());
         }
         (_, Type::Numeric | Type::Decimal { .. }) => {
@@ -95,7 +103,7 @@ pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &
         (_, Type::Boolean) => out.put_u8(array.as_boolean().value(row).into()),
         (_, Type::Jsonb) => {
             out.put_u8(JSONB_VERSION);
-            write(ty, Format::Text, array, row, scratch, out);
+            write(ty, Format::Text, zone, array, row, scratch, out);
         }
         (_, Type::Array(element) | Type::Vector(element)) => {
             let values = Lists::new(ty, &array.slice(row, 1)).expect("a stored array").values;
@@ -105,7 +113,7 @@ pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &
                 .into_iter()
                 .chain(bounds.into_iter().filter(|_| !values.is_empty()))
                 .for_each(|word| out.put_u32(word));
-            (0..values.len()).for_each(|index| write_sized(element.ty(), format, &values, index, scratch, out));
+            (0..values.len()).for_each(|index| write_sized(element.ty(), format, zone, &values, index, scratch, out));
         }
         (_, Type::Oid(_)) => out.put_u32(array.as_primitive::<Int64Type>().value(row) as u32),
         (_, Type::Bytea | Type::Uuid) => out.put_slice(array.as_binary::<i32>().value(row)),
@@ -122,11 +130,19 @@ pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &
 }
 
 /// Appends the length of the value at `row` and the value, or -1 for NULL.
-pub fn write_sized(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &mut String, out: &mut BytesMut) {
+pub fn write_sized(
+    ty: Type,
+    format: Format,
+    zone: Zone,
+    array: &dyn Array,
+    row: usize,
+    scratch: &mut String,
+    out: &mut BytesMut,
+) {
     if array.is_null(row) {
         out.put_i32(-1);
     } else {
-        put_with_length(out, 0, |out| write(ty, format, array, row, scratch, out));
+        put_with_length(out, 0, |out| write(ty, format, zone, array, row, scratch, out));
     }
 }
 
@@ -188,7 +204,7 @@ fn read_array(ty: Type, mut bytes: &[u8]) -> Result<String> {
     if !bytes.is_empty() || Type::from_oid(oid as u32) != Some(element) {
         return Err(malformed(ty));
     }
-    ty.array_of(&read(element, Format::Binary, &items).map_err(|(_, error)| error)?)
+    ty.array_of(&read(element, Format::Binary, Zone::UTC, &items).map_err(|(_, error)| error)?)
 }
 
 fn read_interval(bytes: [u8; 16]) -> String {

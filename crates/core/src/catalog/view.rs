@@ -25,6 +25,8 @@ pub struct Sql {
     pub in_default_collation: BTreeSet<usize>,
     /// Whether it is a materialized view's, and so has one answer at each epoch, whoever computes it.
     pub is_materialized: bool,
+    /// The time zone of the session that wrote it, unless that was UTC.
+    pub zone: Option<String>,
 }
 
 /// A relation's name in a query.

@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use seamline_core::write::Put;
 use seamline_core::{Error, batches};
-use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle};
+use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle, Zone};
 
 use self::records::{Fields, Next, malformed};
 pub use self::unload::Unloader;
@@ -36,6 +36,7 @@ pub struct BadData {
 /// Gathers the rows of one `COPY`.
 pub struct Loader {
     copy: CopyIn,
+    zone: Zone,
     /// What has come, from the first record that is not yet converted.
     input: Vec<u8>,
     /// How long `input` must be for another try. It doubles while one record goes on, so that is read few times.
@@ -51,11 +52,12 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn new(copy: CopyIn) -> Self {
+    pub fn new(copy: CopyIn, zone: Zone) -> Self {
         Self {
             awaits_header: copy.style.header || copy.style.format == CopyFormat::Binary,
             left_out_bytes: copy.target.left_out_bytes(),
             copy,
+            zone,
             input: Vec::new(),
             convert_at: PIECE_BYTES,
             ended: false,
@@ -155,7 +157,7 @@ impl Loader {
         let (mut arrays, mut faults) = (Vec::new(), Vec::new());
         for (column, &ty) in types.iter().enumerate() {
             let values: Vec<_> = (0..rows).map(|row| fields.get(row * types.len() + column)).collect();
-            match value::read(ty, format_of(&self.copy.style), &values) {
+            match value::read(ty, format_of(&self.copy.style), self.zone, &values) {
                 Ok(array) => arrays.push(array),
                 Err((row, error)) => faults.push((row, column, error)),
             }

@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use bytes::{BufMut, BytesMut};
-use seamline_sql::{CopyFormat, CopyStyle, Field};
+use seamline_sql::{CopyFormat, CopyStyle, Field, Zone};
 
 use super::records::{END_MARKER, SIGNATURE};
 use crate::value::{self, Format};
@@ -11,12 +11,13 @@ use crate::value::{self, Format};
 pub struct Unloader {
     style: CopyStyle,
     fields: Vec<Field>,
+    zone: Zone,
     scratch: String,
 }
 
 impl Unloader {
-    pub fn new(style: CopyStyle, fields: Vec<Field>) -> Self {
-        Self { style, fields, scratch: String::new() }
+    pub fn new(style: CopyStyle, fields: Vec<Field>, zone: Zone) -> Self {
+        Self { style, fields, zone, scratch: String::new() }
     }
 
     /// What comes before the first record.
@@ -41,13 +42,15 @@ impl Unloader {
         if self.style.format == CopyFormat::Binary {
             out.put_i16(self.fields.len() as i16);
             for (field, values) in self.fields.iter().zip(batch.columns()) {
-                value::write_sized(field.ty, Format::Binary, values, row, &mut self.scratch, out);
+                value::write_sized(field.ty, Format::Binary, self.zone, values, row, &mut self.scratch, out);
             }
             return;
         }
         for (column, values) in batch.columns().iter().enumerate() {
             self.scratch.clear();
-            let is_valid = values.is_valid(row).then(|| self.fields[column].ty.print(values, row, &mut self.scratch));
+            let is_valid = values
+                .is_valid(row)
+                .then(|| self.fields[column].ty.print_in(self.zone, values, row, &mut self.scratch));
             self.field(column, is_valid.map(|()| &*self.scratch), out);
         }
         out.put_u8(b'\n');

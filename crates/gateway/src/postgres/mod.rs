@@ -15,7 +15,7 @@ use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, Secret
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
 use seamline_core::login::Login;
 use seamline_core::memory::{Account, Kind};
-use seamline_core::{Error, Result, SqlState};
+use seamline_core::{Result, SqlState};
 use tokio::time::timeout;
 
 use self::connection::Connection;
@@ -48,16 +48,13 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool
             let startup = greet(&mut wire, &tls, &gateway.sessions).await?;
             Ok::<_, Failure>((log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?))
         });
-        let (login, (settings, warning)) = greeted.await.map_err(|_| Failure::Disconnected)??;
+        let (login, settings) = greeted.await.map_err(|_| Failure::Disconnected)??;
         let (gate, login) = (login.is_none().then_some(&gateway.gate), login.unwrap_or(Login::Anonymous));
         let registration = gateway.sessions.register(login.name())?;
         wire.welcome();
         wire.send(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret())));
         if is_exposed && matches!(login, Login::Anonymous) {
             wire.send_notice(Notice { severity: "WARNING", content: WARNING.error(OPEN) });
-        }
-        if let Some(content) = warning {
-            wire.send_notice(Notice { severity: "WARNING", content });
         }
         let terminated = registration.terminated();
         // Boxed, so that its state takes no memory before a login.
@@ -125,19 +122,17 @@ async fn log_in(wire: &mut Wire, gateway: &Gateway, startup: &Startup) -> Result
     }
 }
 
-/// The settings that a client asks for, and a warning if its driver has asked for one that it doesn't get.
-fn settings_of(startup: &Startup) -> Result<(Settings, Option<Error>)> {
-    let (mut asked, mut warning) = (Vec::new(), None);
-    // JDBC always sends this, and with it its machine's zone, which no option turns off. It then goes by the reported one.
-    let is_jdbc = startup.parameters.get("DateStyle").is_some_and(|style| style == "ISO");
+/// The settings that a client asks for.
+fn settings_of(startup: &Startup) -> Result<Settings> {
+    let (mut asked, mut zone) = (Vec::new(), None);
+    // JDBC always sends this, and with it its machine's zone, which no option turns off.
+    let is_jdbc =
+        startup.parameters.iter().any(|(name, value)| name.eq_ignore_ascii_case("DateStyle") && value == "ISO");
     for (name, value) in &startup.parameters {
         match name.as_str() {
             "options" => asked.extend(options(value)?),
             "user" | "database" => {}
-            "TimeZone" if is_jdbc => {
-                let is_honoured = Settings::default().set(name, Some(value), false).is_ok();
-                warning = (!is_honoured).then(|| WARNING.error(format!("the session's time zone is UTC, not {value}")));
-            }
+            _ if is_jdbc && name.eq_ignore_ascii_case("TimeZone") => zone = Some(value.as_str()),
             // This asks for no conversion, and psql sends it in the C locale.
             "client_encoding" if value.eq_ignore_ascii_case("sql_ascii") => {}
             // Drivers spell it with quotes, dashes or underscores, which PostgreSQL skips.
@@ -147,7 +142,7 @@ fn settings_of(startup: &Startup) -> Result<(Settings, Option<Error>)> {
         }
     }
     let user = startup.parameters.get("user").map_or("seamline", String::as_str);
-    Ok((Settings::initial(user, asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))?, warning))
+    Settings::initial(user, zone, asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))
 }
 
 /// Reads `-c name=value --name=value ...`, in which a backslash makes a space part of a word.

@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
-use seamline_sql::{CopyStyle, Effort, Field};
+use seamline_sql::{CopyStyle, Effort, Field, Zone};
 
 use super::wire::{FULL_BYTES, Failure, Wire};
 use crate::copy::{Unloader, format_of};
@@ -23,10 +23,11 @@ pub async fn send(
     wire: &mut Wire,
     rows: &mut Rows,
     formats: &[Format],
+    zone: Zone,
     limit: usize,
     interrupt: &Interrupt,
 ) -> Result<usize, Failure> {
-    let printer = DataRows { fields: rows.fields.clone(), formats: formats.into(), scratch: String::new() };
+    let printer = DataRows { fields: rows.fields.clone(), formats: formats.into(), zone, scratch: String::new() };
     match stream(wire, rows, limit, &rows.interrupt(interrupt), printer).await {
         Err(Failure::Statement(error, _)) => Err(rows.failure(error).into()),
         sent => Ok(sent?.0),
@@ -34,9 +35,15 @@ pub async fn send(
 }
 
 /// Sends all rows as the data of a `COPY`, a message for each. Returns how many it sent.
-pub async fn copy(wire: &mut Wire, rows: &mut Rows, style: CopyStyle, interrupt: &Interrupt) -> Result<usize, Failure> {
+pub async fn copy(
+    wire: &mut Wire,
+    rows: &mut Rows,
+    style: CopyStyle,
+    zone: Zone,
+    interrupt: &Interrupt,
+) -> Result<usize, Failure> {
     let (columns, format) = (rows.fields.len(), format_of(&style));
-    let unloader = Unloader::new(style, rows.fields.clone());
+    let unloader = Unloader::new(style, rows.fields.clone(), zone);
     wire.send(CopyOutResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
     // Drivers expect the binary format's header in one message with what follows it.
     let mut pending = BytesMut::new();
@@ -101,6 +108,7 @@ trait Printer: Send + 'static {
 struct DataRows {
     fields: Vec<Field>,
     formats: Vec<Format>,
+    zone: Zone,
     scratch: String,
 }
 
@@ -110,7 +118,7 @@ impl Printer for DataRows {
         put_with_length(out, 4, |out| {
             out.put_i16(self.fields.len() as i16);
             for ((field, &format), column) in self.fields.iter().zip(&self.formats).zip(batch.columns()) {
-                value::write_sized(field.ty, format, column, row, &mut self.scratch, out);
+                value::write_sized(field.ty, format, self.zone, column, row, &mut self.scratch, out);
             }
         });
     }

@@ -1,14 +1,14 @@
 //! `SET`, `SHOW` and `RESET`.
 //!
 //! A setting is honoured or refused. A value is checked and put in canonical form as it is set, so reading it can't fail. A setting that would change
-//! an answer (the time zone, say) takes only the value that we honour.
+//! an answer (the date style, say) takes only the value that we honour.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::catalog::Placement;
 use seamline_core::{Result, SqlState};
-use seamline_sql::TransactionMode;
+use seamline_sql::{TransactionMode, Zone};
 
 const CANT_CHANGE: SqlState = SqlState::new("55P02");
 
@@ -119,9 +119,17 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The settings that a connection of this `user` starts with.
-    pub fn initial<'a>(user: &str, asked: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Self> {
+    /// The settings that a connection of this `user` starts with. Only here can it be given a `zone` other than UTC.
+    pub fn initial<'a>(
+        user: &str,
+        zone: Option<&str>,
+        asked: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Result<Self> {
         let mut initial = BTreeMap::from([("session_authorization".into(), user.into())]);
+        if let Some(zone) = zone.filter(|zone| canonical("timezone", zone).is_err()) {
+            Zone::of_session(zone)?;
+            initial.insert("timezone".into(), zone.into());
+        }
         for (name, value) in asked {
             initial.insert(name.to_lowercase(), canonical(name, value)?);
         }
@@ -133,6 +141,7 @@ impl Settings {
         let name = name.to_lowercase();
         let value = match (value, known(&name)) {
             (None, Some((_, Domain::Only(_)))) => self.default_of(&name).expect("a known setting").into(),
+            (Some(zone), _) if name == "timezone" && value == self.default_of(&name) => zone.into(),
             _ => canonical(&name, value.or(self.default_of(&name)).unwrap_or_default())?,
         };
         self.local.remove(&name);
@@ -173,6 +182,10 @@ impl Settings {
 
     pub fn application_name(&self) -> &str {
         self.value("application_name")
+    }
+
+    pub fn zone(&self) -> Zone {
+        Zone::of_session(self.value("TimeZone")).expect("checked as it was set")
     }
 
     pub fn atomic_blocks(&self) -> bool {

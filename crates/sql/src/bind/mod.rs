@@ -29,6 +29,7 @@ use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 use self::columns::Name;
 use self::expr::coerce::Value;
 use self::expr::subquery::Subquery;
+use self::expr::zone::Zones;
 use self::query::group::Key;
 use self::statement::copy;
 pub use self::statement::expiry::expired_rows;
@@ -128,6 +129,7 @@ pub struct Binder<'a> {
     rebound: Option<RelationId>,
     /// What `now()` is, outside views.
     now: SystemTime,
+    zones: Zones,
     /// The schemas in which the names of relations are looked up. For stored SQL that is just `public`.
     search_path: Vec<String>,
     /// What the statement takes for granted, as far as it is bound. Whatever looks a name up adds to it.
@@ -207,6 +209,7 @@ impl<'a> Binder<'a> {
             in_view: false,
             rebound: None,
             now: context.now,
+            zones: Zones::all((context.setting)("timezone").filter(|name| name != "UTC")),
             search_path: names::search_path(context),
             binding: RefCell::default(),
             ids,
@@ -413,14 +416,14 @@ impl<'a> Binder<'a> {
         Ok(bound)
     }
 
-    /// Binds SQL that is stored as `text`. It sees nothing of the statement around it.
+    /// Binds SQL that is stored as `text`. It sees nothing of the statement around it, and is in UTC.
     fn apart<T>(&mut self, text: &str, bind: impl FnOnce(&mut Binder) -> Result<T>) -> Result<T> {
         let (ids, own) = (std::mem::take(&mut self.ids), Binder::new(self.context, text, Vec::new(), false));
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
         binder.followed.clone_from(&self.followed);
         binder.in_c = std::mem::take(&mut self.in_c);
-        binder.search_path = vec![PUBLIC.into()];
+        (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         (self.ids, self.in_c) = (binder.ids, binder.in_c);
         bound

@@ -167,7 +167,7 @@ fn convert_zone<'a>(rows: Rows<'a>) -> Result<ArrayRef> {
             last = (name, Zone::named(name)?);
         }
         let (zone, at) = (last.1, i128::from(at));
-        checked_timestamp(if rows.1 == Type::Timestamp { at + zone.offset(at)? } else { zone.instant(at)? })
+        checked_timestamp(if rows.1 == Type::Timestamp { at + zone.offset(at) } else { zone.instant(at) })
     })
 }
 
@@ -208,8 +208,12 @@ fn truncate_all(rows: Rows) -> Result<ArrayRef> {
         Some(Unit::Micros(HOUR)) => floor::<HOUR>(rows),
         Some(Unit::Micros(MINUTE)) => floor::<MINUTE>(rows),
         Some(unit) => Rows(&rows.0[1..], rows.1).map(|at| truncate(&unit, at)),
-        None => rows.map2(|name, at| truncate(&unit(name).ok_or_else(|| unknown_unit(name, rows.1))?, at)),
+        None => rows.map2(|name, at| truncate_to(name, rows.1, at)),
     }
+}
+
+pub(super) fn truncate_to(name: &str, ty: Type, at: i64) -> Result<i64> {
+    truncate(&unit(name).ok_or_else(|| unknown_unit(name, ty))?, at)
 }
 
 fn truncate(unit: &Unit, at: i64) -> Result<i64> {
@@ -337,19 +341,20 @@ fn extract_from_interval(interval: Interval, Field { name: field, unit }: &Field
     Ok(scaled(whole, 0))
 }
 
+fn age(a: i64, b: i64) -> Result<Interval> {
+    if a < b { age_by_clocks(b, a).negate() } else { Ok(age_by_clocks(a, b)) }
+}
+
 /// Whole months, then days, then the rest. A month that is borrowed is as long as the earlier time's.
-fn age(later: i64, earlier: i64) -> Result<Interval> {
-    if later < earlier {
-        return age(earlier, later)?.negate();
-    }
+pub(super) fn age_by_clocks(later: i64, earlier: i64) -> Interval {
     let (a, b, micros) = (date_of(later), date_of(earlier), later.rem_euclid(DAY) - earlier.rem_euclid(DAY));
     let days = a.day() as i32 - b.day() as i32 - i32::from(micros < 0);
     let months = (a.year() - b.year()) * 12 + a.month() as i32 - b.month() as i32 - i32::from(days < 0);
-    Ok(Interval {
+    Interval {
         months,
         days: days + if days < 0 { b.num_days_in_month().into() } else { 0 },
         micros: micros.rem_euclid(DAY),
-    })
+    }
 }
 
 /// Carries whole days out of the hours, whole months out of the days, or both; the parts concerned get one sign.

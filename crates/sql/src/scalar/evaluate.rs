@@ -262,6 +262,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Math(function) => function.apply(first, rows),
         Function::Strings(function) => function.apply(rows),
         Function::Calendar(function) => function.apply(first, rows),
+        Function::Local(function) => function.apply(rows),
         Function::Sums(function) => function.apply(first, rows),
         Function::Arrays(function) => function.apply(first, rows),
         Function::Bytes(function) => function.apply(rows),

@@ -13,6 +13,7 @@ mod documents;
 mod evaluate;
 mod jsonb;
 mod like;
+mod local;
 mod math;
 mod numerics;
 mod ordered_set;
@@ -40,6 +41,7 @@ pub use self::bytes::Bytes;
 pub use self::calendar::Calendar;
 pub use self::code::SqlCompiler;
 pub use self::documents::Documents;
+pub use self::local::Local;
 pub use self::math::Math;
 pub use self::ordered_set::Pick;
 pub use self::patterns::Patterns;
@@ -127,13 +129,21 @@ pub enum Function {
     /// `OR` with no short circuit, for tests that read copies of one subquery. The copies fail for the same rows, so
     /// guarding one by another would gain nothing, and each guard copies the plan beneath it.
     EagerOr,
+    Local(Local),
 }
 
 impl Function {
     /// Whether it is one of those that compute a value, and so give NULL for any NULL argument.
     fn is_strict(self) -> bool {
-        matches!(self, Self::Arithmetic(_) | Self::Math(_) | Self::Calendar(_) | Self::Strings(_) | Self::Patterns(_))
-            && self != Self::Strings(Strings::Join)
+        matches!(
+            self,
+            Self::Arithmetic(_)
+                | Self::Math(_)
+                | Self::Calendar(_)
+                | Self::Local(_)
+                | Self::Strings(_)
+                | Self::Patterns(_)
+        ) && self != Self::Strings(Strings::Join)
     }
 }
 

@@ -12,6 +12,7 @@ mod foreign;
 mod interval;
 pub mod json;
 mod key;
+mod local;
 mod numeric;
 pub mod rows;
 mod text;
@@ -62,7 +63,7 @@ pub enum Object {
     Function,
 }
 
-/// A SQL type. The time zone is always UTC.
+/// A SQL type. Its text is that of the time zone UTC: see [`local`] for others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Type {
     /// `boolean`.

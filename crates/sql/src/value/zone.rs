@@ -1,10 +1,10 @@
 //! Time zones, by the IANA's rules as they were when this program was built.
 
-use chrono::{DateTime, Datelike, Offset, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeZone, Utc};
 use chrono_tz::{TZ_VARIANTS, Tz};
 use seamline_core::{Result, SqlState};
 
-use super::time::{DAY, HOUR, SECOND};
+use super::time::{Cursor, DAY, HOUR, MINUTE, SECOND};
 use crate::error::unsupported;
 
 /// The rules are tabulated no further.
@@ -39,22 +39,27 @@ const OTHER_ABBREVIATIONS: &str = "\
     taht tft tjt tkt tmt tot trut tvt uct ulast ulat ut uyst uyt uzst uzt vet vlast vlat volt vut wadt wakt wast wat \
     wdt wet wetdst wft wgst wgt xjt yakst yakt yapt yekst yekt zulu";
 
-#[derive(Clone, Copy)]
+/// A time zone.
+#[derive(Clone, Copy, PartialEq)]
 pub enum Zone {
     /// Microseconds ahead of UTC.
     Fixed(i64),
+    /// By the IANA's rules.
     Named(Tz),
 }
 
 impl Default for Zone {
     fn default() -> Self {
-        Self::Fixed(0)
+        Self::UTC
     }
 }
 
 impl Zone {
+    /// The zone of all that is stored, and of most sessions.
+    pub const UTC: Self = Self::Fixed(0);
+
     /// The zone with this abbreviation or IANA name, if there is one.
-    pub fn of_word(name: &str) -> Result<Option<Self>> {
+    pub(crate) fn of_word(name: &str) -> Result<Option<Self>> {
         let is_named = |own: &str| own.eq_ignore_ascii_case(name);
         if let Some((_, hours)) = ABBREVIATIONS.iter().find(|it| is_named(it.0)) {
             Ok(Some(Self::Fixed(hours * HOUR)))
@@ -65,29 +70,54 @@ impl Zone {
         }
     }
 
-    pub fn named(name: &str) -> Result<Self> {
+    pub(crate) fn named(name: &str) -> Result<Self> {
         Self::of_word(name)?.ok_or_else(|| match name.contains(|c: char| c.is_ascii_digit()) {
             true => unsupported(format!("the POSIX time zone \"{name}\" (name one as Area/City)")),
             false => SqlState::INVALID_ARGUMENT.error(format!("time zone \"{name}\" not recognized")),
         })
     }
 
+    /// The zone of a session: an IANA name, or `GMT` and the hours and minutes that it is behind UTC, as Java's own zones are sent.
+    pub fn of_session(name: &str) -> Result<Self> {
+        let fixed = || {
+            let mut rest = Cursor(name.strip_prefix("GMT")?);
+            let (sign, hours, minutes) = (rest.sign(), rest.number()?, rest.eat(":").then(|| rest.number())??);
+            (rest.0.is_empty() && hours < 24 && minutes < 60).then(|| -sign * (hours * HOUR + minutes * MINUTE))
+        };
+        let named = || TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name)).copied();
+        let zone =
+            if name == "UTC" { Some(Self::UTC) } else { fixed().map(Self::Fixed).or_else(|| named().map(Self::Named)) };
+        zone.ok_or_else(|| SqlState::INVALID_ARGUMENT.error(format!("time zone \"{name}\" not recognized")))
+    }
+
     /// How many microseconds its clocks are ahead of UTC at this instant.
-    pub fn offset(self, at: i128) -> Result<i128> {
-        let at = at.try_into().ok().and_then(DateTime::from_timestamp_micros);
-        match (self, at.filter(|at| at.year() <= LAST_YEAR)) {
-            (Self::Fixed(offset), _) => Ok(offset.into()),
-            (Self::Named(zone), Some(at)) => {
-                Ok(i128::from(zone.offset_from_utc_datetime(&at.naive_utc()).fix().local_minus_utc()) * SECOND as i128)
-            }
-            _ => Err(unsupported(format!("a named time zone after the year {LAST_YEAR}"))),
-        }
+    pub(crate) fn offset(self, at: i128) -> i128 {
+        let zone = match self {
+            Self::Fixed(offset) => return offset.into(),
+            Self::Named(zone) => zone,
+        };
+        let known = [DateTime::<Utc>::MIN_UTC, DateTime::<Utc>::MAX_UTC].map(|end| i128::from(end.timestamp_micros()));
+        let at = DateTime::from_timestamp_micros(at.clamp(known[0], known[1]) as i64).expect("in range").naive_utc();
+        i128::from(zone.offset_from_utc_datetime(&in_tabulated_year(at)).fix().local_minus_utc()) * SECOND as i128
     }
 
     /// When its clocks show this. A time that they skip is read by the offset before, and one that they repeat by the
     /// offset after.
-    pub fn instant(self, local: i128) -> Result<i128> {
-        let (before, after) = (self.offset(local - DAY as i128)?, self.offset(local + DAY as i128)?);
-        Ok(local - if self.offset(local - after)? == after { after } else { before })
+    pub(crate) fn instant(self, local: i128) -> i128 {
+        let (before, after) = (self.offset(local - DAY as i128), self.offset(local + DAY as i128));
+        local - if self.offset(local - after) == after { after } else { before }
     }
+}
+
+/// A time with the same offset in every zone. The last rules go on for ever, by months and weekdays, so that is the same time in
+/// a year whose month starts on the same weekday.
+fn in_tabulated_year(at: NaiveDateTime) -> NaiveDateTime {
+    if at.year() <= LAST_YEAR {
+        return at;
+    }
+    let first_day = |year| NaiveDate::from_ymd_opt(year, at.month(), 1).expect("a first day");
+    let own = first_day(at.year());
+    let like =
+        (0..=LAST_YEAR).rev().map(first_day).find(|like| like.weekday() == own.weekday()).expect("within 12 years");
+    at - (own - like)
 }

@@ -152,8 +152,10 @@ impl Connection<'_> {
             if format == Format::Binary && Type::from_oid(oid).is_none() {
                 return Err(SqlState::NOT_SUPPORTED.error(format!("parameter ${} has the unknown type {oid}", i + 1)));
             }
-            let value = metered(|| value::read(ty, format, &[message.parameters[i].as_deref()]))?
-                .map_err(|(_, error)| error)?;
+            let value = metered(|| {
+                value::read(ty, format, self.session.settings().zone(), &[message.parameters[i].as_deref()])
+            })?
+            .map_err(|(_, error)| error)?;
             parameters.push((ty, value));
         }
         let formats = match &statement.fields {
@@ -227,7 +229,9 @@ impl Connection<'_> {
         let mut progress = Progress::Done;
         if let Some((mut rows, parsed)) = rows.zip(parsed) {
             let limit = if message.max_rows > 0 { message.max_rows as usize } else { usize::MAX };
-            match results::send(self.wire, &mut rows, &formats, limit, &interrupt).await? {
+            match results::send(self.wire, &mut rows, &formats, self.session.settings().zone(), limit, &interrupt)
+                .await?
+            {
                 sent if sent == limit => self.wire.send(PortalSuspended::new()),
                 sent => self.complete(counted(parsed.tag(), sent as u64)),
             }

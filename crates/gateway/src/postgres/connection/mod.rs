@@ -220,7 +220,9 @@ impl<'a> Connection<'a> {
             let Some(mut rows) = self.start(statement, Vec::new(), None, &interrupt).await? else { continue };
             let formats = vec![Format::Text; rows.fields.len()];
             self.wire.send(results::describe(&rows.fields, &formats));
-            let sent = results::send(self.wire, &mut rows, &formats, usize::MAX, &interrupt).await?;
+            let sent =
+                results::send(self.wire, &mut rows, &formats, self.session.settings().zone(), usize::MAX, &interrupt)
+                    .await?;
             self.complete(counted(statement.tag(), sent as u64));
         }
         Ok(())
@@ -284,7 +286,8 @@ impl<'a> Connection<'a> {
             Response::Done(tag) => self.complete(tag),
             Response::Rows(rows) => return Ok(Some(rows)),
             Response::CopyOut(mut rows, style) => {
-                let sent = results::copy(self.wire, &mut rows, style, interrupt).await?;
+                let sent =
+                    results::copy(self.wire, &mut rows, style, self.session.settings().zone(), interrupt).await?;
                 self.complete(counted("COPY", sent as u64));
             }
             Response::CopyIn(copy) => self.copy_in(copy, interrupt).await?,
@@ -372,7 +375,7 @@ impl<'a> Connection<'a> {
 
     async fn copy_in(&mut self, copy: CopyIn, interrupt: &Interrupt) -> Result<(), Failure> {
         let (columns, format) = (copy.target.columns.len(), format_of(&copy.style));
-        let (mut loader, mut claim) = (Loader::new(copy), Claim::default());
+        let (mut loader, mut claim) = (Loader::new(copy, self.session.settings().zone()), Claim::default());
         self.wire.send(CopyInResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
         self.wire.flush().await?;
         loop {

@@ -98,7 +98,8 @@ impl Binder<'_> {
             *value = Scalar::call(Function::Arrays(Arrays::Quote), vec![value.clone()], Type::Text);
         } else if let (Some(ty @ ("json" | "jsonb")), [value]) = (call.name.strip_suffix("_agg"), &mut values[..]) {
             list = Some(Type::named(ty)?);
-            let document = Scalar::call(Function::Documents(Documents::From), vec![value.clone()], Type::Json);
+            let document =
+                Scalar::call(Function::Documents(Documents::From), vec![self.printed(value.clone(), true)], Type::Json);
             // PostgreSQL starts a new line for each array but the first.
             let start = if value.ty.element().is_some() { "\n " } else { "" };
             *value = append(Scalar::literal(Type::Text, start), document.cast(Type::Text))

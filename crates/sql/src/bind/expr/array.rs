@@ -209,8 +209,9 @@ impl Binder<'_> {
         let (value, dimension) = match (name, rest) {
             ("cardinality", []) => return Ok(Some(cardinality(array))),
             ("array_to_string", [_] | [_, _]) => {
+                let array = self.printed(array.clone(), false);
                 let rest = rest.iter().map(|text| self.argument(name, text, Type::Text));
-                let arguments = [Ok(array.clone())].into_iter().chain(rest).collect::<Result<_>>()?;
+                let arguments = [Ok(array)].into_iter().chain(rest).collect::<Result<_>>()?;
                 return Ok(Some(arrays(Arrays::Join, arguments, Type::Text)));
             }
             ("array_ndims", []) => (int(1), int(1).into()),
@@ -236,7 +237,7 @@ impl Binder<'_> {
             (Type::Json, name.into())
         };
         let documents = |function, arguments| Scalar::call(Function::Documents(function), arguments, Type::Json);
-        let json = |value: &Value| documents(Documents::From, vec![value.clone().settle()]);
+        let json = |value: &Value| documents(Documents::From, vec![self.printed(value.clone().settle(), true)]);
         let made = match (name.as_str(), arguments) {
             ("to_json", [value @ Value::Typed(_)]) => json(value),
             ("json_build_array", []) => Scalar::literal(Type::Json, "[]"),

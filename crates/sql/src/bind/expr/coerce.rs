@@ -187,6 +187,7 @@ impl Binder<'_> {
             (Some(from), _) if from != to => from.refuse_foreign("an implicit conversion")?,
             _ => {}
         }
+        let value = if let Value::Typed(scalar) = value { self.toward(scalar, to).into() } else { value };
         Ok(match value {
             Value::Null => Scalar::null(to),
             Value::Parameter(index) => {
@@ -195,7 +196,7 @@ impl Binder<'_> {
             }
             Value::Quoted(text, at) => {
                 self.check_enum_literal(to, &text).map_err(|error| self.at(at, error))?;
-                Scalar::of_value(to, &to.parse([Some(text.as_str())]).map_err(|(_, error)| self.at(at, error))?)
+                Scalar::of_value(to, &self.parse_literal(to, &text).map_err(|error| self.at(at, error))?)
             }
             Value::Typed(scalar) if to.is_text() && to != Type::Name && !scalar.ty.is_text() => {
                 scalar.cast(Type::Text).cast(to)

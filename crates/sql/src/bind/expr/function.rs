@@ -228,8 +228,10 @@ impl Binder<'_> {
         let setting = self.context.setting;
         Ok(match (name, arguments.as_slice()) {
             ("now" | "current_timestamp" | "transaction_timestamp", []) => now(self),
-            ("localtimestamp", []) => now(self).cast(Type::Timestamp),
-            ("current_date", []) => now(self).cast(Type::Date),
+            ("localtimestamp" | "current_date", []) => {
+                let now = now(self).into();
+                self.convert(now, if name == "current_date" { Type::Date } else { Type::Timestamp })?
+            }
             _ if self.in_view => return Err(unmaintainable(format!("the non-immutable function {name}()"))),
             ("statement_timestamp" | "clock_timestamp", []) => literal(self.context.now),
             ("random", []) => Scalar::random(&mut self.ids, Type::Double),

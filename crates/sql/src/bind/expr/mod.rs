@@ -16,6 +16,7 @@ pub mod signature;
 pub mod subquery;
 pub mod time;
 pub mod window;
+pub mod zone;
 
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DateTimeField, Expr, TrimWhereField, UnaryOperator,

@@ -142,8 +142,10 @@ impl Binder<'_> {
         if !length.is_some_and(|it| it.months == 0 && is_near(it.days.into()) && is_near(it.micros / DAY)) {
             return Ok(None);
         }
+        // The days of an age all have 24 hours, as they have in UTC.
         let mut times = [0, 1].map(|index| Value::from(times[index].clone()));
-        times[moving] = self.operator(["-", "+"][moving], times[moving].clone(), limit.into())?.into();
+        times[moving] =
+            self.substitute(["a - b", "a + b"][moving], vec![times[moving].clone().settle(), limit])?.into();
         Ok(Some(times.into()))
     }
 
@@ -180,7 +182,7 @@ impl Binder<'_> {
         } else if let Some(left) = narrow(&left, right.ty, ty) {
             (left, right)
         } else {
-            (left.cast(ty).key(), right.cast(ty).key())
+            (self.toward(left, ty).cast(ty).key(), self.toward(right, ty).cast(ty).key())
         })
     }
 

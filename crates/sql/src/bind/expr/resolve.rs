@@ -153,7 +153,7 @@ impl Binder<'_> {
             _ => signature.gives,
         };
         let arguments = self.converted(arguments, &signature)?;
-        Ok(Scalar::call(function, self.guard_collation(function, arguments), gives))
+        self.call_in_zone(function, self.guard_collation(function, arguments), gives)
     }
 
     fn converted(&mut self, arguments: Vec<Value>, signature: &Signature) -> Result<Vec<Scalar>> {

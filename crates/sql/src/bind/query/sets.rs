@@ -184,19 +184,23 @@ impl Binder<'_> {
         let ends = values.into_iter().enumerate().map(|(index, value)| {
             let end = match ty.is_integer() {
                 true => self.convert(value, ty)?,
-                false => self.microseconds(value, if index == 2 { Type::Interval } else { ty })?,
+                false => self.microseconds(value, ty, index == 2)?,
             };
             Ok(end.cast(Type::BigInt))
         });
         Ok((ends.collect::<Result<_>>()?, ty))
     }
 
-    /// A timestamp, or an interval without months, as a number.
-    fn microseconds(&mut self, value: Value, ty: Type) -> Result<Scalar> {
+    /// An end of a series of `values` of a type of timestamps, or its step, which has no months, as a number.
+    fn microseconds(&mut self, value: Value, values: Type, is_step: bool) -> Result<Scalar> {
+        let ty = if is_step { Type::Interval } else { values };
         let value =
             self.assign(value, ty, |given| format!("generate_series takes type {ty} here, not type {given}"))?;
         let printed = value.as_literal().flatten().unwrap_or_default();
         refuse([(printed.contains("mon") || printed.contains("year"), "generate_series by months or years")])?;
+        if is_step {
+            self.check_even_steps(values, &value, "generate_series")?;
+        }
         let seconds = self.resolve("extract", vec![Scalar::literal(Type::Text, "epoch").into(), value.into()])?;
         let micros = self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into())?;
         // Over about 300 years, the step after the last value may leave the range of timestamps.

@@ -33,7 +33,7 @@ impl Binder<'_> {
                     ColumnChange::Drop { name: column.clone(), if_exists, cascade }
                 }
                 Alteration::Type { .. } if if_exists && self.existing(table).is_err() => continue,
-                Alteration::Type { name, to } => widened_column(self.existing(table)?.1, name, to)?,
+                Alteration::Type { name, to } => self.widened_column(self.existing(table)?.1, name, to)?,
             };
             commands.push(Command::AlterTable { name: name.clone(), if_exists, change });
         }
@@ -90,24 +90,30 @@ impl Binder<'_> {
         new.evolution.version = old.evolution.version + 1;
         Ok((self.table(query.rel, values.into_iter().map(|value| (String::new(), value.into())).collect())?, new))
     }
-}
 
-fn widened_column(table: &Relation, name: &str, to: &DataType) -> Result<ColumnChange> {
-    let missing = || format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-    let column = &table.columns[table.position(name).ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?];
-    let (from, to) = (Type::of(column), sql_type(to)?);
-    let is_wider = match (from, to) {
-        (Type::SmallInt, Type::Int | Type::BigInt) | (Type::Int, Type::BigInt) => true,
-        (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
-        (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
-        (Type::Timestamp, Type::TimestampTz) => true,
-        (Type::Decimal { precision, scale, .. }, Type::Decimal { precision: new, scale: same, .. }) => {
-            precision <= new && scale == same
+    fn widened_column(&self, table: &Relation, name: &str, to: &DataType) -> Result<ColumnChange> {
+        let missing = || format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+        let column = &table.columns[table.position(name).ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?];
+        let (from, to) = (Type::of(column), sql_type(to)?);
+        let is_wider = match (from, to) {
+            (Type::SmallInt, Type::Int | Type::BigInt) | (Type::Int, Type::BigInt) => true,
+            (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
+            (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
+            (Type::Timestamp, Type::TimestampTz) => true,
+            (Type::Decimal { precision, scale, .. }, Type::Decimal { precision: new, scale: same, .. }) => {
+                precision <= new && scale == same
+            }
+            _ => from == to,
+        };
+        self.refuse_in_zone(
+            (from, to) == (Type::Timestamp, Type::TimestampTz),
+            "changing a timestamp column to timestamptz",
+        )?;
+        if !is_wider {
+            return Err(unsupported(format!(
+                "changing a column from type {from} to {to}, which would rewrite its table,"
+            )));
         }
-        _ => from == to,
-    };
-    if !is_wider {
-        return Err(unsupported(format!("changing a column from type {from} to {to}, which would rewrite its table,")));
+        Ok(ColumnChange::Widen { from: column.sql_type.clone(), to: to.column_named(name.into()) })
     }
-    Ok(ColumnChange::Widen { from: column.sql_type.clone(), to: to.column_named(name.into()) })
 }

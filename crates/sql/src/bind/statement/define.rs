@@ -19,7 +19,7 @@ use seamline_core::{RelationId, Result, SqlState};
 use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::sql_type;
-use crate::bind::{Binder, MAX_COLUMNS, Output, Scope, shown_columns};
+use crate::bind::{Binder, MAX_COLUMNS, Output, Scope, Zones, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
 use crate::parse::{NewColumn, NewIndex, NewView, fold, offset, quote, quote_string, reparse};
@@ -195,7 +195,7 @@ impl<'a> Binder<'a> {
             }
             Some(text) => {
                 column.default = Some(text.clone());
-                self.default(column)?;
+                self.check_default(column)?;
             }
         }
         if is_serial {
@@ -263,7 +263,8 @@ impl<'a> Binder<'a> {
         references.sort_by_key(|reference| reference.at.start);
         references.dedup_by_key(|reference| reference.at.start);
         let (text, enum_labels) = (self.text[view.at.clone()].into(), self.enum_labels.clone());
-        let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized: self.in_view };
+        let (is_materialized, zone) = (self.in_view, self.zones.literals.clone());
+        let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized, zone };
         let kind =
             if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };
         let relation = match in_place {
@@ -344,7 +345,9 @@ impl<'a> Binder<'a> {
     pub(in crate::bind) fn expand(&mut self, id: RelationId, view: &Relation, sql: &Sql) -> Result<Table> {
         let text = definition::query(sql, self.context.catalog);
         let query = reparse(&text, |parser| parser.parse_query())?;
+        let operations = if sql.is_materialized { &sql.zone } else { &self.zones.operations }.clone();
         let table = self.apart(&text, |binder| {
+            binder.zones = Zones { operations, ..Zones::all(sql.zone.clone()) };
             binder.stored_references.clone_from(&sql.references);
             if !sql.is_materialized {
                 return binder.query(&query);

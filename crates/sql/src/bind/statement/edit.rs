@@ -15,7 +15,7 @@ use seamline_core::{Result, SqlState};
 use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::coerce::Value;
-use crate::bind::{Binder, Clause, Name, shown_columns};
+use crate::bind::{Binder, Clause, Name, Zones, shown_columns};
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::parse::{fold, is_reserved, reparse};
 use crate::rel::Rel;
@@ -103,11 +103,21 @@ impl Binder<'_> {
     }
 
     pub(in crate::bind) fn default(&mut self, column: &Column) -> Result<Scalar> {
+        self.default_in(Zones { operations: self.zones.operations.clone(), ..Zones::default() }, column)
+    }
+
+    /// Fails unless the default that a column is being given is valid, and will mean what it does in this session.
+    pub(in crate::bind) fn check_default(&mut self, column: &Column) -> Result<()> {
+        self.default_in(Zones { is_kept_in_utc: true, ..self.zones.clone() }, column).map(drop)
+    }
+
+    fn default_in(&mut self, zones: Zones, column: &Column) -> Result<Scalar> {
         let Some(text) = column.default.as_ref().filter(|_| !is_serial(column)) else {
             return Ok(Scalar::null(Type::of(column)));
         };
         let expr = reparse(text, |parser| parser.parse_expr())?;
         self.apart(text, |binder| {
+            binder.zones = zones;
             let value = binder.within(Clause::Row("DEFAULT expressions"), |binder| binder.expr(&expr))?;
             refuse([(!binder.scope().subqueries.is_empty(), "a subquery in a DEFAULT")])?;
             binder.stored(column, value)

@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::catalog::{Noun, Relation, Sql};
 use seamline_core::{Epoch, Result, SqlState};
 
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Clause, Zones};
 use crate::error::refuse;
 use crate::introspect::definition;
 use crate::parse::{quote_qualified, reparse};
@@ -80,6 +80,7 @@ impl Binder<'_> {
         self.now = self.context.epoch_time;
         let query = reparse(text, |parser| parser.parse_query())?;
         let table = self.apart(text, |binder| {
+            binder.zones = Zones::all(view.zone.clone());
             binder.stored_references.clone_from(&view.references);
             binder.query(&query)
         })?;

@@ -9,7 +9,7 @@ mod timestamp;
 use seamline_core::Error;
 
 pub use self::interval::{Qualifier, parse_interval};
-pub use self::timestamp::parse_timestamp;
+pub use self::timestamp::{parse_timestamp, parse_timestamp_in};
 use super::Type;
 use super::time::{Cursor, SECOND};
 use crate::error::{DATETIME_OVERFLOW, INTERVAL_OVERFLOW, INVALID_DATETIME, INVALID_ZONE_OFFSET};

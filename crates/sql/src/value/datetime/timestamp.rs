@@ -68,7 +68,12 @@ pub(super) fn is_keyword(word: &str) -> bool {
 
 /// Reads a value of `ty`, as a timestamp.
 pub fn parse_timestamp(ty: Type, text: &str) -> Result<i64> {
-    Fields::read(text).and_then(|fields| fields.resolve(ty)).map_err(|problem| problem.error(ty, text))
+    parse_timestamp_in(Zone::UTC, ty, text)
+}
+
+/// The same, in this zone unless the text names another.
+pub fn parse_timestamp_in(zone: Zone, ty: Type, text: &str) -> Result<i64> {
+    Fields::read(text, zone).and_then(|fields| fields.resolve(ty)).map_err(|problem| problem.error(ty, text))
 }
 
 /// A timestamp as written, not yet checked.
@@ -94,8 +99,8 @@ struct Fields {
 }
 
 impl Fields {
-    fn read(text: &str) -> Parsed<Self> {
-        let (mut fields, mut tokens) = (Self::default(), tokenize(text, is_keyword)?.into_iter());
+    fn read(text: &str, zone: Zone) -> Parsed<Self> {
+        let (mut fields, mut tokens) = (Self { zone, ..Self::default() }, tokenize(text, is_keyword)?.into_iter());
         while let Some(token) = tokens.next() {
             match token {
                 Token::Word(word) if word.eq_ignore_ascii_case("t") => {
@@ -281,7 +286,7 @@ impl Fields {
         }
         let hours = self.half_day.map_or(self.hours, |start| start + self.hours % 12);
         let local = i128::from(day) * i128::from(DAY) + i128::from(hours * HOUR + self.micros + self.fraction);
-        Ok(checked_timestamp(if ty == Type::Timestamp { local } else { self.zone.instant(local)? })?)
+        Ok(checked_timestamp(if ty == Type::Timestamp { local } else { self.zone.instant(local) })?)
     }
 }
 

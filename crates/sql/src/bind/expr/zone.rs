@@ -1,0 +1,137 @@
+//! Expressions in a time zone other than UTC.
+//!
+//! Values, casts and [`Calendar`] functions are all in UTC. Here each step that depends on the zone is replaced with a
+//! [`Local`] function that names it, or is refused. So nothing after the binder knows of a session's zone.
+
+use arrow::array::ArrayRef;
+use seamline_core::{Result, SqlState};
+
+use crate::bind::Binder;
+use crate::scalar::{Calendar, Function, Local, Scalar, Templates};
+use crate::value::rows::reader;
+use crate::value::zone::Zone;
+use crate::value::{Interval, Type};
+
+/// The names of the time zones in which SQL is bound. None is UTC.
+///
+/// As in PostgreSQL, stored SQL has the literals of the session that wrote it, and the operations of the one that runs it. For a
+/// materialized view those are one.
+#[derive(Clone, Default)]
+pub struct Zones {
+    pub operations: Option<String>,
+    pub literals: Option<String>,
+    /// Whether the text is to be stored without its zone, so that its literals must mean the same in UTC.
+    pub is_kept_in_utc: bool,
+}
+
+impl Zones {
+    pub fn all(name: Option<String>) -> Self {
+        Self { operations: name.clone(), literals: name, is_kept_in_utc: false }
+    }
+}
+
+/// Whether an interval is known to have no months or days, whose lengths depend on the zone.
+fn has_fixed_length(interval: &Scalar) -> bool {
+    let value = interval.as_literal().and_then(|_| interval.constant().ok());
+    value.is_some_and(|value| reader::<Interval>(&value)(0).is_none_or(|it| it.months == 0 && it.days == 0))
+}
+
+fn refusal(construct: &str, zone: &str) -> seamline_core::Error {
+    SqlState::NOT_SUPPORTED.error(format!(
+        "{construct} is not supported in the time zone {zone}: use AT TIME ZONE or an offset, or SET TimeZone = 'UTC'"
+    ))
+}
+
+impl Binder<'_> {
+    fn local(&self, function: Local, mut arguments: Vec<Scalar>, ty: Type) -> Scalar {
+        arguments.push(Scalar::literal(Type::Text, self.zones.operations.as_ref().expect("a zone")));
+        Scalar::call(Function::Local(function), arguments, ty)
+    }
+
+    /// Reads a literal of this type.
+    pub(super) fn parse_literal(&self, ty: Type, text: &str) -> Result<ArrayRef> {
+        let parse = |zone| ty.parse_in(zone, [Some(text)]).map_err(|(_, error)| error);
+        let Some(name) = self.zones.literals.as_ref().filter(|_| ty.has_zone()) else { return parse(Zone::UTC) };
+        let value = parse(Zone::of_session(name)?)?;
+        if self.zones.is_kept_in_utc && *value != *parse(Zone::UTC)? {
+            return Err(refusal("a time without an offset in a DEFAULT", name));
+        }
+        Ok(value)
+    }
+
+    /// The part of a cast that depends on the zone. What is left of it doesn't.
+    pub(super) fn toward(&self, value: Scalar, to: Type) -> Scalar {
+        let is_local = |ty: Type| matches!(ty.element().unwrap_or(ty), Type::Date | Type::Timestamp);
+        let is_text = |ty: Type| ty.element().unwrap_or(ty).is_text();
+        match (value.ty, to) {
+            _ if self.zones.operations.is_none() => value,
+            (Type::TimestampTz, Type::Date | Type::Timestamp) => self.local(Local::Clock, vec![value], Type::Timestamp),
+            (Type::Date | Type::Timestamp, Type::TimestampTz) => {
+                self.local(Local::Instant, vec![value.cast(Type::Timestamp)], to)
+            }
+            // Arrays go by their text.
+            (from, _) if from.has_zone() && (is_local(to) || is_text(to)) => self.printed(value, false),
+            (from, _) if to.has_zone() && (is_local(from) || is_text(from)) => {
+                self.local(Local::Parse, vec![value.cast(Type::Text)], to)
+            }
+            _ => value,
+        }
+    }
+
+    /// A value that is about to be printed, as text or as JSON, with any instants in it already printed.
+    pub(super) fn printed(&self, value: Scalar, is_json: bool) -> Scalar {
+        if self.zones.operations.is_none() || !value.ty.has_zone() {
+            return value;
+        }
+        let ty = if value.ty == Type::TimestampTz { Type::Text } else { Type::TEXTS };
+        self.local(Local::Print { is_json }, vec![value], ty)
+    }
+
+    /// A call of a kernel, or of what stands for it in this zone.
+    pub(super) fn call_in_zone(&self, function: Function, mut arguments: Vec<Scalar>, ty: Type) -> Result<Scalar> {
+        let instant = arguments.iter().position(|argument| argument.ty == Type::TimestampTz);
+        let local = match (function, instant) {
+            _ if self.zones.operations.is_none() => None,
+            (Function::Calendar(Calendar::Add | Calendar::Subtract), Some(_)) if has_fixed_length(&arguments[1]) => {
+                None
+            }
+            (Function::Calendar(Calendar::Add), Some(_)) => Some(Local::Add),
+            (Function::Calendar(Calendar::Subtract), Some(_)) => Some(Local::Subtract),
+            (Function::Calendar(Calendar::Truncate), Some(_)) => Some(Local::Truncate),
+            (Function::Calendar(Calendar::Age), Some(_)) => Some(Local::Age),
+            (Function::Calendar(Calendar::Extract), Some(at)) => {
+                let field = arguments[0].as_literal().map(|field| field.unwrap_or_default().to_ascii_lowercase());
+                let is_of_offset = field.as_ref().is_none_or(|field| field.starts_with("timezone"));
+                self.refuse_in_zone(is_of_offset, "extracting an offset, or a field that is no constant,")?;
+                if field.as_deref() != Some("epoch") {
+                    arguments[at] = self.toward(arguments[at].clone(), Type::Timestamp);
+                }
+                None
+            }
+            // No template shows or reads an offset.
+            (Function::Templates(Templates::Write), Some(at)) => {
+                arguments[at] = self.toward(arguments[at].clone(), Type::Timestamp);
+                None
+            }
+            (Function::Templates(Templates::Read), _) if ty == Type::TimestampTz => {
+                return Ok(self.toward(Scalar::call(function, arguments, ty).cast(Type::Timestamp), ty));
+            }
+            _ => None,
+        };
+        Ok(match local {
+            Some(local) => self.local(local, arguments, ty),
+            None => Scalar::call(function, arguments, ty),
+        })
+    }
+
+    /// Refuses a `construct` that takes steps among values of type `ty` to be all alike, unless they are.
+    pub(in crate::bind) fn check_even_steps(&self, ty: Type, step: &Scalar, construct: &str) -> Result<()> {
+        let is_uneven = ty == Type::TimestampTz && self.zones.operations.is_some() && !has_fixed_length(step);
+        self.refuse_in_zone(is_uneven, &format!("{construct} of timestamptz, by days or by no constant,"))
+    }
+
+    /// Refuses a `construct`, if it `is_present` and the zone isn't UTC.
+    pub(in crate::bind) fn refuse_in_zone(&self, is_present: bool, construct: &str) -> Result<()> {
+        self.zones.operations.as_ref().filter(|_| is_present).map_or(Ok(()), |zone| Err(refusal(construct, zone)))
+    }
+}

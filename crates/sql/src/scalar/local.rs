@@ -1,0 +1,71 @@
+//! The functions of `timestamptz` that depend on the session's time zone, for a session that is not in UTC.
+//!
+//! Each takes the zone's name as its last argument. So an expression means the same wherever and whenever it runs.
+
+use arrow::array::{ArrayRef, AsArray};
+use seamline_core::Result;
+use serde::{Deserialize, Serialize};
+
+use super::calendar::{age_by_clocks, truncate_to};
+use crate::value::rows::{Rows, reader};
+use crate::value::time::{Unit, checked_timestamp};
+use crate::value::zone::Zone;
+use crate::value::{Interval, Type};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Local {
+    /// The `timestamp` that the clocks show at an instant.
+    Clock,
+    /// The reverse of `Clock`.
+    Instant,
+    /// An interval to an instant. Its months and days go by the clocks.
+    Add,
+    Subtract,
+    Truncate,
+    Age,
+    /// An instant as text, or an array of them as one of texts.
+    Print {
+        is_json: bool,
+    },
+    /// Text as an instant, or as an array of them.
+    Parse,
+}
+
+impl Local {
+    pub(super) fn apply(self, Rows(arguments, ty): Rows) -> Result<ArrayRef> {
+        let (name, arguments) = arguments.split_last().expect("a zone");
+        let name = (!name.is_empty()).then(|| name.as_string::<i32>().value(0));
+        let (zone, rows) = (name.map_or(Ok(Zone::UTC), Zone::of_session)?, Rows(arguments, ty));
+        let instant = |local: i64| checked_timestamp(zone.instant(local.into()));
+        match self {
+            Self::Clock => rows.map(|at| zone.clock(at)),
+            Self::Instant => rows.map(instant),
+            Self::Add | Self::Subtract => rows.map2(|mut at: i64, interval: Interval| {
+                let Interval { months, days, micros } = if self == Self::Add { interval } else { interval.negate()? };
+                let none = Interval::default();
+                for step in [Interval { months, ..none }, Interval { days, ..none }] {
+                    if step.months != 0 || step.days != 0 {
+                        at = instant(step.after(zone.clock(at)?)?)?;
+                    }
+                }
+                Interval { micros, ..none }.after(at)
+            }),
+            Self::Truncate => rows.map2(|unit: &str, at: i64| {
+                let local = zone.clock(at)?;
+                let start = truncate_to(unit, ty, local)?;
+                // A unit below a day keeps to the offset that its instant had.
+                if Unit::named(unit) < Some(Unit::Day) { checked_timestamp(start + at - local) } else { instant(start) }
+            }),
+            Self::Age => rows.map2(|a: i64, b: i64| match (zone.clock(a)?, zone.clock(b)?) {
+                (earlier, later) if a < b => age_by_clocks(later, earlier).negate(),
+                (later, earlier) => Ok(age_by_clocks(later, earlier)),
+            }),
+            Self::Print { is_json } if ty == Type::Text => rows.map(|at| Ok(zone.text_of(at, is_json))),
+            Self::Print { is_json } => rows.map(|array| zone.texts_of(array, is_json)),
+            Self::Parse => {
+                let texts = (0..arguments[0].len()).map(reader::<&str>(&arguments[0]));
+                ty.parse_in(zone, texts).map_err(|(_, error)| error)
+            }
+        }
+    }
+}
