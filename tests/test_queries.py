@@ -283,9 +283,10 @@ def test_a_full_join_whose_padded_rows_are_all_dropped_forms_no_needless_pairs(o
 
 FAILING = "(SELECT max(code::int) FROM items)"
 NO_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = -o.id)"
+ONE_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = o.id)"
 
 
-UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, in three unusual places.")
+UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, beside random() or late in a long chain.")
 
 
 @pytest.mark.parametrize(
@@ -293,17 +294,12 @@ UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row c
     [
         pytest.param(f"SELECT CASE WHEN random() > 2 THEN {FAILING} END FROM items", marks=UNGUARDED),
         f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > 9 THEN b.id > {FAILING} END",
-        pytest.param(
-            f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > b.id + 9 THEN b.id > {FAILING} END",
-            marks=UNGUARDED,
-        ),
-        pytest.param(
-            f"SELECT coalesce({', '.join([NO_ROW] * 4)}, (SELECT 12 / i.id FROM items i WHERE i.id = o.id), {FAILING}) FROM items o",
-            marks=UNGUARDED,
-        ),
+        f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > b.id + 9 THEN b.id > {FAILING} END",
+        f"SELECT coalesce({', '.join([NO_ROW] * 4)}, {ONE_ROW}, {FAILING}) FROM items o",
+        pytest.param(f"SELECT coalesce({', '.join([NO_ROW] * 3)}, {ONE_ROW[:-1]} LIMIT 1), {FAILING}) FROM items o", marks=UNGUARDED),
         "SELECT CASE WHEN id > 9 THEN day > now() - interval '9999999 days' END FROM items",
     ],
-    ids=["beside random()", "across an outer join", "on both sides of one", "after five that guard each other", "the time in a view"],
+    ids=["beside random()", "across an outer join", "on both sides of one", "after five that guard each other", "after four with a LIMIT", "the time in a view"],
 )
 def test_a_guard_holds_wherever_it_stands(items, query):
     items.same_as_read_and_view(query, may_refuse=True)
@@ -321,3 +317,21 @@ def test_a_guard_holds_wherever_it_stands(items, query):
 def test_one_side_of_an_outer_join_guards_a_subquery_of_the_other(items, join, least, test):
     on = f"a.id = b.id AND CASE WHEN a.id > {least} THEN {test} ELSE b.id > 1 END"
     items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
+
+
+@pytest.mark.parametrize("join", ["LEFT", "RIGHT", "FULL"])
+def test_the_pairs_of_an_outer_join_guard_a_subquery(items, join):
+    """Other pairs than the join's would reach the failures."""
+    for guard, test in [
+        ("a.id > b.id", "b.id IN (SELECT code::int FROM items)"),
+        ("a.id > 1", "(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = b.id) > 4"),
+        ("a.id + b.id > 2", "(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = a.id) > (SELECT min(id + 2) FROM items)"),
+    ]:
+        on = f"a.id = b.id AND CASE WHEN {guard} THEN {test} ELSE b.id < 3 END"
+        items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
+
+
+def test_each_of_a_long_chain_of_subqueries_is_reached_by_its_own_rows(items):
+    """The one for each row would fail for the rows before it."""
+    chain = (f"(SELECT 12 / (i.id / {id}) FROM items i WHERE i.id = o.id AND i.id <= {id})" for id in [1, 2, 3, 4])
+    items.same_as_read_and_view(f"SELECT coalesce({', '.join([NO_ROW] * 3 + [*chain])}, {ONE_ROW}, {FAILING}) FROM items o")

@@ -8,9 +8,7 @@
   subquery (`gate_joins` in `sql/rel/guard.rs`). A bound is NULL meanwhile, or if the guard is correlated is compared row by row. A subquery
   of one side of an outer join is computed only while a row of the other side passes its guard (`guard_across`).
 - **Also checked.** Filters, lists, groups, windows, sorts, set operations and `unnest` were guarded already. Two references to a `WITH`
-  query do break its ties alike. **Still open,** as `test_a_guard_holds_wherever_it_stands` shows: `random()` in the guard or the subquery,
-  which a guard would draw anew; a guard that depends on which rows an outer join pairs, which would take all pairs; and a chain of over
-  five subqueries that guard each other, whose plan doubles with each. Each gives an error in place of an answer, never a wrong row.
+  query do break its ties alike. Outer joins' pairs, long chains and `random()` have [their own entry](guards-by-pairs-and-in-chains.md).
 - **Cost.** One more copy of the outer query for each input with such a key, in a guarded subquery, and of one side of an outer join for
   each subquery of the other that it guards. A view gets `0A000` for guarded arithmetic on `now()` that is out of range.
 - **Tests.** The end of `cases/guards.txt`; `test_one_side_of_an_outer_join_guards_a_subquery_of_the_other`;

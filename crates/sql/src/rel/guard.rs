@@ -79,8 +79,16 @@ impl Scalar {
         test.choose(self, null)
     }
 
+    /// Makes it NULL where it would fail. It stays fit to be the key of a join.
+    pub fn ignore_errors(&mut self) {
+        match &mut self.node {
+            Node::Call(Function::Compare(_), sides) => sides.iter_mut().for_each(Self::ignore_errors),
+            _ => *self = self.clone().or_null(),
+        }
+    }
+
     /// Whether it equates two things that are computed from columns, and so may be the key of a join.
-    fn may_be_key(&self) -> bool {
+    pub fn may_be_key(&self) -> bool {
         matches!(self.node, Node::Call(Function::Compare(Comparison::Equal | Comparison::Same), _))
             && self.arguments().iter().all(|side| !side.columns().is_empty())
     }
@@ -96,6 +104,28 @@ impl Rel {
                 && self.at_some_time().is_none_or(|it| it.iter().any(fails))
         };
         self.inputs().into_iter().any(Self::can_fail) || !matches!(self, Self::Values(..)) && is_own()
+    }
+
+    /// A query that never fails, and has the same rows wherever this one doesn't. There is none if those may depend on ties,
+    /// which the two could break differently.
+    #[recursive]
+    pub fn ignoring_errors(mut self) -> Option<Self> {
+        for input in self.inputs_mut() {
+            *input = std::mem::replace(input, Self::unit()).ignoring_errors()?;
+        }
+        match &mut self {
+            Self::Filter(_, tests) | Self::Join { tests, .. } => tests.iter_mut().for_each(Scalar::ignore_errors),
+            Self::Project(_, columns) => columns.iter_mut().for_each(|column| column.1.ignore_errors()),
+            Self::Aggregate { keys, aggregates, .. }
+                if aggregates.iter().all(|(_, call)| call.order.is_empty() && !call.function.is_ordered()) =>
+            {
+                let operands = aggregates.iter_mut().flat_map(|(_, call)| call.operands());
+                keys.iter_mut().map(|key| &mut key.1).chain(operands).for_each(Scalar::ignore_errors);
+            }
+            Self::Values(..) | Self::Scan(..) | Self::Union(..) => {}
+            Self::Aggregate { .. } | Self::Window(..) | Self::Sort { .. } | Self::Unnest(..) => return None,
+        }
+        Some(self)
     }
 
     /// If it reads only the clock, its columns at a time that is not far off.

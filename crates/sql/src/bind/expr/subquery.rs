@@ -11,15 +11,17 @@ use seamline_core::{Result, SqlState};
 use super::aggregate::{Operands, expand};
 use super::folds::Folds;
 use super::unnest;
-use crate::bind::{Binder, bounded};
+use crate::bind::{Binder, MAX_OPERATORS, bounded};
 use crate::error::{refuse, unsupported};
 use crate::rel::{Aggregate, JoinKind, Reach, Rel, Source};
 use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
 /// The longest chain of subqueries in which each is guarded by the result of the one before. A guard copies the
-/// subqueries that it reads, so each link at least doubles the plan. Beyond this, a subquery is computed for more rows.
+/// subqueries that it reads, so each link at least doubles the plan. Beyond this, guards read stand-ins, which need no guards.
 const MAX_GUARD_DEPTH: usize = 4;
+/// The largest plan with stand-ins. One that would be larger does without, and computes such a subquery for more rows.
+const MAX_OPERATORS_WITH_STAND_INS: usize = MAX_OPERATORS / 2;
 
 #[derive(Clone)]
 pub struct Subquery {
@@ -28,6 +30,8 @@ pub struct Subquery {
     pub kind: JoinKind,
     /// What a match needs, beside whatever `rel` reads of the row.
     pub tests: Vec<Scalar>,
+    /// In the condition of an outer join, a test of whether the row is in a pair that reaches it.
+    is_paired: Option<Scalar>,
 }
 
 impl Subquery {
@@ -48,6 +52,19 @@ impl Subquery {
         let otherwise = holds(Comparison::Greater).choose(number(1), number(0).only_if(holds(Comparison::Equal)));
         let value = holds(Comparison::Less).choose(number(-1), otherwise);
         (self.rel, self.kind) = (self.rel.clone().project(vec![(sign, value)]), JoinKind::Left);
+    }
+
+    /// One that never fails, and gives a row the same result unless this one fails for it. A guard may as well read that, as
+    /// a row that reaches a failure fails the query whatever later guards say.
+    fn stand_in(&self) -> Option<Self> {
+        let mut tests = self.tests.clone();
+        tests.iter_mut().for_each(Scalar::ignore_errors);
+        Some(Self { rel: self.rel.clone().ignoring_errors()?, kind: self.kind, tests, is_paired: None })
+    }
+
+    /// With this `rel` in place of its own, which these tests match to the outer rows.
+    fn decorrelated(self, (rel, same): (Rel, Vec<Scalar>)) -> Self {
+        Self { rel, tests: [self.tests, same].concat(), ..self }
     }
 
     fn join_to(&self, outer: Rel) -> Rel {
@@ -102,6 +119,7 @@ impl Uses<'_> {
             Some(test) => reach.guard(&[test]),
             None => reach.guard(self.scalars),
         };
+        let guard = own.is_paired.clone().unwrap_or(guard);
         (guard != Scalar::boolean(true)).then_some(guard)
     }
 }
@@ -162,7 +180,7 @@ impl Binder<'_> {
     }
 
     fn set_aside(&mut self, rel: Rel, kind: JoinKind, tests: Vec<Scalar>) {
-        self.scope().subqueries.push(Subquery { rel, kind, tests });
+        self.scope().subqueries.push(Subquery { rel, kind, tests, is_paired: None });
     }
 
     /// A comparison of two keys, of which one may come from a subquery with just one row.
@@ -378,7 +396,17 @@ impl Binder<'_> {
         self.join_subqueries(rel, needed, Uses { scalars: &scalars, conjunction: None, unknown: BTreeSet::new() })
     }
 
-    fn join_subqueries(&mut self, rel: Rel, mut pending: Vec<Subquery>, uses: Uses) -> Result<Rel> {
+    fn join_subqueries(&mut self, rel: Rel, pending: Vec<Subquery>, uses: Uses) -> Result<Rel> {
+        if pending.len() > MAX_GUARD_DEPTH
+            && let Ok(joined) = self.join_in_turn(rel.clone(), pending.clone(), &uses, true)
+            && joined.extent().0 <= MAX_OPERATORS_WITH_STAND_INS
+        {
+            return Ok(joined);
+        }
+        self.join_in_turn(rel, pending, &uses, false)
+    }
+
+    fn join_in_turn(&mut self, rel: Rel, mut pending: Vec<Subquery>, uses: &Uses, has_stand_ins: bool) -> Result<Rel> {
         let (mut joined, mut earlier) = (rel.clone(), Vec::<Decorrelated>::new());
         while !pending.is_empty() {
             let mut unknown = BTreeSet::from_iter(pending.iter().flat_map(Subquery::ids));
@@ -398,13 +426,22 @@ impl Binder<'_> {
             }
             let reads = subquery.rel.free().into_iter().chain(guard.iter().flat_map(Scalar::columns));
             let (outer, depth) = with_those_read(&rel, &earlier, reads.collect());
-            let (own, same) = match guard {
+            let needs_stand_in = guard.is_some() && depth + 1 >= MAX_GUARD_DEPTH && has_stand_ins;
+            let stand_in = needs_stand_in.then(|| subquery.stand_in()).flatten();
+            let own = match guard {
                 Some(guard) => self.decorrelate_guarded(&mut subquery, &outer, guard)?,
-                None => self.decorrelate(subquery.rel, &outer)?,
+                None => self.decorrelate(std::mem::replace(&mut subquery.rel, Rel::unit()), &outer)?,
             };
-            let subquery = Subquery { rel: own, kind: subquery.kind, tests: [subquery.tests, same].concat() };
+            let subquery = subquery.decorrelated(own);
             joined = bounded(subquery.join_to(joined))?;
-            earlier.push(Decorrelated { subquery, depth: depth + 1 });
+            earlier.push(match stand_in {
+                Some(stand_in) => {
+                    let (outer, depth) = with_those_read(&rel, &earlier, stand_in.rel.free());
+                    let own = self.decorrelate(stand_in.rel.clone(), &outer)?;
+                    Decorrelated { subquery: stand_in.decorrelated(own), depth: depth + 1 }
+                }
+                None => Decorrelated { subquery, depth: depth + 1 },
+            });
         }
         Ok(joined)
     }
@@ -412,7 +449,7 @@ impl Binder<'_> {
     /// Like [`Self::decorrelate`], for a subquery that may fail only for the rows of `outer` that pass `guard`.
     fn decorrelate_guarded(
         &mut self,
-        Subquery { rel, kind, tests }: &mut Subquery,
+        Subquery { rel, kind, tests, .. }: &mut Subquery,
         outer: &Rel,
         guard: Scalar,
     ) -> Result<(Rel, Vec<Scalar>)> {
@@ -459,10 +496,12 @@ impl Binder<'_> {
         rel
     }
 
-    /// Has the `subqueries` of one side of an outer join computed only while a row of the `other` side may reach them.
+    /// Has the `subqueries` of one side of an outer join computed only while a row of the `other` side may reach them. This is
+    /// for those that [`Self::guard_by_pairs`] has had to leave.
     fn guard_across(&mut self, subqueries: &mut [Subquery], other: &Rel, uses: Uses) -> Result<()> {
         for index in 0..subqueries.len() {
-            let Some(guard) = uses.guard(subqueries, index, &BTreeSet::new()) else { continue };
+            let guard = uses.guard(subqueries, index, &BTreeSet::new());
+            let Some(guard) = guard.filter(|_| subqueries[index].is_paired.is_none()) else { continue };
             let (Subquery { rel, kind, .. }, reached) = (&mut subqueries[index], other.clone().filter(vec![guard]));
             if rel.can_fail() && reached.free().is_empty() {
                 *rel = match kind {
@@ -474,6 +513,39 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// Guards those `subqueries` of one side of an outer join whose guards read the other, by whether a row has a partner
+    /// with which it reaches them. Returns that side with the columns that say so. `of_subqueries` has those of both sides.
+    fn guard_by_pairs(
+        &mut self,
+        subqueries: &mut [Subquery],
+        [own, other]: [&Rel; 2],
+        tests: &[Scalar],
+        of_subqueries: &BTreeSet<Id>,
+    ) -> Result<Rel> {
+        let reads = |test: &Scalar, side: &Rel| !test.columns().is_disjoint(&side.ids());
+        let tests = tests.iter().cloned().flat_map(Scalar::conjuncts);
+        let is_plain = |test: &Scalar| test.columns().is_disjoint(of_subqueries) && !test.is_volatile();
+        let (mut plain, rest): (Vec<_>, Vec<_>) = tests.partition(is_plain);
+        plain.iter_mut().for_each(Scalar::ignore_errors);
+        // Without the join's key, this would form all pairs.
+        let has_key = plain.iter().any(|test| test.may_be_key() && reads(test, own) && reads(test, other));
+        if !has_key && rest.iter().any(Scalar::may_be_key) || own.is_volatile() || other.is_volatile() {
+            return Ok(own.clone());
+        }
+        let uses = Uses { scalars: &Vec::from_iter(&rest), conjunction: None, unknown: of_subqueries.clone() };
+        let mut marks = Vec::<(Scalar, Scalar)>::new();
+        for index in 0..subqueries.len() {
+            let guard = uses.guard(subqueries, index, &BTreeSet::new());
+            let Some(guard) = guard.filter(|guard| reads(guard, other)) else { continue };
+            if marks.iter().all(|(known, _)| *known != guard) {
+                let partners = other.clone().filter(plain.iter().chain([&guard]).cloned().collect());
+                marks.push((guard.clone(), self.has_match(partners, Vec::new())));
+            }
+            subqueries[index].is_paired = marks.iter().find(|(known, _)| *known == guard).map(|it| it.1.clone());
+        }
+        self.attach(own.clone(), marks.iter().map(|it| &it.1))
+    }
+
     /// A join whose tests may have subqueries. An outer join's are computed beforehand, each beside the side that it reads.
     pub(in crate::bind) fn join_on(&mut self, mut sides: [Rel; 2], kind: JoinKind, tests: Vec<Scalar>) -> Result<Rel> {
         let (tests, own) = (Vec::from_iter(tests.into_iter().map(whether_true)), sides.each_ref().map(Rel::ids));
@@ -482,6 +554,7 @@ impl Binder<'_> {
             let [left, right] = sides;
             return self.filter(left.join(kind, right, Vec::new()), Scalar::test(Function::And, tests));
         }
+        let of_subqueries = BTreeSet::from_iter(needed.iter().flat_map(Subquery::ids));
         let (mut present, mut of_side) = (own, [Vec::new(), Vec::new()]);
         for subquery in needed {
             let reads = subquery.reads();
@@ -492,12 +565,17 @@ impl Binder<'_> {
             of_side[side].push(subquery);
         }
         let scalars = &Vec::from_iter(&tests);
+        let mut marked = [None, None];
+        for (side, subqueries) in of_side.iter_mut().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
+            let both = [&sides[side], &sides[1 - side]];
+            marked[side] = Some(self.guard_by_pairs(subqueries, both, &tests, &of_subqueries)?);
+        }
         for (side, mut subqueries) in of_side.into_iter().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
             let other = &sides[1 - side];
             let unknown = &(&present[0] | &present[1]) - &other.ids();
             self.guard_across(&mut subqueries, other, Uses { scalars, conjunction: None, unknown })?;
             let uses = Uses { scalars, conjunction: None, unknown: present[1 - side].clone() };
-            sides[side] = self.join_subqueries(std::mem::replace(&mut sides[side], Rel::unit()), subqueries, uses)?;
+            sides[side] = self.join_subqueries(marked[side].take().expect("it has subqueries"), subqueries, uses)?;
         }
         let [left, right] = sides;
         Ok(self.settled(left.join(kind, right, tests)))
