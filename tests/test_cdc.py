@@ -518,6 +518,21 @@ def test_no_other_user_of_the_database_can_have_code_run_as_the_sources_user(clu
         assert guest.execute("SELECT has_table_privilege('salaries', 'SELECT')").fetchall() == [(False,)]
 
 
+def test_a_publication_is_empty_before_it_is_dropped(cluster, upstream):
+    """Otherwise a write that has just listed it fails, with "cache lookup failed for publication"."""
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY")
+    upstream.sql("CREATE TABLE seen (tables bigint)")
+    note = "BEGIN INSERT INTO public.seen SELECT count(*) FROM pg_publication_rel; END"
+    with psycopg.connect(host=str(upstream.folder), port=upstream.port, user="oracle", dbname="app", autocommit=True) as superuser:
+        superuser.execute(f"""CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS $$ {note} $$;
+            CREATE EVENT TRIGGER note ON ddl_command_start WHEN tag IN ('DROP PUBLICATION') EXECUTE FUNCTION note()""")
+    with upstream.connect() as writer, writer.transaction():
+        writer.execute("INSERT INTO t VALUES (1)")
+        cluster.sql("DROP TABLE t")
+        until(lambda: not leftovers(upstream), "the publication is gone, though a transaction stays open")
+    assert set(upstream.sql("TABLE seen")) == {(0,)}
+
+
 def test_no_other_user_can_have_code_run_through_the_function_of_an_index(cluster, upstream):
     """PostgreSQL folds the call as it plans any scan of the table. Here another user's error shows that its code has run."""
     function = "CREATE FUNCTION public.{} RETURNS int IMMUTABLE LANGUAGE {} AS $$ {} $$".format

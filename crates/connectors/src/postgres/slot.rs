@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Result;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Purpose};
 use super::position::Server;
@@ -23,6 +23,10 @@ const POLL: Duration = Duration::from_millis(20);
 const UNPUBLISH_WAIT: Duration = Duration::from_millis(20);
 /// How long publishing a table waits for its lock, and other copies with it. Autovacuum gives way within this time.
 const PUBLISH_WAIT: Duration = Duration::from_secs(3);
+/// How long dropping the publication waits for a transaction that writes. Its look at the publication takes microseconds.
+const WRITERS_WAIT: Duration = Duration::from_secs(1);
+/// The errors for a table that is locked, hidden from this user, gone or renamed, or whose name has no form in UTF-8.
+const OUT_OF_REACH: &[&str] = &["55P03", "42501", "42P01", "42704", "3F000", "22P05"];
 
 /// The connection that holds a slot's lock.
 pub struct Keeper {
@@ -92,11 +96,35 @@ impl Keeper {
     }
 
     pub async fn remove(&mut self) -> Result<()> {
-        let (literal, identifier) = (&self.literal, &self.identifier);
+        let literal = &self.literal;
         let slot =
             format!("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {literal}");
         self.connection.query(&slot).await?;
-        self.connection.query(&format!("DROP PUBLICATION IF EXISTS {identifier}")).await.map(drop)
+        self.part_with_writers().await?;
+        self.connection.query(&format!("DROP PUBLICATION IF EXISTS {}", self.identifier)).await.map(drop)
+    }
+
+    /// Empties the publication as far as it can, and waits for the writes that may have listed it. A write lists its table's
+    /// publications without a lock, and fails if one of them is then gone.
+    async fn part_with_writers(&mut self) -> Result<()> {
+        let (literal, identifier) = (&self.literal, &self.identifier);
+        let names = format!("SELECT prrelid::regclass FROM ({}) tables", published(literal));
+        for name in self.connection.query_unless(&names, OUT_OF_REACH).await?.unwrap_or_default().concat() {
+            let wait = UNPUBLISH_WAIT.as_millis();
+            let sql = format!("SET LOCAL lock_timeout = {wait}; ALTER PUBLICATION {identifier} DROP TABLE ONLY {name}");
+            self.connection.query_unless(&sql, OUT_OF_REACH).await?;
+        }
+        let writers = format!(
+            "SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database, pg_publication
+                WHERE pubname = {literal} AND datname = current_database() AND mode = 'RowExclusiveLock'"
+        );
+        let (earlier, began) = (BTreeSet::from_iter(self.connection.column(&writers).await?), Instant::now());
+        while began.elapsed() < WRITERS_WAIT
+            && self.connection.column(&writers).await?.iter().any(|writer| earlier.contains(writer))
+        {
+            sleep(POLL).await;
+        }
+        Ok(())
     }
 
     /// The publication comes first, as the slot's log can't be read from a time before it.
