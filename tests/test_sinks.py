@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import Upstream, in_background, patiently, refused, until
+from harness import Upstream, in_background, known_issue, patiently, refused, until
 from harness.following import catch_up
 from harness.producer import churn, recover
 from harness.relay import Relay
@@ -114,6 +114,18 @@ def test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user(clust
             await_equal(cluster, receiver, "out", "t")
         assert guest.execute("SELECT has_table_privilege('salaries', 'SELECT')").fetchall() == [(False,)]
     assert sorted(receiver.sql("TABLE app.audit")) == [("DELETE",)] + [("INSERT",)] * 4
+
+
+@known_issue("a receiving table's trigger doesn't find a table that it names without a schema, where strangers may create")
+def test_a_trigger_finds_its_table_in_a_schema_where_strangers_may_create(small, receiver):
+    receiver.sql(
+        "CREATE TABLE audit (operation text); CREATE TABLE out (n int)",
+        trigger("note", "AFTER INSERT ON out", "INSERT INTO audit VALUES (TG_OP); RETURN NULL"),
+    )
+    with receiver.guest():
+        small.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", sink(receiver, "out", "t"))
+        until(lambda: receiver.sql("TABLE out") or small.value("SELECT state FROM seamline.sinks") == "down", "it has tried")
+    assert receiver.sql("TABLE audit") == [("INSERT",)]
 
 
 @pytest.mark.parametrize("grantee", ["guest", "PUBLIC", "builders"])
@@ -404,6 +416,17 @@ def test_no_transaction_commits_whose_rows_the_receiver_has_changed(small, recei
     await_running(small)
 
 
+@known_issue("another client's write to a receiving table that is slow to scan stays until the next audit", strict=False)
+def test_another_clients_write_is_undone_with_the_next_epoch(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY)")
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t SELECT generate_series(1, 200000)", sink(receiver, "report", "t"))
+    until(lambda: receiver.sql("SELECT id FROM report WHERE id = 1"), "the rows have arrived")
+    receiver.sql("INSERT INTO report VALUES (-1)")
+    small.sql("INSERT INTO t VALUES (0)")
+    until(lambda: receiver.sql("SELECT id FROM report WHERE id = 0"), "the next epoch has arrived")
+    assert not receiver.sql("SELECT id FROM report WHERE id = -1")
+
+
 def test_only_changes_are_written_whatever_else_the_triggers_do(small, receiver):
     """One fills in a column of the receiver's own, and one keeps a log. Equal rows, NULLs and a restart cost no new copy."""
     receiver.sql(
@@ -445,7 +468,11 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("text", "day", "2020-01-01", "2020-01-01 10:00"),
         ("text", "numeric(4, 1)[]", "{1.50}", "{1.25}"),
         ("text[]", "day[]", "{2020-01-01}", '{"2020-01-01 10:00"}'),
-        ("text", "jsonb", '{"a":1}', None),
+        ("text", "cash", "$1,000.5", "1.505"),
+        ("text", '"char"', "a", "ab"),
+        ("int[]", '"char"[]', "{1,NULL}", "{12}"),
+        ("text", "jsonb", r'{"a":1e1, "\u0022":"\\"}', '{"a":1, "a":2}'),
+        ("json[]", "jsonb[]", '{"[1,2]"}', r'{"{\"a\":1, \"a\":2}"}'),
         ("int", "text", "1", None),
     ]
     ours, theirs = (", ".join(f"c{index} {column[side]}" for index, column in enumerate(columns)) for side in (0, 1))

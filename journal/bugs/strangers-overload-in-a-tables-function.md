@@ -8,4 +8,6 @@
   refuse less, but a stranger could create one just after the look. What a stranger left behind before losing the right is still found.
 - **Cost.** One more query of the catalog for each such statement, in the same round trip. Where strangers may create in `public`, as is the default before PostgreSQL 15,
   a function that names something there without the schema now fails. A sink is then `down`, and a copy stops until `REFRESH TABLE`; the error says what to do.
+  That goes for tables too, though only functions and operators can be overloaded, as PostgreSQL has one path for all. It is a known issue:
+  `test_a_trigger_finds_its_table_in_a_schema_where_strangers_may_create`. Temporary views would give back the tables alone, but would keep their owners from altering or dropping them.
 - **Tests.** `test_no_other_user_can_have_code_run_through_the_function_of_an_index`, `test_no_other_user_can_have_code_run_through_a_trigger_of_the_receiving_table`.

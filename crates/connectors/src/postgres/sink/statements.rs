@@ -120,27 +120,46 @@ fn sum(value: &str) -> String {
 
 /// Selects a column's name and both values, if its type has rounded or cut the one that was sent.
 fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
-    let [name, common, through] = conversion else { return None };
+    let [name, common, through, brackets] = conversion else { return None };
     let index = sink.position(name)?;
     let (sent, typed) = (format!("(n.sent).c{index}"), format!("(n.typed).c{index}"));
-    Some(format!(
-        "SELECT {}, left({sent}, 100), left({typed}::text, 100) WHERE {typed}::{through}::{common} <> {sent}::{common}",
-        escape_literal(name)
-    ))
+    let differs = match essence(common.trim_end_matches("[]")) {
+        Some(essence) => {
+            let listed = |value: String| if brackets.is_empty() { format!("ARRAY[{value}]") } else { value };
+            let (sent, typed) = (listed(format!("{sent}::text{brackets}")), listed(format!("{typed}::{through}")));
+            let [sent_part, typed_part] = ["sent", "typed::text"].map(|value| essence.replace("VALUE", value));
+            format!("EXISTS (SELECT FROM unnest({sent}, {typed}) e(sent, typed) WHERE {sent_part} <> {typed_part})")
+        }
+        None => format!("{typed}::{through}::{common} <> {sent}::{common}"),
+    };
+    Some(format!("SELECT {}, left({sent}, 100), left({typed}::text, 100) WHERE {differs}", escape_literal(name)))
 }
 
-/// Returns the columns that hold numbers, times or strings, or arrays of those, in another type than the sink's. Each has
-/// its name, a type in which both values can be compared, and one through which to cast the receiver's: a float is cast to
-/// fewer digits than it prints, and money prints its currency.
+/// For the types that no wider one can read the text of: what must be the same in the text `VALUE` before and after.
+fn essence(ty: &str) -> Option<&'static str> {
+    match ty {
+        "\"char\"" => Some("VALUE"),
+        // Its significant digits, whatever the currency and the separators.
+        "money" => Some("btrim(regexp_replace(VALUE, '[^0-9]', '', 'g'), '0')"),
+        // The quotes around its strings, of which it has fewer if a key was repeated.
+        "jsonb" => Some(r#"regexp_replace(VALUE, E'\\\\.|[^"]', '', 'g')"#),
+        _ => None,
+    }
+}
+
+/// Returns the columns that hold numbers, times, strings or JSON, or arrays of those, in another type than the sink's. Each has
+/// its name; a type in which both values can be compared, or else its own, which has an [`essence`]; one through which to cast
+/// the receiver's, as a float is cast to fewer digits than it prints, and money prints its currency; and `[]` for an array.
 pub fn conversions(table: &str, sink: &Relation) -> String {
     let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(created_type(it)));
     format!(
-        "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END
+        "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END, t.brackets
         FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name,
         LATERAL {} t, LATERAL {} o,
-        LATERAL (SELECT CASE WHEN t.typcategory = 'N' THEN 'numeric' || t.brackets WHEN t.typcategory = o.typcategory THEN ours.type
+        LATERAL (SELECT t.typname = 'char' OR t.typname IN ('money', 'jsonb') AND (o.typcategory = 'S' OR o.typname = 'json')) e(has_essence),
+        LATERAL (SELECT CASE WHEN has_essence THEN t.oid::regtype || t.brackets WHEN t.typcategory = 'N' THEN 'numeric' || t.brackets WHEN t.typcategory = o.typcategory THEN ours.type
             WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets ELSE t.typname || t.brackets END) wide(common)
-        WHERE format_type(atttypid, atttypmod) <> ours.type AND (
+        WHERE format_type(atttypid, atttypmod) <> ours.type AND (has_essence OR
             t.typcategory = o.typcategory AND t.brackets = o.brackets AND t.typcategory IN ('N', 'D', 'T', 'S')
             OR o.typcategory = 'S' AND (t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8')))",
         Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
@@ -156,7 +175,7 @@ fn scalar_type(oid: &str) -> String {
         "(WITH RECURSIVE layers(oid, brackets) AS (SELECT {oid}, '' UNION ALL
             SELECT CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, CASE typtype WHEN 'd' THEN brackets ELSE '[]' END
             FROM layers JOIN pg_type USING (oid) WHERE typtype = 'd' OR typcategory = 'A')
-        SELECT typname::text, typcategory, brackets FROM layers JOIN pg_type USING (oid) WHERE typtype <> 'd' AND typcategory <> 'A')"
+        SELECT oid, typname::text, typcategory, brackets FROM layers JOIN pg_type USING (oid) WHERE typtype <> 'd' AND typcategory <> 'A')"
     )
 }
 
