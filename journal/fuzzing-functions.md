@@ -29,7 +29,7 @@ Dates, intervals and regular expressions had just been rewritten by PostgreSQL's
 
 A later run of a million calls found four more, all fixed since: `log` and `power` of `NaN`, and `IS DISTINCT FROM NULL` on `json`.
 
-**Runs of a million calls,** each on four fresh seeds. None has yet found no difference.
+**Runs of a million calls,** each on four fresh seeds.
 
 | Commit | Seeds | Differences |
 |---|---|---|
@@ -39,6 +39,7 @@ A later run of a million calls found four more, all fixed since: `log` and `powe
 | 5e0a37c | 2761363610, 1739354752, 3991120892, 3454190286 | 2, of that kind too: `'032768:'::int2`, and a JSON text cast to `timestamptz` |
 | a1dc184 | 2369651177, 2242666764, 2554248126, 1624544669 | 1: `width_bucket` with 2147483647 buckets, where PostgreSQL wraps to a negative bucket and we report the overflow |
 | 1ab3f0c | 253852930, 3067220308, 3972961476, 2606523620 | 2: invalid inputs that both reject, with different codes |
+| b9a03e0 | 857774829, 3400992266, 1082697859, 1946441649 | none |
 
 The four differences in codes were inputs with two faults, such as `'1e-1611638383:'::numeric`. We now report
 [the one that PostgreSQL meets first](bugs/corners-of-functions.md).

@@ -1,10 +1,11 @@
 """Every node holds the whole catalog, so it may take only a share of `--memory`. No statement that is accepted keeps a node from starting."""
 
 import contextlib
+import signal
 
 import pytest
 
-from harness import in_background, refused
+from harness import in_background, known_issue, patiently, refused
 from harness.memory import within_memory
 
 MEMORY_MIB = 512
@@ -60,6 +61,17 @@ def test_a_definition_that_is_too_large_by_itself_is_refused_also_in_a_block(clu
         with refused("54000"):
             connection.execute("; ".join(["BEGIN", *map(LARGE["defaults"], range(100))]))
     assert cluster.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'") == [("t",)]
+
+
+@known_issue("the catalog's limit goes by the workers that are connected, and so doesn't protect a smaller one that is down")
+def test_the_catalog_stays_small_enough_for_a_worker_that_is_down(launch):
+    cluster = launch(workers=2, memory="1GiB")
+    cluster.sql("CREATE TABLE t (s text)")
+    cluster.restart(small := cluster.workers[1].name, memory="256MiB")
+    cluster.stop(cluster.node(small), signal.SIGKILL)
+    patiently(cluster.sql, "FLUSH")
+    with refused("54000"):
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT 1 FROM t WHERE s = repeat('x', 17000000)")
 
 
 def test_one_statement_can_add_as_many_columns_as_a_table_may_have(cluster):

@@ -340,6 +340,13 @@ def test_parsing_stops_at_a_timeout(cluster):
     await_idle(cluster)
 
 
+@known_issue("some short texts take exponential time to parse, unless a timeout or a cancel stops them")
+def test_a_short_text_is_parsed_soon(cluster):
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '1s'")
+        assert outcome(connection, "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40).sqlstate != "57014"
+
+
 @pytest.mark.parametrize("way", ["cancel", "prepared", "hang up", "http"])
 def test_parsing_stops_when_its_client_gives_up(cluster, way):
     query = "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40

@@ -64,6 +64,13 @@ def test_serial_numbers_give_way_to_keys_that_have_yet_to_commit(cluster, hand_w
     assert [row.id for row in cluster.sql("SELECT id FROM t WHERE what = 'serial' ORDER BY 1")] == [1, *returned]
 
 
+@known_issue("a serial number doesn't skip the keys that earlier statements of its block have written, so the block gets 40001")
+def test_a_serial_number_skips_the_keys_of_its_own_block(cluster):
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, what text)")
+    cluster.sql("BEGIN", "INSERT INTO t SELECT generate_series(1, 5), 'hand'", "INSERT INTO t (what) VALUES ('serial')", "COMMIT")
+    assert cluster.value("SELECT id FROM t WHERE what = 'serial'") == 6
+
+
 def test_numbered_rows_that_are_spilled_give_way_too(launch):
     """Both writes are too large for an epoch to hold, and only their last keys collide."""
     cluster = launch(workers=2, memory="256MiB")

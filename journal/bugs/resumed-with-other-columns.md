@@ -11,6 +11,9 @@
 - **Cost.** While a subscriber with outdated columns stays connected, it takes one more commit in 32 epochs, and no subscriber of that view
   can resume from those epochs. That is a known issue:
   `test_a_subscriber_with_old_columns_keeps_no_later_one_from_resuming`. The catalog's format changes.
+- **Why that stays.** Two clients that were told one epoch with different columns resume with the very same statement, and one of them must be refused. So the only cures are to end
+  the subscriber with the old columns, or never to tell both kinds one epoch. As the old one may lag and be told any epoch later, that means giving up a share of the commits for every subscriber
+  of the view. Either takes more from clients than a `72000` does.
 - **Tests.** `test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_told`, which also covers
   `test_a_subscriber_that_resumes_after_a_replacement_has_the_columns_that_it_had`;
   `test_a_subscriber_stays_when_a_column_goes_that_it_never_had`;
