@@ -561,7 +561,8 @@ def test_text_that_is_made_of_other_types_sorts_as_upstream_does_or_not_at_all(c
     unsortable += [("t", "m::text::name::text")]
     before_the_table = "WITH early AS (SELECT min(x{}) FROM (VALUES ('a'), ('B')) v (x)) SELECT min, id FROM early, t".format
     agree(cluster, upstream, before_the_table(' COLLATE "C"'))
-    for query in ["SELECT id FROM t ORDER BY doc", before_the_table(""), *(use.format(t=t, x=x) for use in uses for t, x in unsortable)]:
+    of_char = ['SELECT max(c::"char") FROM t', 'SELECT min(x) OVER () FROM (SELECT c::"char" FROM t) s (x)']
+    for query in ["SELECT id FROM t ORDER BY doc", before_the_table(""), *of_char, *(use.format(t=t, x=x) for use in uses for t, x in unsortable)]:
         with refused("0A000", "default collation"):
             cluster.sql(query)
     cluster.sql(f"CREATE TABLE in_c {upstream.source('t', collation='C')}")

@@ -6,6 +6,7 @@
   (`bind/collation.rs`). In a statement that reads such a database, putting other text in order is `0A000`.
 - **Also checked.** Comparisons, of rows and arrays too; `ANY`; every `ORDER BY`; `min`, `max`, `greatest`, `least`; the order of a
   `DISTINCT` aggregate; `COLLATE "default"`; a cast to `name`; an order that comes before the table in the statement; `jsonb`, whose strings sort by the default. Equality and `LIKE` are the same in both.
+  The fuzzer later found `min` and `max` of `"char"`, which are those of its text (seed 750978100).
 - **Cost.** Those queries are refused until they say `COLLATE "C"`, or the table has `collation = 'C'`. Views' and sources' stored forms
   changed.
 - **Tests.** `test_text_that_is_made_of_other_types_sorts_as_upstream_does_or_not_at_all`. `test_cdc_fuzz.py` takes three default collations

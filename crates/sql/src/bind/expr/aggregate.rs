@@ -86,7 +86,10 @@ impl Binder<'_> {
                 .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));
         }
         if matches!(&*call.name, "min" | "max") || call.distinct && call.name.ends_with("_agg") && order.is_empty() {
-            self.check_sortable(values.first())?;
+            // The least or greatest `"char"` is that of its texts.
+            let is_of_text = |value: &&Scalar| value.ty == Type::Char && !call.name.ends_with("_agg");
+            let text = values.first().filter(is_of_text).map(|value| value.clone().cast(Type::Text));
+            self.check_sortable(text.as_ref().or(values.first()))?;
         }
         for value in values.iter().filter(|_| call.distinct) {
             order.push(Sort::ascending(value.clone().equality_key()?));
