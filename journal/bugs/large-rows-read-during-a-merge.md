@@ -8,4 +8,4 @@
   The writer finishes a page of over four segments' size before it reads the next (`store/state/writer.rs`).
 - **Also checked.** All scans, backfills, flushes and merges share the paging. A backfill's position is still a whole row.
 - **Cost.** Rows of over 8 MiB are merged on one thread.
-- **Tests.** `test_rows_far_larger_than_a_segment_are_merged_a_few_at_a_time`, which failed now and then.
+- **Tests.** `test_rows_far_larger_than_a_segment_are_merged_a_few_at_a_time`, which failed now and then; `a_page_of_very_large_rows_doesnt_take_one_from_every_run`.

@@ -205,6 +205,23 @@ async fn a_cold_page_waits_for_all_its_runs_together() {
 }
 
 #[tokio::test]
+async fn a_page_of_very_large_rows_doesnt_take_one_from_every_run() {
+    let large: Keys = |numbers| vec![strings(numbers, |it| format!("{it}{}", "x".repeat(1_100_000)))];
+    let (folder, (layout, all)) = (tempfile::tempdir().unwrap(), rows(large, &Vec::from_iter(0..12), 1));
+    let (store, mut runs) = (start(&bucket(), folder.path()), Vec::new());
+    for row in 0..all.len() {
+        runs.push(stored(&store, &(layout.clone(), all.slice(row..row + 1)), 1, 100).await);
+    }
+    let (trace, mut range) = (runs[0].plus(&runs[1..]), Key::everything());
+    for row in 0..all.len() {
+        let page = trace.page(&store, &range, 1, Cut::Anywhere).await.unwrap();
+        assert_eq!(page.sorted(None).changes(), all.slice(row..row + 1).changes());
+        assert!(store.stats().disk_reads <= row as u64 + 4, "{:?}", store.stats());
+        range.start = page.end;
+    }
+}
+
+#[tokio::test]
 async fn keys_above_all_that_are_stored_cost_no_reads() {
     let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &Vec::from_iter(0..30_000), 1));
     let trace = stored(&start(&bucket, folder.path()), &all, 30_000, 500).await;
