@@ -18,7 +18,7 @@ from psycopg.rows import namedtuple_row
 from pyarrow import flight
 
 from .memory import MemoryWatch
-from .processes import is_running, spawn
+from .processes import is_exiting, is_running, spawn
 from .relay import Relay
 from .waiting import PATIENCE_S, in_background, until
 
@@ -132,7 +132,11 @@ class Cluster:
         self.kill()
         self.clients.close()
         Cluster.running.remove(self)
-        shutil.rmtree(self.folder)
+        self._remove_folder(self.folder)
+
+    def _remove_folder(self, folder):
+        until(lambda: not any(is_exiting(node.pid) for node in self.nodes), "the nodes' last threads have exited")
+        shutil.rmtree(folder)
 
     def _pids(self):
         """Of all nodes, including those that `up` has restarted and those that have yet to join."""
@@ -191,7 +195,7 @@ class Cluster:
 
     def wipe_node_folders(self):
         for node in self.nodes:
-            shutil.rmtree(node.dir)
+            self._remove_folder(node.dir)
 
     def stall(self, worker):
         """Freezes a worker for several barriers: long enough to delay its messages, too short to count as a failure."""

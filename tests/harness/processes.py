@@ -22,6 +22,14 @@ def spawn(argv, log, parting_signal=signal.SIGTERM, **options):
         return subprocess.Popen(argv, preexec_fn=die_with_parent, **streams, **options)
 
 
+def is_exiting(pid):
+    """Whether its first thread has gone and others have yet to. One that waits for a core can still make a file."""
+    try:
+        return not Path(f"/proc/{pid}/cmdline").read_bytes() and len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
+    except OSError:
+        return False
+
+
 def is_running(pid, folder):
     """Whether `pid` is a live process that was started on `folder`, and not a stranger that has inherited the id."""
     try:
