@@ -207,13 +207,14 @@ class Story:
             until(lambda: patiently(self.cluster.sql, query) == expected, "the table has all its rows")
 
 
+#: These take gigabytes of disk, so they run only when asked for.
 MARKS = {
     3: known_issue("a string_agg over rows of 900 KB slows its table's source to a few rows a second", strict=False),
     4: known_issue("a followed table of wide rows under many views comes close to the limit on memory, and has passed it", strict=False),
 }
 
 
-@pytest.mark.parametrize("seed", [pytest.param(it, marks=MARKS.get(it, ())) for it in seeds(os.environ.get("SIZE_FUZZ", "0..5"))])
+@pytest.mark.parametrize("seed", [pytest.param(it, marks=MARKS.get(it, ())) for it in seeds(os.environ.get("SIZE_FUZZ", "0..3"))])
 def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tmp_path, seed):
     random, cluster = Random(seed), launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     columns = "id int PRIMARY KEY, key int, text text" + "".join(f", c{it} bigint" for it in range(size(random, 300) - 1))
