@@ -6,6 +6,7 @@ pub mod meter;
 pub mod pages;
 pub mod panics;
 pub mod quota;
+pub mod rescan_times;
 pub mod spending;
 
 use std::sync::Arc;
@@ -101,7 +102,7 @@ pub struct Tuning {
     pub patience: Duration,
     /// How long a flow's scans may wait for the bucket in an epoch.
     pub max_scan_wait: Duration,
-    /// How long the rescan of a broadcast join may be expected to take, before its view is built again without it.
+    /// How long an epoch's rescans for broadcast joins may take, before views are built again without those joins.
     pub max_rescan: Duration,
     /// The most that one epoch's edits may change on one worker, as old rows and new.
     pub edit_bytes: usize,
@@ -123,7 +124,7 @@ impl Default for Tuning {
             output_bytes: 2 << 30,
             patience: Duration::from_secs(1),
             max_scan_wait: Duration::from_millis(1500),
-            max_rescan: Duration::from_millis(250),
+            max_rescan: Duration::from_millis(200),
             edit_bytes: 256 << 20,
             put_bytes: 128 << 20,
             search_rows: 1 << 17,

@@ -70,6 +70,14 @@ fn build_side(host: &Host, trace: &Trace, rows: usize) -> BuildSide {
     }
 }
 
+/// Runs a `search` for the rows that reach some changed keys. In an epoch, its time counts as that of a rescan.
+async fn timed<T>(host: &Host, search: impl Future<Output = T>) -> T {
+    match &host.broadcasts.rescans {
+        Some(rescans) => rescans.meter.count(host, search).await,
+        None => search.await,
+    }
+}
+
 impl Pipeline {
     /// Over how many threads to spread a rescan of `scanned`. It doesn't depend on the view, so that views can share each part.
     pub fn rescan_shards(host: &Host, scanned: &Trace) -> usize {
@@ -143,7 +151,7 @@ impl Pipeline {
             let difference = Difference { pipeline: self, old, new: &new, index, changes, keys };
             let max_bytes = (host.tuning.output_bytes / MEMORY_FRACTION) as usize;
             if let Some((shared, rescan)) = shared.as_ref().zip(rescan(index))
-                && let Some(found) = shared.rows(&rescan, max_bytes).await?
+                && let Some(found) = timed(host, shared.rows(&rescan, max_bytes)).await?
             {
                 let own = found.iter().map(|rows| rescan.matching(rows, &self.columns, &difference.keys));
                 difference.emit_all(own.collect(), output).await?;
@@ -207,7 +215,7 @@ impl Difference<'_> {
         let (columns, mut found) = (&self.pipeline.columns, Vec::new());
         while !range.is_empty() {
             found.extend(match &rescan {
-                Some(rescan) => rescan.next(&mut range, &self.keys, columns).await?,
+                Some(rescan) => timed(output.host, rescan.next(&mut range, &self.keys, columns)).await?,
                 None => {
                     let page = left.page(&output.host.store, &range, page_rows, Cut::Anywhere).await?;
                     range.start = page.end.clone();

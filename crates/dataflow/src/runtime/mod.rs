@@ -44,6 +44,7 @@ use crate::exchange::{Exchange, ShipmentStatus};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{Budget, Workload};
 use crate::host::quota::{Demand, Quota};
+use crate::host::rescan_times::SlowRescans;
 use crate::read::with_all_upstream;
 use crate::runtime::maintenance::Traffic;
 use crate::runtime::pacing::{Pacing, Timed};
@@ -90,6 +91,7 @@ pub struct Dataflow {
     searches: Searches,
     rest: Rest,
     pacing: Pacing,
+    slow_rescans: SlowRescans,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
@@ -124,6 +126,7 @@ impl Dataflow {
             searches: Searches::default(),
             rest: Rest::default(),
             pacing: Pacing::new(&host, workers.len()),
+            slow_rescans: SlowRescans::default(),
             stages: Stages::default(),
             views: BTreeMap::new(),
             failed: None,
@@ -319,6 +322,8 @@ impl Dataflow {
         let (views, failed) = (&self.views, &mut self.failed);
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
         let (appends, stopped) = rounds.run(delta, carried).await?;
+        let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);
+        self.slow_rescans.observe(&budget.rescan_times.lock(), max_rescan);
         let view_times = budget.view_times();
         let whole = view_times.iter().filter(|(view, _)| !stopped.contains_key(view));
         whole.for_each(|(&view, &time)| host.spending.set_usual(view, time));

@@ -38,10 +38,12 @@ impl Dataflow {
         }
     }
 
-    /// The ready views whose broadcast joins have become too large here.
-    pub(super) fn outgrown(&self) -> Vec<Outgrown> {
+    /// The ready views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
+    /// estimate, as the first rescan of a table that has grown may already be too long.
+    pub(super) fn outgrown(&mut self) -> Vec<Outgrown> {
+        let slow = self.slow_rescans.take();
         let outgrown = |(&id, view): (&RelationId, &View)| {
-            view.graph.flows.iter().find(|flow| is_outgrown(&self.host, &self.state, flow))?;
+            view.graph.flows.iter().find(|flow| slow.contains(&id) || is_outgrown(&self.host, &self.state, flow))?;
             let definition =
                 self.catalog.get(id).filter(|it| it.is_ready())?.view().filter(|it| !it.keeps_broadcasts)?;
             let key = view.graph.layout().key_columns();

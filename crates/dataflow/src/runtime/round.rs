@@ -316,6 +316,9 @@ impl Rounds<'_> {
             let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();
             let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };
             host.spending.add(flow.view(), flow.number, FlowWork { maintenance, ..FlowWork::default() });
+            if let Some(rescans) = &host.broadcasts.rescans {
+                budget.rescan_times.lock().add(flow.inputs[0], flow.view(), rescans.meter.read().time);
+            }
             outcome
         })
     }
