@@ -11,8 +11,9 @@
 //!   they do on a crowded machine. A view that is joining pays for its backlog out of the same allowance. A join counts its pairs
 //!   before it forms them, so one with far too many is stopped at once.
 //! * **Total.** Changes earn time only as far as an epoch can afford it. The readers of [bulk changes](super::quota) together get
-//!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; or as little as half of that, once it has passed by the wall clock. For a bulk change, that
-//!   clock began with the epoch's puts.
+//!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; the former as little as half of that, once it has passed by the wall clock
+//!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
+//!   their tables would be overwhelmed meanwhile.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
 //!   it has stopped, as the next may take up the same scan.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
@@ -216,8 +217,8 @@ impl Budget {
         };
         let max_total = self.patience.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
         let taken = task_time.max(*total / self.threads);
-        let passed = *elapsed + if is_bulk { self.workload.puts_took } else { Duration::ZERO };
-        let is_spent = taken > max_total || taken > max_total / 2 && passed > max_total;
+        let is_late = is_bulk && *elapsed + self.workload.puts_took > max_total;
+        let is_spent = taken > if is_late { max_total / 2 } else { max_total };
         if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
@@ -312,8 +313,15 @@ mod tests {
         assert!(endless(&budget(20, rows), 20, rows, 1, Overrun::BulkChange).await < 3600);
         bulk.workload.bulk_readers = (0..20).map(RelationId).collect();
         assert!(endless(&bulk, 20, rows, 1, Overrun::BulkChange).await < 2000);
-        assert!(endless(&budget(1, rows), 1, rows, 2, Overrun::BulkChange).await < 3100, "on a crowded machine");
         assert_eq!(run(&bulk, 20, 200_000, SECOND, 1).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_intake_on_a_crowded_machine_makes_no_ordinary_view_trail() {
+        let (rows, budget) = (500_000, budget(20, 500_000));
+        for view in 0..20 {
+            assert_eq!(run(&budget, view, rows, SECOND / 10, 2).await, None);
+        }
     }
 
     #[tokio::test(start_paused = true)]
