@@ -49,7 +49,7 @@ pub use read::matches::Matches;
 pub use read::page::{Cut, Page};
 pub use read::slices::Slices;
 pub use read::vector::Vector;
-pub use state::{Bulk, RunWriter, Sizes, State};
+pub use state::{Bulk, RunWriter, RunningEpoch, Sizes, State};
 pub use storage::catalogs::Catalogs;
 pub use storage::prefetcher::{AskOwner, Fetched, Prefetcher};
 pub use storage::store::Store;

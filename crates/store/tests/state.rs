@@ -314,6 +314,27 @@ async fn without_idle_time_a_merge_goes_only_as_far_as_writes_have_paid_for() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_merge_gives_way_to_an_epoch_until_that_ends_or_merges_are_in_arrears() {
+    for is_endless in [false, true] {
+        let (background, store) = (never_idle(), Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap());
+        let mut state = without_idle_time(&store, 0, background.handle());
+        let epoch = state.begin_epoch();
+        let write = async |state: &mut State, keys, weight| {
+            append_range(state, keys, weight);
+            checkpoint(state).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            state.trace(ID).stored_rows()
+        };
+        write(&mut state, 0..100, 1).await;
+        assert_eq!(write(&mut state, 0..100, -1).await, 200);
+        let _epoch = is_endless.then_some(epoch);
+        let added = if is_endless { 10_000 } else { 1 };
+        assert_eq!(write(&mut state, 100..100 + added, 1).await, added as u64);
+        background.shutdown_background();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_commit_waits_for_one_round_trip_to_the_bucket() {
     let mut state = state_in(&Store::new(Bucket::new(Arc::new(InMemory::new())).slowed(), None).unwrap());
     checkpoint(&mut state).await;

@@ -65,7 +65,11 @@ impl SharedRescans {
 
     /// The same passes, for one more flow, which they also wait for.
     pub fn for_flow(&self) -> Self {
-        Self { round: self.round.clone(), undecided: Mutex::new(self.undecided.lock().clone()), meter: Meter::default() }
+        Self {
+            round: self.round.clone(),
+            undecided: Mutex::new(self.undecided.lock().clone()),
+            meter: Meter::default(),
+        }
     }
 
     /// Asks for the `columns` of the rows in `range` that `rescan` would find for these `values` of its key; unless this flow

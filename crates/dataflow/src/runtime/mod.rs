@@ -153,6 +153,7 @@ impl Dataflow {
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
+        let _running = self.state.begin_epoch();
         self.state.pause_merges(barrier.pauses_merges);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         self.check_fingerprints()?;

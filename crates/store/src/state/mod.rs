@@ -32,6 +32,7 @@ use tokio::task::JoinSet;
 use self::backlog::{Backlog, Slot};
 use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
+pub use self::fuel::RunningEpoch;
 pub use self::ingest::{Bulk, RunWriter};
 use self::writer::Objects;
 use crate::trace::run::{Layer, Merge, Run};
@@ -338,6 +339,11 @@ impl State {
     /// While merges are paused, the stored runs stay as they are, and flushes only add to them.
     pub fn pause_merges(&mut self, are_paused: bool) {
         self.shared.are_merges_paused.send_if_modified(|were| std::mem::replace(were, are_paused) != are_paused);
+    }
+
+    /// Has large merges give way to the epoch that begins now, as far as they can afford to.
+    pub fn begin_epoch(&self) -> RunningEpoch {
+        self.shared.objects.fuel.begin_epoch()
     }
 
     /// Says which views are unfinished.

@@ -56,6 +56,9 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     while stored.changed().await.is_ok() {
         let claimed = claim(&shared, lane);
         let is_idle = claimed.iter().all(Vec::is_empty);
+        if is_idle && lane == Lane::Large {
+            shared.objects.fuel.clear_arrears();
+        }
         for (claimed, store) in claimed.into_iter().zip([store, &store.cold()]).filter(|(it, _)| !it.is_empty()) {
             let (arrangements, slices): (Vec<_>, Vec<_>) = claimed.into_iter().unzip();
             let traces = Vec::from_iter(arrangements.iter().zip(&slices).map(|(it, slice)| it.trace(slice.runs())));
