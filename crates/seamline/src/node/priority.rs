@@ -4,11 +4,15 @@
 //! onto the others. But where other programs fill the machine, such a thread gets next to nothing, and no backfill would
 //! end. So while they starve and the worker's own urgent work is not the cause, they get the usual priority for a while.
 //! Raising a thread takes privileges. Without them its work moves to a *stand-in*, a thread that was never lowered.
+//!
+//! Nor does `SCHED_IDLE` always give way. The kernel may leave two urgent threads on one core for a whole epoch, while background
+//! threads have another to themselves. So when urgent threads wait for a core although the background runs, it is *suspended*
+//! until they are done. Its cores then fall idle, and take work from the others.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -22,9 +26,16 @@ const STARVING: f64 = 0.05;
 const BUSY: f64 = 0.5;
 /// Stand-ins that wait for a core for more than this share of the time that they run are among strangers still.
 const CROWDED: f64 = 0.5;
+/// The background is in the way if it has this much of a core, while urgent threads wait for one for this much of their time.
+const IN_THE_WAY: f64 = 0.15;
+/// How many looks a suspension lasts at most, and how many times between two looks it may end.
+const SUSPENDED_FOR: u32 = 8;
+const CHECKS_PER_LOOK: u32 = 5;
 
 static THREADS: Mutex<Vec<(Rank, libc::pid_t)>> = Mutex::new(Vec::new());
 static STAND_INS: Mutex<Vec<StandIn>> = Mutex::new(Vec::new());
+/// Is locked for writing while the background is suspended.
+static SUSPENSION: RwLock<()> = RwLock::new(());
 
 /// What a thread's work is to the others'.
 #[derive(Clone, Copy, PartialEq)]
@@ -66,17 +77,24 @@ pub fn stand_in(start: impl Fn() -> Result<Handle> + Send + 'static) -> watch::R
     named
 }
 
-/// Starts to watch them, in a worker with so many `threads` for epochs.
-pub fn watch(threads: usize) -> Result<()> {
+/// Starts to watch them, in a worker with so many `threads` for epochs, and perhaps a background for its `backfills`.
+pub fn watch(threads: usize, backfills: Option<Handle>) -> Result<()> {
     std::thread::Builder::new().name("priority".into()).spawn(move || {
         let (mut judge, mut before) = (Judge::default(), [(Duration::ZERO, Duration::ZERO); 3]);
+        let mut suspension: Option<Suspension> = None;
         loop {
-            std::thread::sleep(LOOK_EVERY);
+            match suspension {
+                Some(held) => suspension = held.last_until_next_look(threads),
+                None => std::thread::sleep(LOOK_EVERY),
+            }
             let now = [Rank::Background, Rank::StandIn, Rank::Urgent].map(total_times);
             let share = |now: Duration, before| now.saturating_sub(before).div_duration_f64(LOOK_EVERY);
             let [(got, _), (stood_in, held_up), (ran, waited)] =
                 [0, 1, 2].map(|it| (share(now[it].0, before[it].0), share(now[it].1, before[it].1)));
             before = now;
+            if suspension.is_none() && is_in_the_way(got, waited / threads as f64, (ran + waited) / threads as f64) {
+                suspension = backfills.as_ref().map(Suspension::begin);
+            }
             let background = ranked(Rank::Background);
             let starves = got < STARVING && background.iter().any(|&it| is_runnable(it));
             let would_starve = held_up > STARVING.max(CROWDED * stood_in);
@@ -88,6 +106,43 @@ pub fn watch(threads: usize) -> Result<()> {
         }
     })?;
     Ok(())
+}
+
+/// Whether to suspend a background that has `got` this much of a core, while each urgent thread has `waited` for one and been
+/// `busy` for these shares of its time.
+fn is_in_the_way(got: f64, waited: f64, busy: f64) -> bool {
+    got > IN_THE_WAY && waited > IN_THE_WAY && busy > BUSY
+}
+
+/// Blocks a runtime's threads from the end of their present polls, until this is dropped.
+struct Suspension {
+    _lock: RwLockWriteGuard<'static, ()>,
+    looks_left: u32,
+}
+
+impl Suspension {
+    fn begin(runtime: &Handle) -> Self {
+        let lock = SUSPENSION.write();
+        // A thread takes several tasks at once, and blocks on the first.
+        for _ in 0..2 * runtime.metrics().num_workers() {
+            runtime.spawn(async { drop(SUSPENSION.read()) });
+        }
+        Self { _lock: lock, looks_left: SUSPENDED_FOR }
+    }
+
+    /// Sleeps until the next look. It ends as soon as the urgent threads are not busy, so they can't be left waiting for the background.
+    fn last_until_next_look(self, threads: usize) -> Option<Self> {
+        let wanted = |(ran, waited): (Duration, Duration)| ran + waited;
+        let (step, mut before) = (LOOK_EVERY / CHECKS_PER_LOOK, wanted(total_times(Rank::Urgent)));
+        let mut lasting = Some(Self { looks_left: self.looks_left - 1, ..self });
+        for _ in 0..CHECKS_PER_LOOK {
+            std::thread::sleep(step);
+            let now = wanted(total_times(Rank::Urgent));
+            let busy = now.saturating_sub(std::mem::replace(&mut before, now)).div_duration_f64(step) / threads as f64;
+            lasting = lasting.filter(|_| busy > BUSY);
+        }
+        lasting.filter(|it| it.looks_left > 0)
+    }
 }
 
 fn use_stand_ins(are_needed: bool) {
@@ -176,6 +231,24 @@ mod tests {
     fn but_not_over_an_intake_or_a_high_load() {
         assert_eq!(changes((0..40).map(|at| if at % 10 < 3 { (true, 1.0) } else { (false, 0.0) })), []);
         assert_eq!(changes((0..40).map(|at| (true, if at > 9 && at % 10 < 2 { 0.0 } else { 1.0 }))), []);
+    }
+
+    #[test]
+    fn the_background_is_in_the_way_only_while_it_runs_and_an_epoch_waits() {
+        assert!(is_in_the_way(0.4, 0.5, 1.0));
+        assert!(!is_in_the_way(1.0, 0.0, 1.0), "it has a spare core");
+        assert!(!is_in_the_way(0.01, 0.5, 1.0), "others have the cores");
+        assert!(!is_in_the_way(0.7, 0.2, 0.4), "the epoch was short");
+    }
+
+    #[test]
+    fn a_suspension_stops_the_background_and_ends_when_no_urgent_one_is_busy() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let (suspension, (done, is_done)) = (Suspension::begin(runtime.handle()), std::sync::mpsc::channel());
+        runtime.spawn(async move { done.send(()) });
+        assert!(is_done.recv_timeout(LOOK_EVERY).is_err());
+        assert!(suspension.last_until_next_look(1).is_none());
+        is_done.recv().unwrap();
     }
 
     #[test]

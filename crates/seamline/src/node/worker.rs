@@ -35,7 +35,6 @@ const SPARE_QUERY_THREADS: usize = 4;
 pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()> {
     process::prepare();
     let threads = resources.threads(1);
-    priority::watch(threads)?;
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
     let long_reads = Pool::LongReads.start_movable(threads + SPARE_QUERY_THREADS)?;
@@ -60,6 +59,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     } else {
         Pool::Background.start_movable(threads)?
     };
+    priority::watch(threads, (!backfill_only).then(|| scans.home().clone()))?;
     let vault = Vault::new(&[&environment.secret, &identity.access.password_key()?]).for_store(bucket.clone());
     let store = Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?;
     let host = Host {
