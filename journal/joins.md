@@ -41,7 +41,7 @@ The price is paid when the small side changes, as the large side isn't stored by
 
 The second was rejected on paper: by estimate, 99 TPC-DS views have some 300 such joins, which is 9 s of processor time in an epoch that
 changes all dimensions. The views that need a scan in the same epoch put their keys together (`dataflow/broadcast/shared.rs`). The
-planner takes a broadcast join only up to 32M scanned rows for each thread, and above that the index.
+planner takes a broadcast join only up to 32M scanned rows for each thread (now [16M](five-seconds.md#rescans-and-cores)), and above that the index.
 
 ## What it came to
 

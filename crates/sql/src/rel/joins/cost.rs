@@ -45,8 +45,9 @@ const MAX_BROADCAST_ROWS: f64 = 4e6;
 /// The fewest rows in a scan that is worth a broadcast join. Partitioned joins remain cheap however their inputs grow, so
 /// they are the choice for tables that are still small.
 const MIN_SCAN_ROWS: f64 = 1e5;
-/// The most rows, for each thread, that a change to a broadcast input may have to scan: about 50 ms for one column.
-const MAX_RESCAN_ROWS: f64 = 32e6;
+/// The most rows, for each thread, that a change to a broadcast input may have to scan: about 100 ms beside a live load,
+/// which is half of what a worker allows all its rescans before it has views built again.
+const MAX_RESCAN_ROWS: f64 = 16e6;
 /// The same where the scan reads the disk, or where no other view can share it: it is of an intermediate result, or the key
 /// comes from another join.
 const MAX_PRIVATE_RESCAN_ROWS: f64 = 2e6;
