@@ -41,6 +41,8 @@ const OVERWHELMED_DIVISOR: u64 = 4;
 pub struct Quota {
     /// The rows of all its writes together.
     pub rows: u64,
+    /// The part of a whole intake that each of those is expected to take.
+    pub share_per_row: f64,
     /// Whether the table's readers trail from a bulk change. A write of more `rows` must then wait for them.
     pub is_overwhelmed: bool,
 }
@@ -148,7 +150,8 @@ impl Quotas {
         let quota = |&table| {
             let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.overwhelmed.get(&table));
             let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / OVERWHELMED_DIVISOR);
-            (table, Quota { rows: rows.max(1), is_overwhelmed: too_many.is_some() })
+            let share_per_row = self.seconds(table, 1) / INTAKE_TIME.as_secs_f64();
+            (table, Quota { rows: rows.max(1), share_per_row, is_overwhelmed: too_many.is_some() })
         };
         self.readers.keys().map(quota).collect()
     }
@@ -239,7 +242,7 @@ mod tests {
         let mut quotas = quotas(1);
         take_in(&mut quotas, 1000, 0.0);
         quotas.overwhelmed.insert(TABLE, 1000);
-        assert_eq!(quotas.by_table()[&TABLE], Quota { rows: 250, is_overwhelmed: true });
+        assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, is_overwhelmed: true, .. }));
     }
 
     #[test]

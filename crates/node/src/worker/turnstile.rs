@@ -3,6 +3,9 @@
 //! Each table's writes pass in the order that they came, and wait for no other table's. A write that exceeds its quota by itself is
 //! *oversize*. It has its table to itself in an epoch, and an epoch has one such write at most; or none for a table that is overwhelmed.
 //!
+//! Quotas follow from the last intake, so floods that begin together may each have a whole one. So once all tables together have
+//! filled an intake, only those with little in it take more.
+//!
 //! A write takes the turn of the oversize, and then its tables in the order of their ids. So no two wait for each other.
 
 use std::collections::BTreeMap;
@@ -12,6 +15,9 @@ use parking_lot::Mutex;
 use seamline_core::RelationId;
 use seamline_dataflow::Quota;
 use tokio::sync::{Mutex as Fifo, OwnedMutexGuard, watch};
+
+/// The part of an intake that is shared out equally among the tables in it, for use even when it is full.
+const RESERVED_SHARE: f64 = 0.25;
 
 #[derive(Default)]
 pub(super) struct Turnstile {
@@ -43,6 +49,15 @@ impl State {
     fn exceeds_quota(&self, table: RelationId, rows: u64) -> bool {
         self.quotas.get(&table).is_some_and(|quota| rows > quota.rows)
     }
+
+    /// Whether the next intake has room for this many more `rows` of a table. Its first write always fits.
+    fn fits(&self, table: RelationId, rows: u64) -> bool {
+        let Some(rows) = self.rows.get(&table).map(|taken| taken + rows) else { return true };
+        let share =
+            |(table, rows): (&_, &u64)| self.quotas.get(table).map_or(0.0, |it| it.share_per_row * *rows as f64);
+        let has_little = share((&table, &rows)) <= RESERVED_SHARE / self.rows.len() as f64;
+        !self.exceeds_quota(table, rows) && (has_little || self.rows.iter().map(share).sum::<f64>() < 1.0)
+    }
 }
 
 impl Turnstile {
@@ -65,10 +80,7 @@ impl Turnstile {
                 ticket.is_oversize = true;
             }
             for (&table, &rows) in &rows {
-                let fits = |state: &State| {
-                    state.rows.get(&table).is_none_or(|taken| !state.exceeds_quota(table, taken + rows))
-                };
-                let _first = self.first_in_line(Some(table), fits, &call_intake).await;
+                let _first = self.first_in_line(Some(table), |state| state.fits(table, rows), &call_intake).await;
                 self.state.send_modify(|state| *state.rows.entry(table).or_default() += rows);
                 ticket.rows.push((table, rows));
             }
@@ -121,7 +133,7 @@ mod tests {
     /// Of a hundred rows each.
     fn quotas(is_overwhelmed: bool) -> BTreeMap<RelationId, Quota> {
         [(FLOODED, is_overwhelmed), (OTHER, false)]
-            .map(|(table, is_overwhelmed)| (table, Quota { rows: 100, is_overwhelmed }))
+            .map(|(table, is_overwhelmed)| (table, Quota { rows: 100, share_per_row: 0.01, is_overwhelmed }))
             .into()
     }
 
@@ -136,6 +148,15 @@ mod tests {
         assert!(pass(OTHER, 100).now_or_never().is_some());
         drop(admitted);
         futures::join!(second, third);
+    }
+
+    #[tokio::test]
+    async fn floods_that_begin_together_share_one_intake_and_a_trickle_still_passes() {
+        let turnstile = Turnstile::default();
+        let pass = |table, rows| turnstile.pass([(table, rows)].into(), || ()).now_or_never();
+        turnstile.set(quotas(false));
+        let admitted = [pass(FLOODED, 100), pass(OTHER, 5), pass(OTHER, 5)];
+        assert!(admitted.iter().all(Option::is_some) && pass(OTHER, 50).is_none());
     }
 
     #[tokio::test]
