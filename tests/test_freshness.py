@@ -35,11 +35,13 @@ def restart_on_a_slow_store(cluster):
 # With no new view
 
 
-@known_issue("at 70% of capacity, epochs grow with the tables and during large merges, until views are late", strict=False)
+@known_issue("near its capacity a cluster has no reserve, and large merges or a slower machine make views late", strict=False)
 def test_a_heavy_load_alone_keeps_the_five_seconds():
-    """It comes first, as it takes up to four minutes; and about 10 GB each of memory and of disk."""
+    """It comes first, as it takes four minutes, and about 10 GB each of memory and of disk. It fails if it takes five."""
     flags = "--workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --scenario heavy-load-control --seconds 130"
     with subprocess.Popen([BINARY, "bench", *flags.split()], stdout=subprocess.PIPE, text=True) as bench:
+        deadline = threading.Timer(300, bench.terminate)
+        deadline.start()
         try:
             for line in bench.stdout:
                 print(line, end="")
@@ -47,6 +49,7 @@ def test_a_heavy_load_alone_keeps_the_five_seconds():
                     assert float(sample[1]) <= PROMISE_S
             assert bench.wait() == 0
         finally:
+            deadline.cancel()
             bench.terminate()
 
 
@@ -200,9 +203,9 @@ def test_a_flood_pushes_back_on_its_own_producers_and_makes_no_view_trail(counte
     assert counted.value("SELECT count(*) FROM events") > 200_000
 
 
-@known_issue("floods that begin on many tables at once overfill two intakes, and their views trail", strict=False)
+@known_issue("on a slow machine, floods that begin on many tables at once cost more than is assumed until they are measured", strict=False)
 def test_floods_that_begin_on_many_tables_at_once_make_no_view_trail(launch):
-    """Until an intake has shown them all, each table is allowed the whole of one."""
+    """Until an intake has shown them all, each table's quota is the whole of one."""
     cluster, batch = launch(**USUAL | {"workers": 1, "threads": 1}), pa.record_batch({"n": range(5000)})
     for table in range(10):
         query = f"SELECT count(*) FROM t{table} WHERE {hashed(12, 'n::text')} < '1'"
