@@ -103,6 +103,10 @@ at 100,000 changes a second while those joins' part stays at 0.2 s, with views t
 **Not explained.** In several runs of rounds A and B, staleness rose by a second each second for 20 s or more while intakes were short and nearly empty, with and without quotas. That fits ordinary views that trail, and a table that is overwhelmed.
 It was logged only in rounds C and D, where it didn't happen, and no view was stopped. Nor is it settled whether the quotas make an overload worse: each pair of runs was staler with them (79 against 52 s, and 10 against 7 s).
 
+## Rescans and cores
+
+Broadcast joins are now judged by the time that their rescans take, and epochs have their cores to themselves.
+
 ## The bound
 
 Let *P* be the time from one intake to the next, *T* an intake's length, and *U* the time from its end until it is committed. A change waits for one intake and runs in the next, so

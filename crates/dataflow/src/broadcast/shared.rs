@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::{Changes, Result};
@@ -14,7 +15,6 @@ use seamline_store::{Cut, Key, Trace};
 use tokio::sync::{OnceCell, mpsc};
 
 use super::{HashTable, Rescan};
-use crate::host::meter::Meter;
 use crate::scalar::Scalar;
 
 /// The passes of one round, as one of its flows sees them.
@@ -22,8 +22,8 @@ pub(crate) struct SharedRescans {
     round: Arc<Round>,
     /// Held until this flow has said what it needs.
     undecided: Mutex<Option<mpsc::Sender<()>>>,
-    /// Counts the time that this flow spends on finding rows, in passes or by itself.
-    pub meter: Meter,
+    /// The processor time that this flow has spent on finding rows, in passes or by itself.
+    pub time: Mutex<Duration>,
 }
 
 struct Round {
@@ -60,16 +60,12 @@ impl SharedRescans {
     pub fn new() -> Self {
         let (undecided, decided) = mpsc::channel(1);
         let round = Arc::new(Round { passes: Mutex::default(), decided: decided.into() });
-        Self { round, undecided: Mutex::new(Some(undecided)), meter: Meter::default() }
+        Self { round, undecided: Mutex::new(Some(undecided)), time: Mutex::default() }
     }
 
     /// The same passes, for one more flow, which they also wait for.
     pub fn for_flow(&self) -> Self {
-        Self {
-            round: self.round.clone(),
-            undecided: Mutex::new(self.undecided.lock().clone()),
-            meter: Meter::default(),
-        }
+        Self { round: self.round.clone(), undecided: Mutex::new(self.undecided.lock().clone()), time: Mutex::default() }
     }
 
     /// Asks for the `columns` of the rows in `range` that `rescan` would find for these `values` of its key; unless this flow

@@ -29,6 +29,7 @@ use super::Update;
 use super::scan::emit_page;
 use crate::Host;
 use crate::broadcast::{BuildSide, HashTable, Rescan, SPARSE};
+use crate::host::meter::Meter;
 use crate::output::{Output, ProbeId, ProbeInputs};
 use crate::scalar::Scalar;
 
@@ -72,10 +73,11 @@ fn build_side(host: &Host, trace: &Trace, rows: usize) -> BuildSide {
 
 /// Runs a `search` for the rows that reach some changed keys. In an epoch, its time counts as that of a rescan.
 async fn timed<T>(host: &Host, search: impl Future<Output = T>) -> T {
-    match &host.broadcasts.rescans {
-        Some(rescans) => rescans.meter.count(host, search).await,
-        None => search.await,
-    }
+    let Some(rescans) = &host.broadcasts.rescans else { return search.await };
+    let meter = Meter::default();
+    let found = meter.count(host, search).await;
+    *rescans.time.lock() += meter.read().time;
+    found
 }
 
 impl Pipeline {

@@ -317,7 +317,7 @@ impl Rounds<'_> {
             let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };
             host.spending.add(flow.view(), flow.number, FlowWork { maintenance, ..FlowWork::default() });
             if let Some(rescans) = &host.broadcasts.rescans {
-                budget.rescan_times.lock().add(flow.inputs[0], flow.view(), rescans.meter.read().time);
+                budget.rescan_times.lock().add(flow.inputs[0], flow.view(), *rescans.time.lock());
             }
             outcome
         })
