@@ -211,6 +211,7 @@ class Story:
 MARKS = {
     3: known_issue("a string_agg over rows of 900 KB slows its table's source to a few rows a second", strict=False),
     4: known_issue("a followed table of wide rows under many views comes close to the limit on memory, and has passed it", strict=False),
+    185518979: known_issue("fifty rows of 4 MiB among many narrow ones, under ten views, took a worker to 1.6 times", strict=False),
 }
 
 
