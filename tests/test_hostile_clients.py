@@ -15,7 +15,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Stream, in_background, outcome, patiently, refused, until
+from harness import Stream, in_background, known_issue, outcome, patiently, refused, until
 from harness.bucket import Bucket
 from harness.memory import peak_of, resident_mib, within_memory
 from test_hostile_reads import QUADRATIC, await_idle
