@@ -46,3 +46,6 @@ About 10,000 views on fresh seeds found four bugs, which are in [bugs.md](bugs.m
 | 5e0a37c | 777067312–331, 258791739–798, 884649244–303, 103419231–290 | 3, all **missing rows**: an aggregate without keys was moved below its join with a single row; fixed |
 | a1dc184 | 223861498–529, 829031705–760, 665578302–357, 672643281–336 | 1, and no wrong row: in 223861502 a division two subqueries deep fails although `OR` guards it; fixed since |
 | 1ab3f0c | 326512606–655, 590219909–958, 222449084–133, 580019900–949 | 1, and no wrong row: 222449096 timed out in `VERIFY`. Replayed, it waits for a view of a window over a cross join, which trails for its processor time |
+
+At b9a03e0 there was time for only 73 seeds, between 320141158 and 320141255, and no wrong row was ours. In 320141186 PostgreSQL 15 gives one group twice, above grouping sets whose keys a join
+equates. 320141187 was disturbed by another program's client, and passes. 13 more from 320141400 passed on a debug build of 0f0c835 before its rebase.
