@@ -85,8 +85,11 @@ impl Key {
 
     /// The same place in another partition.
     pub fn in_partition(&self, partition: Partition) -> Self {
-        let mut key = Self::start_of(partition);
-        key.0.extend_from_slice(self.0.get(2..).unwrap_or_default());
+        let mut key = self.clone();
+        match key.0.first_chunk_mut() {
+            Some(bytes) => *bytes = partition.to_be_bytes(),
+            None => key.restart(partition),
+        }
         key
     }
 
