@@ -102,7 +102,7 @@ pub struct Options {
     /// flood the cluster, or kill or silence nodes]
     #[arg(long, value_name = "SECONDS|unlimited", value_parser = limit)]
     max_staleness: Option<Duration>,
-    /// Exit with a failure if a view waited for over a minute after its scan, or an ETA was off by over a factor of two
+    /// Exit with a failure if a view waited for over a minute after its scan, an ETA was off by over a factor of two, or a steady backfill had none
     #[arg(long)]
     check_progress: bool,
     /// Write staleness and the backfills' progress over time to this file, as CSV

@@ -1,18 +1,20 @@
 //! Checks what the cluster tells of its backfills against what then happens, from samples of `seamline.views`.
 //!
 //! Two things are promised. A view is ready, or is refused, within a minute of its scan's end. And from a quarter of the
-//! way on, by rows or by time, its ETA is within a factor of two or is absent.
+//! way on, by rows or by time, its ETA is within a factor of two or is absent. A long, steady backfill that runs alone must have one.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use tokio_postgres::SimpleQueryRow;
 
 const MAX_WAIT_AFTER_SCAN: Duration = Duration::from_secs(60);
 const MAX_ETA_FACTOR: f64 = 2.0;
+/// A backfill is long from this time on, and steady if each tenth of that time scans its tenth of the rows, to within a fifth.
+const LONG: Duration = Duration::from_secs(20);
 
 /// The backfills that have been seen so far.
 #[derive(Default)]
@@ -28,6 +30,8 @@ struct Sample {
     rows_scanned: u64,
     rows_total: u64,
     eta_seconds: Option<f64>,
+    /// Whether no other backfill was under way.
+    is_alone: bool,
 }
 
 /// The worst of all backfills that have ended, each with its view's name.
@@ -40,6 +44,8 @@ pub(crate) struct Findings {
     /// The samples from a quarter of the way on, and how many of those had an ETA.
     samples: usize,
     etas: usize,
+    /// A backfill that was long, steady and alone, and had an ETA in less than half of those samples.
+    without_eta: Option<String>,
 }
 
 impl Progress {
@@ -50,12 +56,13 @@ impl Progress {
         for (name, samples) in under_way.extract_if(.., |name, _| state(name) != Some("backfilling")) {
             self.findings.lock().add(&name, &samples, at, state(&name) == Some("ready"));
         }
+        let is_alone = states.values().filter(|state| **state == "backfilling").count() == 1;
         for view in views.iter().filter(|view| view.get("state") == Some("backfilling")) {
             let count = |column| view.get(column).unwrap_or("0").parse();
             let (rows_scanned, rows_total) = (count("rows_scanned")?, count("rows_total")?);
             let eta_seconds = view.get("eta_seconds").map(str::parse).transpose()?;
             let samples = under_way.entry(view.get("name").unwrap_or_default().to_owned()).or_default();
-            samples.push(Sample { at, rows_scanned, rows_total, eta_seconds });
+            samples.push(Sample { at, rows_scanned, rows_total, eta_seconds, is_alone });
         }
         Ok(())
     }
@@ -74,6 +81,10 @@ impl Findings {
             self.wait = self.wait.clone().max((end - scan_end.at, name.to_owned()));
         }
         let is_early = |it: &&Sample| 4 * it.rows_scanned < last.rows_total && 4 * (it.at - first.at) < end - first.at;
+        let has_eta = Vec::from_iter(samples.iter().skip_while(is_early).map(|it| it.eta_seconds.is_some()));
+        if is_ready && deserves_eta(samples, end) && 2 * has_eta.iter().filter(|has| **has).count() < has_eta.len() {
+            self.without_eta = Some(name.to_owned());
+        }
         for sample in samples.iter().skip_while(is_early).filter(|_| is_ready) {
             self.samples += 1;
             let (Some(eta), left) = (sample.eta_seconds, (end - sample.at).as_secs_f64()) else { continue };
@@ -85,18 +96,32 @@ impl Findings {
         }
     }
 
-    /// Fails if either promise was broken.
+    /// Fails if a promise was broken.
     pub(crate) fn check(&self) -> Result<()> {
         let Self { wait: (wait, view), eta_factor: (factor, eta), .. } = self;
         ensure!(*wait <= MAX_WAIT_AFTER_SCAN, "{view} was neither ready nor refused for {wait:.1?} after its scan");
         ensure!(*factor <= MAX_ETA_FACTOR, "an ETA was off by more than a factor of {MAX_ETA_FACTOR}: {eta}");
-        Ok(())
+        self.without_eta
+            .as_ref()
+            .map_or(Ok(()), |view| bail!("{view} was long, steady and alone, and mostly had no ETA"))
     }
+}
+
+/// Whether a backfill was long, steady and alone.
+fn deserves_eta(samples: &[Sample], end: Instant) -> bool {
+    let (start, all_rows) = (samples[0].at, samples[samples.len() - 1].rows_scanned);
+    let rows_after = |tenths: u32| {
+        let at = start + (end - start) * tenths / 10;
+        samples[samples.partition_point(|it| it.at <= at) - 1].rows_scanned
+    };
+    let is_even =
+        |tenth| (rows_after(tenth + 1).saturating_sub(rows_after(tenth)) * 10).abs_diff(all_rows) < all_rows / 5;
+    end - start >= LONG && samples.iter().all(|it| it.is_alone) && (0..10).all(is_even)
 }
 
 impl Display for Findings {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Self { wait: (wait, _), eta_factor: (factor, eta), samples, etas } = self;
+        let Self { wait: (wait, _), eta_factor: (factor, eta), samples, etas, .. } = self;
         write!(
             out,
             "The longest wait after a scan's end was {:.2} s. {etas} of {samples} samples had an ETA",
@@ -119,6 +144,7 @@ mod tests {
             rows_scanned: second.min(100),
             rows_total: 100,
             eta_seconds: eta(second),
+            is_alone: true,
         };
         findings.add("v", &Vec::from_iter((0..100 + wait).map(sample)), at(100 + wait), true);
         findings.check()
@@ -130,9 +156,15 @@ mod tests {
     }
 
     #[test]
+    fn a_long_and_steady_backfill_must_have_an_eta() {
+        assert!(judge(0, |second| (second >= 60).then_some((100 - second) as f64)).is_ok());
+        assert!(judge(0, |second| (second >= 65).then_some((100 - second) as f64)).is_err());
+    }
+
+    #[test]
     fn an_eta_must_be_within_a_factor_of_two_from_a_quarter_of_the_way_on() {
         assert!(judge(0, |second| Some(if second < 25 { 1e9 } else { 1.9 * (100 - second) as f64 })).is_ok());
-        assert!(judge(0, |second| (second == 25).then_some(151.0)).is_err());
-        assert!(judge(0, |second| (second == 90).then_some(4.9)).is_err());
+        assert!(judge(0, |second| Some(if second == 25 { 151.0 } else { (100 - second) as f64 })).is_err());
+        assert!(judge(0, |second| Some(if second == 90 { 4.9 } else { (100 - second) as f64 })).is_err());
     }
 }

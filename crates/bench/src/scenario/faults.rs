@@ -2,6 +2,7 @@
 //!
 //! All views are built at once and with no limit. If they are ready before enough faults have hit them, they are checked,
 //! dropped and built again. A node stays away until the cluster has recovered without it.
+//! The run fails if a fault kept commits waiting, or made a backfill repeat work, for more than 10 s.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -14,6 +15,8 @@ use crate::report::{seconds, thousands};
 use crate::run::{Built, Run};
 use crate::workload::View;
 
+/// The most that one fault may cost: in the wait for the next commit, and in a backfill's work that is repeated.
+const MAX_COST: Duration = Duration::from_secs(10);
 const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 /// How long the cluster is watched once it has dealt with a node's going or coming.
 const AFTERMATH: Duration = Duration::from_secs(4);
@@ -43,6 +46,14 @@ struct Cost {
     staleness_back: Duration,
 }
 
+impl Cost {
+    fn check(&self) -> Result<()> {
+        ensure!(self.resumed <= MAX_COST, "after a fault, commits took {:.1?} to resume", self.resumed);
+        ensure!(self.work_again <= MAX_COST, "after a fault, a backfill repeated {:.1?} of work", self.work_again);
+        Ok(())
+    }
+}
+
 /// For each view, what `rows_scanned` has been and when.
 type Samples = HashMap<String, Vec<(Instant, u64)>>;
 
@@ -68,6 +79,7 @@ pub(super) async fn repeat(run: &Run, views: &[View], fault: Fault, times: usize
 
         if counted == times {
             summarise(&costs);
+            costs.iter().try_for_each(Cost::check)?;
             let built = |view: &View| Built { view: view.clone(), span: began..drill.ready[&view.name] };
             return Ok(views.iter().map(built).collect());
         }
@@ -209,6 +221,15 @@ fn setback(samples: &[(Instant, u64)], fault: Instant) -> (u64, Duration) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fault_may_cost_ten_seconds() {
+        let cost = |resumed, work_again| {
+            let [resumed, work_again] = [resumed, work_again].map(Duration::from_secs);
+            Cost { resumed, work_again, ..Cost::default() }.check().is_ok()
+        };
+        assert_eq!([cost(10, 10), cost(11, 0), cost(0, 11)], [true, false, false]);
+    }
 
     #[test]
     fn a_setback_is_the_fall_in_rows_and_the_time_that_they_took() {
