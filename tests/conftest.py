@@ -9,6 +9,11 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Oracle, Postgres  # noqa: E402
 
+#: The modules whose views must scan their tables: they are about backfills, about what those cost, or about each query's own operators.
+SCANNING = """backfills seam indexes joins shapes listings watching explain writes
+    protection freshness catching_up trailing hot_keys memory memory_sums row_sizes wide_rows size_fuzz slow_store
+    queries semantics sql""".split()
+
 
 def pytest_configure():
     """With SEAMLINE_OWN_CORES, each of pytest's processes keeps to its share of the cores, with all that it starts."""
@@ -33,8 +38,8 @@ def stack():
 @pytest.fixture
 def launch(request):
     """Starts a cluster with the given flags of `seamline up`. The test fails if a node dies that it didn't kill.
-    Views start from other views' state only in a module that sets `SEED_VIEWS`."""
-    seed_views = getattr(request.module, "SEED_VIEWS", False)
+    Views may start from other views' state, as for users, except in the modules of `SCANNING`."""
+    seed_views = request.path.stem.removeprefix("test_") not in SCANNING
     with contextlib.ExitStack() as stack:
         yield lambda **flags: stack.enter_context(Cluster(seed_views=seed_views, **flags))
 

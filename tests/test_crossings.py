@@ -20,7 +20,6 @@ from pyarrow import flight
 from harness import Stream, Upstream, in_background, patiently, until
 from harness.kafka import Mock
 
-SEED_VIEWS = True
 SEEDS = range(*map(int, os.environ.get("CROSSING_SEEDS", "0..1").split("..")))
 ROUNDS = int(os.environ.get("CROSSING_ROUNDS", 5))
 CLIENTS, STATEMENTS = 3, 40

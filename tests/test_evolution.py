@@ -12,7 +12,6 @@ from harness import Oracle, Table, in_background, patiently, refused, until
 from harness.cluster import Clock
 from harness.producer import Stream, churn, recover
 
-SEED_VIEWS = True
 ROWS = 30_000
 
 

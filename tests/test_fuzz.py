@@ -15,7 +15,6 @@ from fuzz import Queries, Schema
 from harness import outcome
 from harness.oracle import assert_same
 
-SEED_VIEWS = True
 SCHEMAS, VIEWS_OF_A_SCHEMA, CHECKS = 5, 20, 3
 #: Larger answers, and more rows handled on the way, only make the test slow. Only small answers are built on.
 MAX_ROWS, MAX_WORK, MAX_UPSTREAM_ROWS = 1000, 40_000, 15

@@ -24,7 +24,6 @@ import pytest
 from harness import LAGGING_COMMITS, PATIENCE_S, in_background, outcome, patiently, until
 from harness.oracle import assert_same
 
-SEED_VIEWS = True
 STEPS = 120 if {"FUZZ_LIVES", "FUZZ_SEEDS"} & set(os.environ) else 50
 #: A column is in use, or has just gone; a relation is being replaced, has failed or has just gone; the replacement would read itself.
 REFUSALS = {"2BP01", "42703", "40001", "55006", "55000", "42P01", "42P17"}

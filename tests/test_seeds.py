@@ -11,7 +11,6 @@ import pytest
 from harness import churn, patiently, refused
 from shop import CUSTOMERS, ORDERS
 
-SEED_VIEWS = True
 JOIN = "orders o JOIN customers c ON c.id = o.customer"
 DONORS = {
     "daily": """SELECT customer, status, date_trunc('day', placed) AS day, count(*) AS n, sum(price) AS total, avg(weight) AS mean,

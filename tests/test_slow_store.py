@@ -23,7 +23,7 @@ def bucket():
 
 @pytest.fixture
 def cluster(bucket):
-    with Cluster(**bucket.flags(), **LAGGING_COMMITS) as cluster:
+    with Cluster(**bucket.flags(), seed_views=False, **LAGGING_COMMITS) as cluster:
         yield cluster
 
 
@@ -74,7 +74,7 @@ def test_other_views_stay_fresh_while_a_scan_hangs_in_the_store(bucket, cluster,
 
 def test_a_cluster_whose_uploads_hang_pushes_back_and_loses_nothing(bucket):
     """The producer offers eight times the worker's memory."""
-    with Cluster(**bucket.flags(), workers=1, memory="64MiB") as cluster:
+    with Cluster(**bucket.flags(), seed_views=False, workers=1, memory="64MiB") as cluster:
         cluster.sql("CREATE TABLE blobs (payload text)")
         released = threading.Event()
         bucket.delay = lambda method, _: method == "PUT" and released.wait()
@@ -98,7 +98,7 @@ def test_a_cluster_whose_uploads_hang_pushes_back_and_loses_nothing(bucket):
 
 def test_a_producer_is_pushed_back_whichever_worker_its_rows_go_to(bucket):
     """All have one key, whose owner is not the producer's home."""
-    with Cluster(**bucket.flags(), workers=2, memory="64MiB") as cluster:
+    with Cluster(**bucket.flags(), seed_views=False, workers=2, memory="64MiB") as cluster:
         cluster.sql("CREATE TABLE latest (id bigint PRIMARY KEY, payload text)")
         released = threading.Event()
         bucket.delay = lambda method, _: method == "PUT" and released.wait()

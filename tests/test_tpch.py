@@ -3,7 +3,6 @@
 import tpch
 from harness import Table, churn
 
-SEED_VIEWS = True
 SCALE = 0.02
 
 

@@ -93,8 +93,8 @@ class Cluster:
 
     running = []
 
-    def __init__(self, environment=None, restart=False, seed_views=False, **flags):
-        #: Off unless asked for, as a view that starts from its twin skips the scan that its test is about.
+    def __init__(self, environment=None, restart=False, seed_views=True, **flags):
+        #: A view that starts from its twin skips the scan, which some tests are about.
         self.options = f"-c seed_views={'on' if seed_views else 'off'}"
         self.switches = [] if restart else ["--no-restart"]
         self.flags = DEFAULT_FLAGS | flags
