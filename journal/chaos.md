@@ -151,6 +151,41 @@ had no wrong answer, but broke promises 19 and 32:
 With both changes the same seed had no violation in 41 faults, on a machine with two thirds of that load. Nor had two workers, with `--only DiallingCut` (12 faults)
 and `--only Isolate` (25).
 
+## Partial faults, copies, and each client's wait
+
+The deck gained slow nodes, hung disks, bad links, a bucket that refuses, and wrong clocks; the checker gained promises 35 to 42.
+
+- **Copies are judged by the subscribers.** A sink's receiver, a restored backup and a `CREATE TABLE AS` each show some epoch that perhaps no read saw. Replaying to it needs its offsets, which
+  none of them has. A subscriber is told every epoch, and is itself compared with every read. So all three share one comparison.
+- **Times and answers are judged apart.** On a crowded machine chaos's own proxies starve: finding who dialled a connection has taken seconds, so that a cut of one node silenced all. That can't make an answer
+  wrong, so `--untimed` runs anywhere. Times are judged on cores of their own (`tests/test_drills.py`).
+- **A write that has been taken has no limit of 6 s.** It waits for its commit or for a recovery, as an error could only say `40003`. It is held to the 10 s of commits instead.
+- **The checker blamed the cluster wrongly** for the kill of an only worker, and for a subscriber that gave up before the end of a large snapshot. Both are mended.
+
+Fresh seeds, each run once. The engine is that of `b9a03e0` with `6dbd45f`, unless another is named. Untimed runs shared 24 to 28 cores with a load of about 220. **No answer was wrong, and no write lost.**
+
+| run | seed | faults | violations |
+| --- | --- | --: | --- |
+| untimed, folder | 1190032715 | 28 | none |
+| untimed, folder, `--sources` | 1622526326, 964237733 | 6, 40 | none |
+| untimed, folder, 2 workers | 3468467508 | 50 | none |
+| untimed, folder, 8 workers, second homes, 512 MiB | 712511643 | 37 | none |
+| untimed, etcd and SeaweedFS, `--sources`, 512 MiB | 4128128949 | 38 | 16: a view was given up after 50 s of staleness. That is admission at work on a starved machine, perhaps with a Kafka client spinning under a faked clock (below), and `--untimed` now allows it |
+| untimed, folder, `79cdcfa` | 4210383537, 3332655215 | 31, 28 | none |
+| untimed, folder, `--sources`, `79cdcfa` | 3109909011 | 20 | 19: a worker whose clock was 220 s ahead read no Kafka for as long. That is libfaketime, which fakes the deadlines of librdkafka's `cnd_timedwait` and not the call. Such runs now fake only coordinators' clocks |
+| untimed, folder, `--sources`, `79cdcfa` | 2214743024, 2422710263 | 20, 20 | none |
+| untimed, `0f0c835`: folder; with `--sources`; etcd and SeaweedFS with refusals only | 1241815911, 4039860566, 371150389 | 29, 20, 11 | none |
+| crowded but timed, etcd and SeaweedFS, partial faults | 1298548218 | 11 | 21, 32, 35, 36: the starved proxies, which then held up all connections at each cut |
+| timed, folder, partial faults | 2619597040 | 13 | 36: four writes took over 7 s, three of them behind a narrow link. Writes then had the limit of other calls |
+| timed, etcd and SeaweedFS, partial faults and cuts | 3874287541 | 14 | 35, 36: **a narrow link** |
+| timed, kills, pauses and resizes, 200,000 keys, 10,000 changes a second | 3221883349, 2284071158, 3405300827 | 12, 12, 14 | none. A producer waited for 2.9 s at most, and views were 1.6 s stale |
+
+**A narrow link between workers stops commits,** and is a known issue. At 140 to 400 kB a second the worker passes the checks of 32 KiB, so it stays a member, and an epoch took up to 22 s.
+On cores of their own, commits got past every other lone fault within 7 s.
+
+**Nobody was left out wrongly** in half an hour of the standard load (`b9a03e0`; 500,000 rows, 2,000 changes a second, 30 views, 3 workers) on the crowded cores, nor in another with `--slow-store`.
+Each had one generation. Staleness reached 2.7 s and 3.6 s.
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and

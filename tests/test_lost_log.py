@@ -213,7 +213,8 @@ def test_rebuild_log_leaves_the_log_of_another_running_cluster_alone(launch, tmp
 def test_chaos_takes_etcd_back_under_load():
     with Bucket() as bucket:
         flags = bucket.flags()
-        argv = [BINARY, "chaos", "--faults", "4", "--only", "OldLog", "--store", flags["store"], "--meta", flags["meta"]]
+        argv = [BINARY, "chaos", "--faults", "4", "--only", "OldLog", "--untimed"]
+        argv += ["--store", flags["store"], "--meta", flags["meta"]]
         run = subprocess.run(argv, env=os.environ | flags["environment"], capture_output=True, text=True, timeout=900)
     # So short a run may leave promises untested, which the exit code would count.
     assert "commit logs that lost entries and were rebuilt" in run.stdout and "violations=0" in run.stdout, run

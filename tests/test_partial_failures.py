@@ -100,6 +100,21 @@ def test_a_worker_whose_path_drops_large_packets_is_left_out(launch):
 
 
 @pytest.mark.timed
+@known_issue("a worker whose links to its peers are narrow passes their checks, and holds up all commits", strict=False)
+def test_a_worker_whose_link_to_its_peers_is_narrow_is_left_out(launch):
+    """It receives 400 kB a second, and its share of the write is 7 MB."""
+    cluster = launch()
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    relay = cluster.put_behind_relay("worker-2")
+    relay.piece_bytes = 16_384
+    until(lambda: len(cluster.shares()) == 3, "all have partitions")
+    patiently(cluster.sql, upsert(3000))
+    relay.drops = Bandwidth(400_000, of_requests=True)
+    took = seconds_until(lambda: cluster.sql(upsert(20_000, "repeat(md5(n::text), 32)")), RESUME_S)
+    assert took is not None, f"nothing commits: {cluster.states()}"
+
+
+@pytest.mark.timed
 def test_a_worker_whose_cache_disk_hangs_is_left_out(launch):
     """Each new file of one worker's cache is a FIFO, whose `open` blocks."""
     cluster = launch()

@@ -13,7 +13,7 @@ SMALL = ["--changes", "200000", "--workers", "2", "--threads", "1", "--memory", 
 @pytest.mark.parametrize(
     "arguments",
     [
-        ["chaos", "--faults", "20", "--sources", "URL"],
+        ["chaos", "--faults", "20", "--untimed", "--sources", "URL"],
         ["bench", "--source", "URL", *SMALL],
         ["bench", "--source", "kafka", *SMALL],
     ],

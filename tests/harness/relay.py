@@ -12,6 +12,9 @@ from .waiting import in_background
 class Relay:
     """Passes connections on to the server at `port`."""
 
+    #: The most that it reads, and shows to its rules, at a time.
+    piece_bytes = 1 << 20
+
     def __init__(self, port=None):
         self.port = port
         #: Called with the method and path of each HTTP request, which waits until it returns.
@@ -59,7 +62,7 @@ class Relay:
         connection, is_dropped = self.connections[source], False
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 20):
+            while data := source.recv(self.piece_bytes):
                 # A client waits for each response, so a request always begins a read.
                 if data.startswith((b"GET /", b"HEAD /", b"PUT /")):
                     self.delay(*data[:1000].decode("latin-1").split(" ")[:2])

@@ -52,6 +52,10 @@ impl Rows {
         self.0.push(';');
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// A cell that is no integer becomes one that no recomputation gives.
     pub fn parse(&self) -> Vec<Row> {
         let cell = |text: &str| (!text.is_empty()).then(|| text.parse().unwrap_or(i64::MIN));
@@ -169,7 +173,7 @@ pub enum Statement {
         rate_limit: Option<i64>,
         background: bool,
     },
-    /// DDL that is safe to repeat, and that no answer may depend on: for an index, or a source.
+    /// A statement whose effect the model doesn't follow, such as DDL for an index or a source.
     Define {
         sql: String,
     },
@@ -250,6 +254,15 @@ pub enum SurgeRead {
     StaleView,
 }
 
+/// What copies a whole relation at one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Copier {
+    /// `CREATE TABLE AS`.
+    Statement,
+    Backup,
+    Sink,
+}
+
 /// Why a batch must be refused.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stray {
@@ -266,23 +279,27 @@ pub enum Harm {
     LoneKill,
     /// Any other kill.
     Kill,
-    /// One node of a healthy cluster was paused.
+    /// One node of a healthy cluster was paused, or hardly runs.
     LonePause,
-    /// One worker of a healthy cluster lost its means to dial the others, or a misconfigured one came.
-    LoneMisfit,
-    /// Any other pause, a cut or a restart.
+    /// One node of a healthy cluster was cut off or lost some of its means, or a misconfigured one came.
+    LoneImpairment,
+    /// Any other pause.
+    Pause,
+    /// Any other cut or restart.
     Disruption,
-    /// A worker joins or drains, which is no failure.
+    /// A worker joins or leaves a healthy cluster, which is no failure.
     Resize,
 }
 
 /// One line of a history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
-    /// `own_faults` is false if the faults come from outside, and so are missing from the history.
+    /// `own_faults` is false if the faults come from outside, and so are missing from the history. Unless `is_timed`, the
+    /// promises about time are not judged.
     Start {
         seed: u64,
         own_faults: bool,
+        is_timed: bool,
     },
     /// A producer's batch, about to be sent for the first time. A row of only a key is a deletion.
     Batch {
@@ -322,7 +339,29 @@ pub enum Event {
         statement: Statement,
         call: Call,
     },
+    /// A statement on this worker is about to be cancelled.
+    Cancelled {
+        worker: String,
+        at: Time,
+    },
     Read(Read),
+    /// A look at a copy, after its making had ended in `made`. If it exists, its epoch and its rows are `found`.
+    Copied {
+        by: Copier,
+        relation: Relation,
+        made: Outcome,
+        found: Option<(i64, Rows)>,
+    },
+    /// The insertion of a row of this `time` into the expiring table has been acknowledged.
+    Expiring {
+        time: Time,
+        at: Time,
+    },
+    /// The keys in that table, each with a 0, and those in its view, each with a 1.
+    ExpiryRead {
+        rows: Rows,
+        call: Call,
+    },
     /// What a relation's one subscriber was told on one connection, through its last progress row.
     Subscribed {
         relation: Relation,
@@ -370,6 +409,8 @@ pub enum Event {
     Fault {
         what: String,
         harm: Harm,
+        /// The nodes that it pauses, cuts off or impairs.
+        victims: Vec<String>,
         at: Time,
     },
     Healed {
@@ -393,6 +434,14 @@ pub enum Event {
         to: Time,
         reached: bool,
     },
+    /// A node was seen to hold this much memory, mapped files aside, which is more than it had before.
+    Held {
+        node: String,
+        bytes: u64,
+        /// Its `--memory`, or for a coordinator that of a worker.
+        budget: u64,
+        at: Time,
+    },
     /// A node ended without being told to.
     Crashed {
         node: String,
@@ -405,6 +454,7 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Goal {
     Service,
+    /// The exit of a node, within the time that SIGTERM gives it.
     Departure,
     Backfills,
 }

@@ -34,9 +34,12 @@ pub struct Options {
     /// How many faults to inject.
     #[arg(long, default_value_t = 20)]
     faults: usize,
-    /// Deal only the faults whose names contain this, such as OldLog or Trailing. Calm spells keep their resizes and kills.
-    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    /// Deal only the faults whose names contain one of these, such as OldLog or Partial. Calm spells keep their resizes and kills.
+    #[arg(long, value_name = "TEXT,...", default_value = "", hide_default_value = true)]
     only: String,
+    /// Judge answers and not times, as a debug build or a crowded machine needs. The cluster gets three times as long to recover.
+    #[arg(long)]
+    untimed: bool,
     /// Decides the faults and the data, though not their timing. Fresh unless given.
     #[arg(long)]
     seed: Option<u64>,
@@ -55,7 +58,7 @@ pub struct Options {
     /// With --connect, how long the load runs.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     duration: u64,
-    /// Also feed tables from mock Kafka brokers, and from this empty PostgreSQL database, whose wal_level is logical.
+    /// Also feed tables from mock Kafka brokers, and from this empty PostgreSQL database, whose wal_level is logical. It gets a sink too.
     #[arg(long, value_name = "URL")]
     sources: Option<String>,
     #[command(flatten)]
@@ -106,14 +109,16 @@ async fn run(options: Options) -> Result<bool> {
 
 async fn record(options: &Options, dir: &Path, seed: u64) -> Result<()> {
     let history = Arc::new(Recorder::create(&dir.join(HISTORY))?);
-    history.record(Event::Start { seed, own_faults: options.connect.is_empty() });
+    history.record(Event::Start { seed, own_faults: options.connect.is_empty(), is_timed: !options.untimed });
     if options.connect.is_empty() {
         let cluster = Cluster::start(&options.cluster, dir, history.clone()).await?;
         let load = Load::start(history, options.size, seed, cluster.workers()).await?;
         let sources = start_sources(options, &load).await?;
-        let mut nemesis = Nemesis::new(cluster, load.clone(), seed, &options.only)?;
+        let mut nemesis =
+            Nemesis::new(cluster, load.clone(), seed, &options.only, !options.untimed, sources.is_some())?;
         let serving = nemesis.run(options.faults).await?;
         finish(&load, sources, serving).await;
+        nemesis.restore_backups().await?;
     } else {
         let workers = options.connect.iter().map(|url| remote_worker(url)).collect::<Result<_>>()?;
         let load = Load::start(history, options.size, seed, workers).await?;

@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ pub const ACCOUNTS_PRODUCER: i64 = 3;
 pub const PRODUCERS: i64 = ACCOUNTS_PRODUCER + 1;
 /// The rows of the table that keeps being altered and truncated, unless it is empty.
 pub const EVOLVING_ROWS: i64 = 200;
+/// How long the expiring table keeps a row.
+pub const RETENTION: Duration = Duration::from_secs(5);
 /// The rows that one surge inserts.
 pub const SURGE_ROWS: i64 = 6;
 /// The `producer` column of a row that must never be applied.

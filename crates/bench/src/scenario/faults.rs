@@ -192,9 +192,9 @@ impl Drill<'_> {
     }
 
     async fn sample(&mut self) -> Result<()> {
-        for view in self.run.cluster.query("SELECT name, state, rows_scanned FROM seamline.views").await? {
+        for view in self.run.cluster.query("SELECT name, state, rows_scanned, error FROM seamline.views").await? {
             let (name, state) = (text(&view, 0)?.to_owned(), text(&view, 1)?);
-            ensure!(state != "failed", "{name} has failed");
+            ensure!(state != "failed", "{name} has failed: {}", text(&view, 3)?);
             if state == "ready" {
                 self.ready.entry(name).or_insert_with(Instant::now);
             } else if let Some(rows) = view.get(2) {

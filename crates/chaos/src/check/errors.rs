@@ -3,17 +3,27 @@
 use std::collections::BTreeMap;
 
 use super::{Index, Promise, Report};
-use crate::history::{Ending, Event, Outcome, Statement, Stray};
+use crate::history::{Ending, Event, Outcome, Statement, Stray, Time};
 use crate::model::{Relation, Shape};
 
 pub fn check(index: &Index, report: &mut Report) {
     let mut tally = BTreeMap::<_, BTreeMap<_, usize>>::new();
-    let mut gaps = Vec::new();
+    let (mut gaps, mut cancels) = (Vec::new(), Vec::<(&String, Time)>::new());
     for event in index.events {
         // What was asked, how it ended, and the errors that it may end in.
         let (kind, outcome, allowed): (_, _, &[_]) = match event {
             Event::Wrote { statement, call } => {
+                let was_cancelled = || {
+                    cancels
+                        .iter()
+                        .rev()
+                        .take_while(|(_, at)| *at >= call.began)
+                        .any(|(worker, _)| **worker == call.worker)
+                };
                 let allowed: &[_] = match statement {
+                    _ if call.outcome.code() == Some("57014") && was_cancelled() => &["57014"],
+                    // Its database may have ended the connection.
+                    Statement::Define { sql } if sql.contains("fed_postgres") => &["57P03", "40003", "53000", "08006"],
                     Statement::Increment { doomed: true, .. } => &["57P03", "40003", "22012"],
                     Statement::Create { .. } | Statement::Define { .. } => &["57P03", "40003", "53000"],
                     // One whose connection was lost may arrive late, and overtake it.
@@ -37,6 +47,10 @@ pub fn check(index: &Index, report: &mut Report) {
             }
             Event::Listing { call, .. } | Event::Verified { call, .. } => ("reads", &call.outcome, &["57P03"]),
             Event::Subscribed { call, .. } => ("subscriptions", &call.outcome, &["57P03"]),
+            Event::Cancelled { worker, at } => {
+                cancels.push((worker, *at));
+                continue;
+            }
             Event::Stray { stream, why: Stray::Gap, .. } => {
                 gaps.push(stream);
                 continue;

@@ -7,6 +7,7 @@ mod contents;
 mod epochs;
 mod errors;
 mod evolution;
+mod expiry;
 mod replacements;
 mod report;
 mod sources;
@@ -18,6 +19,7 @@ mod surges;
 mod tests;
 mod timing;
 mod views;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -29,17 +31,20 @@ use crate::model::{Relation, Row, Shape, ViewId};
 pub fn judge(history: &[Event]) -> Report {
     let mut report = Report::default();
     let index = Index::new(history, &mut report);
+    // First, as it says which promises the run excuses.
+    timing::check(&index, &mut report);
     epochs::check(&index, &mut report);
     contents::check(&index, &mut report);
     streams::check(&index, &mut report);
     statements::check(&index, &mut report);
     views::check(&index, &mut report);
     errors::check(&index, &mut report);
-    timing::check(&index, &mut report);
+    waits::check(&index, &mut report);
     sources::check(&index, &mut report);
     subscriptions::check(&index, &mut report);
     surges::check(&index, &mut report);
     evolution::check(&index, &mut report);
+    expiry::check(&index, &mut report);
     report
 }
 

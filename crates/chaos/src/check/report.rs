@@ -50,6 +50,14 @@ promises! {
     NeverStalls: "commits resume within 10 s of a hang, or of any heal",
     TrailsExactly: "a view that trails is late, but never wrong",
     EvolvesAtOnce: "ALTER, TRUNCATE and a replacement reach all views at once",
+    ProducersResume: "no producer waits over 10 s for one fault, or a heal",
+    CallsEnd: "a call to a running worker ends within 6 s",
+    LeavesPromptly: "SIGTERM ends a node within 20 s",
+    WithinMemory: "a node keeps within its memory",
+    CopiesExact: "CREATE TABLE AS makes one whole epoch, or nothing",
+    BackupsExact: "a restored backup is its epoch",
+    SinksExact: "a sink's receiver shows whole epochs",
+    ExpiresInTime: "a retention deletes no row early",
 }
 
 #[derive(Default)]
@@ -65,7 +73,7 @@ pub struct Report {
     pub faults: usize,
     /// Figures that are worth seeing, whatever the verdict.
     pub remarks: Vec<String>,
-    /// Promises that this kind of run can't test.
+    /// Promises that this kind of run can't test. What is observed of them is dropped.
     pub excused: Vec<Promise>,
     tallies: BTreeMap<Promise, Tally>,
 }
@@ -73,6 +81,9 @@ pub struct Report {
 impl Report {
     /// Counts an observation that could have broken a promise.
     pub fn observe(&mut self, promise: Promise, kept: bool, evidence: impl FnOnce() -> String) {
+        if self.excused.contains(&promise) {
+            return;
+        }
         let tally = self.tallies.entry(promise).or_default();
         tally.observations += 1;
         tally.violations += usize::from(!kept);

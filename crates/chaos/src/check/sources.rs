@@ -18,7 +18,13 @@ pub fn check(index: &Index, report: &mut Report) {
     }
     if steps.is_empty() {
         use Promise::*;
-        return report.excused.extend([KafkaExact, PostgresExact, SourceViewsExact, UpstreamHearsAfterCommit]);
+        return report.excused.extend([
+            KafkaExact,
+            PostgresExact,
+            SourceViewsExact,
+            UpstreamHearsAfterCommit,
+            SinksExact,
+        ]);
     }
 
     check_progress(&reads, report);

@@ -4,7 +4,8 @@ use super::Promise::{self, *};
 use super::judge;
 use crate::feeds::{Fed, Part, System};
 use crate::history::{
-    Call, Change, Ending, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, SurgeRead, Time,
+    Call, Change, Copier, Ending, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, SurgeRead,
+    Time,
 };
 use crate::model::{Lookup, Relation, Shape, ViewId, note_rows};
 
@@ -116,7 +117,7 @@ fn after_first_batch() -> [(Relation, Rows); 5] {
 fn sound() -> Vec<Event> {
     let increment = |number| Statement::Increment { number, doomed: false };
     vec![
-        Event::Start { seed: 0, own_faults: true },
+        Event::Start { seed: 0, own_faults: true, is_timed: true },
         create(1, VIEW, Outcome::Ok),
         evolution_read([200, 20100, 200, 20100, 3, 3, 3]),
         Event::Surged { count: 2, at: second(2) },
@@ -126,7 +127,7 @@ fn sound() -> Vec<Event> {
         batch(2, 1, rows(&[[3, 0, 1, 1, 1, 10]])),
         acknowledged(3, 1, 5),
         failed_read(4, "55000"),
-        Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(5) },
+        Event::Fault { what: "kill".into(), harm: Harm::LoneKill, victims: vec![], at: second(5) },
         Event::Healed { what: "restart".into(), at: second(9) },
         wrote(6, increment(0), Outcome::Ok),
         wrote(7, increment(1), error("40003")),
@@ -136,6 +137,8 @@ fn sound() -> Vec<Event> {
         Event::Stray { stream: 0, why: Stray::Fenced, offset: 2, at: second(11) },
         Event::Closed { stream: 0, outcome: error("Aborted"), at: second(12) },
         Event::Awaited { goal: Goal::Service, what: "service".into(), from: second(12), to: second(13), reached: true },
+        Event::Awaited { goal: Goal::Departure, what: "exit".into(), from: second(12), to: second(13), reached: true },
+        held(125),
         listing(14, VIEW, "backfilling", 130),
         wrote(14, Statement::Pause { view: VIEW }, Outcome::Ok),
         listing(15, VIEW, "backfilling", 110),
@@ -149,8 +152,26 @@ fn sound() -> Vec<Event> {
         Event::Read(read(21, 10)),
         Event::Read(read(22, 20)),
         pairs(22, 20, 4),
+        copied(Copier::Statement, Outcome::Ok, Some(10)),
+        copied(Copier::Backup, Outcome::Ok, Some(10)),
+        Event::Fault { what: "outage".into(), harm: Harm::Disruption, victims: vec![], at: second(25) },
+        Event::Expiring { time: second(20), at: second(21) },
+        expiry_read(25, Rows::default()),
         subscribed(rows(&[[5, 1, 1, 3, 10], [10, -1, 1, 3, 10], [10, 1, 2, 6, 70], [10, 0, 0, 0, 0]]), Outcome::Ok),
     ]
+}
+
+fn held(bytes: u64) -> Event {
+    Event::Held { node: "w".into(), bytes, budget: 100, at: second(13) }
+}
+
+/// A copy of the view as it is from epoch 10 on, which claims to be of this epoch.
+fn copied(by: Copier, made: Outcome, epoch: Option<i64>) -> Event {
+    Event::Copied { by, relation: Relation::View(VIEW), made, found: epoch.map(|epoch| (epoch, rows(&[[2, 6, 70]]))) }
+}
+
+fn expiry_read(at: u64, rows: Rows) -> Event {
+    Event::ExpiryRead { rows, call: call(at, Outcome::Ok) }
 }
 
 fn pairs(at: u64, epoch: i64, count: i64) -> Event {
@@ -336,13 +357,15 @@ fn a_backfill_that_fails_starts_over_or_hurries() {
 fn a_cluster_that_is_stuck_or_crashes() {
     let vain = |goal| Event::Awaited { goal, what: String::new(), from: second(30), to: second(90), reached: false };
     assert_breaks([vain(Goal::Service)], &[Recovers]);
+    assert_breaks([vain(Goal::Departure)], &[LeavesPromptly]);
+    assert_breaks([held(126)], &[WithinMemory]);
     assert_breaks([vain(Goal::Backfills)], &[BackfillsFinish]);
     assert_breaks([Event::Crashed { node: "w".into(), status: "abort".into(), at: second(30) }], &[Recovers]);
 }
 
 #[test]
 fn commits_that_resume_late() {
-    let kill = || Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(50) };
+    let kill = || Event::Fault { what: "kill".into(), harm: Harm::LoneKill, victims: vec![], at: second(50) };
     assert_breaks([kill(), wrote(59, Statement::Flush, Outcome::Ok)], &[]);
     assert_breaks([kill(), wrote(60, Statement::Flush, Outcome::Ok)], &[ResumesPromptly]);
 }
@@ -419,7 +442,7 @@ fn a_transaction_that_shows_early_or_without_a_commit() {
 
 #[test]
 fn a_rollback_is_no_sign_that_commits_have_resumed() {
-    let kill = Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(50) };
+    let kill = Event::Fault { what: "kill".into(), harm: Harm::LoneKill, victims: vec![], at: second(50) };
     assert_breaks([kill, block(51, Ending::Rollback, Outcome::Ok)], &[ResumesPromptly]);
 }
 
@@ -446,7 +469,7 @@ fn a_last_replacement_that_never_comes() {
 #[test]
 fn commits_that_are_slow_to_resume_once_overlapping_faults_have_healed() {
     let resumed_at = |at| {
-        let kill = Event::Fault { what: "kill".into(), harm: Harm::Kill, at: second(50) };
+        let kill = Event::Fault { what: "kill".into(), harm: Harm::Kill, victims: vec![], at: second(50) };
         let healed = Event::Healed { what: "restart".into(), at: second(62) };
         [kill, healed, wrote(at, Statement::Insert { note: 7, copy: false }, Outcome::Ok)]
     };
@@ -456,7 +479,7 @@ fn commits_that_are_slow_to_resume_once_overlapping_faults_have_healed() {
 
 #[test]
 fn commits_that_are_slow_to_resume_after_a_hang_or_a_cut() {
-    let pause = || Event::Fault { what: "pause".into(), harm: Harm::LonePause, at: second(50) };
+    let pause = || Event::Fault { what: "pause".into(), harm: Harm::LonePause, victims: vec![], at: second(50) };
     for event in [pause(), Event::Healed { what: "reconnect".into(), at: second(50) }] {
         assert_breaks([event.clone(), wrote(59, Statement::Flush, Outcome::Ok)], &[]);
         assert_breaks([event, wrote(60, Statement::Flush, Outcome::Ok)], &[NeverStalls]);
@@ -480,7 +503,7 @@ fn fed(system: System, change: impl Fn(&mut FedRead)) -> Vec<Event> {
         steps: rows(&[[0, 2]]),
         rows: found,
     };
-    let mut events = Vec::new();
+    let mut events = vec![copied(Copier::Sink, Outcome::Ok, Some(10))];
     for system in [System::Kafka, System::Postgres] {
         events.extend([step(system, [4, 0, 1, 10]), step(system, [4, 0, 2, 20])]);
         events.push(Event::FedRead(read(system, Part::Rows, rows(&[[4, 0, 2, 20]]))));
@@ -523,4 +546,69 @@ fn a_read_that_mixes_two_worlds_of_an_evolving_table_is_caught() {
     {
         assert_breaks([evolution_read(cells)], &[EvolvesAtOnce]);
     }
+}
+
+/// A lone fault of the worker `w` lasts from second 50 to 70. Statements go on, but a producer is next acknowledged `at`.
+fn producer_waits(harm: Harm, at: u64) -> Vec<Event> {
+    vec![
+        Event::Fault { what: "fault".into(), harm, victims: vec!["w".into()], at: second(50) },
+        wrote(52, Statement::Flush, Outcome::Ok),
+        batch(49, 3, Rows::default()),
+        acknowledged(at, 3, 30),
+        batch(at + 1, 4, Rows::default()),
+    ]
+}
+
+#[test]
+fn a_producer_that_is_stuck_while_others_go_on() {
+    let sound = || sound().into_iter().filter(|event| !matches!(event, Event::Healed { .. } | Event::Fault { .. }));
+    let broken = |harm, at| judge(&Vec::from_iter(sound().chain(producer_waits(harm, at)))).broken();
+    assert_eq!(broken(Harm::LoneImpairment, 60), []);
+    assert_eq!(broken(Harm::LoneImpairment, 61), [ProducersResume]);
+    assert_eq!(broken(Harm::LonePause, 61), [], "its own worker was paused");
+    assert_eq!(broken(Harm::Disruption, 61), []);
+}
+
+#[test]
+fn a_call_that_hangs() {
+    let hung = || {
+        let call = Call { ended: second(58), ..call(50, error("57P03")) };
+        Event::Listing { views: vec![], call }
+    };
+    assert_breaks([hung()], &[CallsEnd]);
+    let pause = Event::Fault { what: "pause".into(), harm: Harm::Pause, victims: vec!["w".into()], at: second(49) };
+    let resumed = Event::Healed { what: "resume".into(), at: second(52) };
+    assert_breaks([pause, resumed, hung(), wrote(53, Statement::Flush, Outcome::Ok)], &[]);
+
+    let mut untimed = sound();
+    untimed[0] = Event::Start { seed: 0, own_faults: true, is_timed: false };
+    untimed.push(hung());
+    assert!(judge(&untimed).passed());
+}
+
+#[test]
+fn a_copy_that_is_of_another_epoch_missing_or_made_though_refused() {
+    assert_breaks([copied(Copier::Statement, Outcome::Ok, Some(9))], &[CopiesExact]);
+    assert_breaks([copied(Copier::Statement, error("57P03"), Some(10))], &[CopiesExact]);
+    assert_breaks([copied(Copier::Statement, error("40003"), None)], &[]);
+    assert_breaks([copied(Copier::Backup, Outcome::Ok, None)], &[BackupsExact]);
+    assert_breaks(
+        fed(System::Kafka, |_| ()).into_iter().chain([copied(Copier::Sink, Outcome::Ok, Some(5))]),
+        &[SinksExact],
+    );
+}
+
+#[test]
+fn a_row_that_expires_early_or_only_in_its_table() {
+    let id = second(20).0 as i64;
+    assert_breaks([expiry_read(24, rows(&[[id, 0], [id, 1]]))], &[]);
+    assert_breaks([expiry_read(24, Rows::default())], &[ExpiresInTime]);
+    assert_breaks([expiry_read(26, rows(&[[id, 1]]))], &[ExpiresInTime]);
+}
+
+#[test]
+fn only_a_statement_that_was_cancelled_may_say_so() {
+    let ended = || wrote(30, Statement::Insert { note: 7, copy: false }, error("57014"));
+    assert_breaks([Event::Cancelled { worker: "w".into(), at: second(30) }, ended()], &[]);
+    assert_breaks([Event::Cancelled { worker: "w".into(), at: second(29) }, ended()], &[DocumentedErrors]);
 }

@@ -1,4 +1,4 @@
-//! The promises about time: recovery, and freshness.
+//! The promises about time: recovery, and freshness. And that nodes live, within their memory.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,18 +9,32 @@ use crate::model::{PRODUCERS, Relation};
 
 const RESUME: Duration = Duration::from_secs(10);
 const FRESH: Duration = Duration::from_secs(5);
+/// How much of its `--memory` a node may be seen to hold. This never rises: a node that takes more has a bug.
+const MEMORY_TOLERANCE: f64 = 1.25;
 
 pub fn check(index: &Index, report: &mut Report) {
-    let mut confirmed = BTreeMap::<_, usize>::new();
+    let (mut confirmed, mut most_held) = (BTreeMap::<_, usize>::new(), None);
     for event in index.events {
         match event {
-            Event::Start { own_faults: false, .. } => {
-                report.excused = vec![Promise::ResumesPromptly, Promise::Fresh, Promise::NeverStalls]
+            Event::Start { own_faults, is_timed, .. } if !(*own_faults && *is_timed) => {
+                use Promise::*;
+                report.excused.extend([ResumesPromptly, Fresh, NeverStalls, ProducersResume, CallsEnd, LeavesPromptly]);
+                report.excused.extend([WithinMemory, BackupsExact].iter().filter(|_| !own_faults));
+            }
+            Event::Held { node, bytes, budget, at } => {
+                let is_within = *bytes as f64 <= *budget as f64 * MEMORY_TOLERANCE;
+                let evidence = || format!("{node} has {} MiB, and held {} at {at}", budget >> 20, bytes >> 20);
+                report.observe(Promise::WithinMemory, is_within, evidence);
+                most_held = most_held.max(Some((bytes >> 20, node)));
             }
             Event::Fault { .. } => report.faults += 1,
             Event::Confirmed { what } => *confirmed.entry(what).or_default() += 1,
             Event::Awaited { goal, what, from, to, reached } => {
-                let promise = if *goal == Goal::Backfills { Promise::BackfillsFinish } else { Promise::Recovers };
+                let promise = match goal {
+                    Goal::Service => Promise::Recovers,
+                    Goal::Departure => Promise::LeavesPromptly,
+                    Goal::Backfills => Promise::BackfillsFinish,
+                };
                 report.observe(promise, *reached, || format!("waited in vain from {from} to {to} for {what}"));
             }
             Event::Crashed { node, status, at } => {
@@ -30,6 +44,9 @@ pub fn check(index: &Index, report: &mut Report) {
         }
     }
     report.remarks.extend(confirmed.into_iter().map(|(what, count)| format!("{what}: {count}")));
+    report
+        .remarks
+        .extend(most_held.map(|(mib, node)| format!("the most memory that a node held: {mib} MiB, by {node}")));
     check_resumption(index, report);
     check_freshness(index, report);
 }
@@ -46,7 +63,7 @@ fn check_resumption(index: &Index, report: &mut Report) {
             Event::Wrote { statement, call } if call.outcome == Outcome::Ok && statement.proves_commit() => {
                 commits.push((call.ended, call.began.0 as i64));
             }
-            Event::Fault { what, harm, at } => faults.push((what, *harm, *at)),
+            Event::Fault { what, harm, at, .. } => faults.push((what, *harm, *at)),
             Event::Healed { what, at } => heals.push((what, *at)),
             _ => {}
         }
@@ -77,11 +94,11 @@ fn check_resumption(index: &Index, report: &mut Report) {
         report.observe(Promise::ResumesPromptly, resumed <= healed.plus(RESUME), || remark.clone());
         report.remarks.push(remark);
     }
-    let pauses = faults.iter().filter(|(_, harm, _)| matches!(harm, Harm::LonePause | Harm::LoneMisfit));
+    let pauses = faults.iter().filter(|(_, harm, _)| matches!(harm, Harm::LonePause | Harm::LoneImpairment));
     let pauses = pauses.map(|(what, _, at)| (*what, *at));
     // A cut is felt only once a link has been silent for a while, so what is sent a moment later must get through too.
-    let misfits = faults.iter().filter(|(_, harm, _)| *harm == Harm::LoneMisfit);
-    let pauses = pauses.chain(misfits.map(|(what, _, at)| (*what, at.plus(Duration::from_secs(1)))));
+    let cuts = faults.iter().filter(|(_, harm, _)| *harm == Harm::LoneImpairment);
+    let pauses = pauses.chain(cuts.map(|(what, _, at)| (*what, at.plus(Duration::from_secs(1)))));
     let mut worst = 0.0_f64;
     for (what, at) in pauses.chain(heals.iter().copied()) {
         let (resumed, deadline) = (commits.reached(at.0 as i64), at.plus(RESUME));

@@ -104,7 +104,11 @@ fn check_readiness(view: ViewId, creation: &Creation, sightings: &[Sighting], re
         let evidence = || format!("{view} was ready at {ready}, and unfinished in {call} {listed:?}");
         report.observe(Promise::UnreadableUntilReady, call.began <= ready, evidence);
     }
-    let failed = sightings.iter().filter_map(|sighting| sighting.listed).find(|row| row.state == "failed");
+    // A cluster that is too slow to stay fresh rightly gives a new view up.
+    let is_untimed = report.excused.contains(&Promise::Fresh);
+    let was_given_up = |row: &Listed| row.error.as_ref().is_some_and(|error| error.starts_with("for 50 s "));
+    let mut listed = sightings.iter().filter_map(|sighting| sighting.listed);
+    let failed = listed.find(|row| row.state == "failed" && !(is_untimed && was_given_up(row)));
     if failed.is_some() || ready != Time::NEVER {
         report.observe(Promise::BackfillsFinish, failed.is_none(), || format!("{:?}: {failed:?}", creation.shape));
     }

@@ -4,7 +4,9 @@
 //! moment it comes back, while the others carry on. No call is abandoned unrecorded: each ends, if only by a timeout.
 
 mod builder;
+mod copies;
 mod evolution;
+mod expiry;
 mod producer;
 mod reader;
 mod session;
@@ -30,6 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use self::copies::read_restored;
 use self::session::Session;
 pub use self::sources::Sources;
 use crate::history::{Event, Goal, Outcome, Recorder, Statement, Time};
@@ -37,6 +40,9 @@ use crate::model::{PLAIN_VIEW, PRODUCERS, Relation, SHEETS, SLOTS, Shape, TABLES
 
 /// The standing view whose staleness is measured.
 const PULSE: ViewId = ViewId(0);
+/// The relations whose subscribers keep up.
+const SUBSCRIBED: [Relation; 5] =
+    [Relation::Events, Relation::Notes, Relation::View(PULSE), Relation::View(ViewId(1)), Relation::View(ViewId(4))];
 const BUILDERS: usize = 4;
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -102,9 +108,8 @@ impl Load {
         for index in 0..BUILDERS {
             load.tasks.spawn(builder::run(load.clone(), index == 0, load.rng()));
         }
-        let tables = [(Relation::Events, "events".into()), (Relation::Notes, "notes".into())];
-        let views = [PULSE, ViewId(1), ViewId(4)].map(|view| (Relation::View(view), view.to_string()));
-        for (number, (relation, name)) in (1..).zip(tables.into_iter().chain(views)) {
+        for (number, relation) in (1..).zip(SUBSCRIBED) {
+            let name = relation.query().1.replace("FROM ", "");
             load.tasks.spawn(subscriber::run(load.clone(), relation, name, StdRng::seed_from_u64(seed ^ number)));
         }
         // These draw from seeds of their own, so that the others' data does not depend on them.
@@ -126,6 +131,8 @@ impl Load {
             load.tasks.spawn(surges::read(load.clone(), may_wait, rng()));
         }
         load.tasks.spawn(evolution::run(load.clone(), rng()));
+        load.tasks.spawn(copies::create_tables(load.clone(), rng()));
+        load.tasks.spawn(expiry::run(load.clone(), rng()));
         Ok(load)
     }
 
@@ -271,7 +278,8 @@ impl Load {
             sleep(RETRY * 5).await;
             if let Some(listed) = Session::new(self, &self.any_worker(&mut self.rng())).list().await {
                 *self.views.lock() = listed.iter().map(|row| row.view).collect();
-                unfinished = Some(listed.into_iter().filter(|row| row.state != "ready").collect());
+                unfinished =
+                    Some(listed.into_iter().filter(|row| !["ready", "failed"].contains(&&*row.state)).collect());
             }
         }
         let mut is_replaced = false;
@@ -288,6 +296,7 @@ impl Load {
             let reached = reader::everything(self, &worker, Instant::now() + patience).await;
             self.awaited(Goal::Service, format!("a read of everything on {}", worker.name), from, reached);
         }
+        expiry::await_end(self, patience).await;
     }
 
     async fn flush(self: Arc<Self>, worker: Worker, deadline: Instant) -> bool {

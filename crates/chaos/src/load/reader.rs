@@ -138,11 +138,8 @@ async fn transaction(session: &mut Session<'_>, relations: &[Relation], dawdle: 
                 sleep(dawdle).await;
             }
             let (columns, from) = relation.query();
-            let answer = session.query(&format!("SELECT {} {from}", columns.join(", "))).await;
-            let mut rows = Rows::default();
-            for row in answer.inspect_err(|_| failed_on = Some(*relation))? {
-                rows.push((0..row.len()).map(|at| row.get(at)));
-            }
+            let answer = session.rows(&format!("SELECT {} {from}", columns.join(", "))).await;
+            let rows = answer.inspect_err(|_| failed_on = Some(*relation))?;
             pinned.get_or_insert(session.history.now());
             parts.push((*relation, rows));
         }

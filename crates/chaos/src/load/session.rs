@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::SinkExt;
 use seamline_client::Connection;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
 use tokio_util::bytes::Bytes;
 
 use super::{Load, Worker};
@@ -48,6 +48,11 @@ impl<'a> Session<'a> {
         Ok(self.interpret(answer)?.into_iter().filter_map(row).collect())
     }
 
+    /// As [`Self::query`], for rows of integers.
+    pub async fn rows(&mut self, sql: &str) -> Result<Rows, Outcome> {
+        Ok(integers(&self.query(sql).await?))
+    }
+
     pub fn call(&self, began: Time, outcome: Outcome) -> Call {
         Call { worker: self.worker.name.clone(), began, ended: self.history.now(), outcome }
     }
@@ -58,6 +63,19 @@ impl<'a> Session<'a> {
             return None;
         }
         Some(self.record(statement).await)
+    }
+
+    /// Sends a statement, and cancels it after a delay. The session ends, as the request may come too late and meet its next.
+    pub async fn write_and_cancel(&mut self, statement: Statement, delay: Duration) -> Option<Outcome> {
+        let (token, history, worker) = (self.client().ok()?.cancel_token(), self.history, self.worker.name.clone());
+        let cancel = async {
+            sleep(delay).await;
+            history.record(Event::Cancelled { worker, at: history.now() });
+            timeout(PATIENCE, token.cancel_query(NoTls)).await
+        };
+        let (outcome, _) = tokio::join!(self.record(statement), cancel);
+        self.disconnect();
+        Some(outcome)
     }
 
     async fn record(&mut self, mut statement: Statement) -> Outcome {
@@ -116,9 +134,9 @@ impl<'a> Session<'a> {
         if !self.connect().await {
             return;
         }
-        let (began, mut differences) = (self.history.now(), Rows::default());
-        let answer = self.query(&format!("VERIFY MATERIALIZED VIEW {view}")).await;
-        answer.iter().flatten().for_each(|row| differences.push((0..row.len()).map(|at| row.get(at))));
+        let began = self.history.now();
+        let answer = self.rows(&format!("VERIFY MATERIALIZED VIEW {view}")).await;
+        let differences = answer.clone().unwrap_or_default();
         let call = self.call(began, answer.err().unwrap_or(Outcome::Ok));
         self.history.record(Event::Verified { view, differences, call });
     }
@@ -225,6 +243,12 @@ impl<'a> Session<'a> {
         self.disconnect();
         Err(outcome)
     }
+}
+
+pub fn integers(answer: &[SimpleQueryRow]) -> Rows {
+    let mut rows = Rows::default();
+    answer.iter().for_each(|row| rows.push((0..row.len()).map(|at| row.get(at))));
+    rows
 }
 
 /// The sheet that an increment is made in, and what it adds.

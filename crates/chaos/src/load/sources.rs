@@ -3,6 +3,7 @@
 //! Each kind of table has a first copy, which stays. Further copies are created, given a view with a slow backfill, read
 //! and dropped, one after another. So faults meet tables at every age, and there is nearly always a backfill running.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,7 +18,8 @@ use super::session::Session;
 use super::upstreams::{MAX_STEPS, Upstreams};
 use super::{Load, RETRY, between, rest};
 use crate::feeds::{Fed, LANES, Part, System};
-use crate::history::{Event, FedRead, Goal, Outcome, Rows};
+use crate::history::{Copier, Event, FedRead, Goal, Outcome, Rows};
+use crate::model::Relation;
 
 const STEP_EVERY: Duration = Duration::from_millis(50);
 /// About how long a backfill is made to take.
@@ -45,7 +47,7 @@ impl Sources {
         let (load, mut session) = (&this.load, Session::new(&this.load, &this.load.workers()[0]));
         session.connect().await;
         let tables = first_copies().flat_map(|table| [this.upstreams.create(table), create_view(table)]);
-        for sql in [this.upstreams.create_progress()].into_iter().chain(tables) {
+        for sql in [this.upstreams.create_progress(), this.upstreams.create_sink()].into_iter().chain(tables) {
             if let Err(outcome) = session.query(&sql).await {
                 bail!("{sql:.60}: {outcome:?}");
             }
@@ -57,10 +59,12 @@ impl Sources {
             load.tasks.spawn(this.clone().watch(first, load.rng()));
             load.tasks.spawn(this.clone().churn(first, load.rng()));
         }
+        load.tasks.spawn(this.clone().watch_receiver(load.rng()));
+        load.tasks.spawn(this.clone().disturb(load.rng()));
         Ok(this.clone())
     }
 
-    /// Once the clients have stopped: waits until the view of each copy has all that was sent.
+    /// Once the clients have stopped: waits until the view of each copy has all that was sent, and the receiver all events.
     pub async fn catch_up(&self, patience: Duration) {
         let (load, deadline, mut rng) = (&self.load, Instant::now() + patience, self.load.rng());
         let copies = self.copies.lock().clone();
@@ -70,6 +74,31 @@ impl Sources {
                 sleep(RETRY * 5).await;
             }
             load.awaited(Goal::Service, format!("all {sent} steps in {table}"), from, Instant::now() < deadline);
+        }
+        let (from, mut session) = (load.history.now(), Session::new(load, &load.any_worker(&mut rng)));
+        let mut has_all = false;
+        while !has_all && Instant::now() < deadline {
+            sleep(RETRY * 5).await;
+            session.connect().await;
+            let sorted = |rows: Rows| BTreeSet::from_iter(rows.parse());
+            let events = session.rows("SELECT * FROM events").await.ok().map(sorted);
+            has_all = events.is_some() && events == self.upstreams.received().await.map(|(_, rows)| sorted(rows));
+        }
+        load.awaited(Goal::Service, "all events in the sink's receiver".into(), from, has_all);
+    }
+
+    async fn watch_receiver(self: Arc<Self>, mut rng: StdRng) {
+        while rest(&self.load.stop, between(&mut rng, 500, 4000)).await {
+            if let found @ Some(_) = self.upstreams.received().await {
+                let (by, relation) = (Copier::Sink, Relation::Events);
+                self.load.history.record(Event::Copied { by, relation, made: Outcome::Ok, found });
+            }
+        }
+    }
+
+    async fn disturb(self: Arc<Self>, mut rng: StdRng) {
+        while rest(&self.load.stop, between(&mut rng, 2000, 20_000)).await {
+            self.upstreams.disturb(*SYSTEMS.choose(&mut rng).expect("there are two")).await;
         }
     }
 
@@ -125,7 +154,7 @@ impl Sources {
         let read = async {
             session.query("BEGIN READ ONLY").await?;
             for (sql, rows) in queries.into_iter().chain([table.query(part)]).zip(&mut answers) {
-                session.query(&sql).await?.iter().for_each(|row| rows.push((0..row.len()).map(|at| row.get(at))));
+                *rows = session.rows(&sql).await?;
             }
             Ok(())
         };

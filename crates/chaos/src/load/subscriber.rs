@@ -67,9 +67,12 @@ async fn follow(load: &Load, relation: Relation, name: &str, since: &mut Option<
     let (began, mut rows, mut pending) = (load.history.now(), Rows::default(), Vec::new());
     let follow = async {
         session.query(&format!("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE {name} {clause}")).await?;
-        // The last of these often ends amid an epoch, whose rows are then thrown away.
-        for _ in 0..rng.random_range(1..20) {
-            for row in session.query("FETCH 5000 c WITH (timeout = '300ms')").await? {
+        // The last fetch often ends amid an epoch, whose rows are then thrown away. But the first is read whole, however large.
+        let (mut fetches_left, first) = (rng.random_range(1..20), *since);
+        while fetches_left > 0 {
+            let fetched = session.query("FETCH 5000 c WITH (timeout = '300ms')").await?;
+            fetches_left -= i32::from(fetched.is_empty() || *since != first);
+            for row in fetched {
                 let progress = row.get(0).filter(|_| row.get(1) == Some("0")).and_then(|epoch| epoch.parse().ok());
                 pending.push(row);
                 if progress.is_some() {

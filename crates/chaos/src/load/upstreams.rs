@@ -1,4 +1,6 @@
-//! Kafka and PostgreSQL, and the steps that are sent to them. The faults are the cluster's, so no step fails.
+//! Kafka and PostgreSQL, and the steps that are sent to them. Only the cluster's connections to them are made to fail, so no step does.
+//!
+//! The database also receives the events, from a sink.
 
 use std::time::Duration;
 
@@ -7,10 +9,12 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+use rdkafka::types::{RDKafkaApiKey, RDKafkaRespErr};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use super::Load;
+use super::session::integers;
 use crate::feeds::{Fed, LANES, NOTE_LENGTH, System};
 use crate::history::{Event, Rows};
 use crate::model::Row;
@@ -54,6 +58,7 @@ impl Upstreams {
         for _ in 0..=LANES {
             let (client, connection) = tokio_postgres::connect(url, NoTls).await.context("connecting to PostgreSQL")?;
             tokio::spawn(connection);
+            client.batch_execute("SET application_name = chaos").await?;
             sessions.push(client);
         }
         let tables = format!(
@@ -90,6 +95,34 @@ impl Upstreams {
             "CREATE TABLE IF NOT EXISTS fed_progress (lane bigint PRIMARY KEY, steps bigint) {}",
             self.postgres("progress")
         )
+    }
+
+    pub fn create_sink(&self) -> String {
+        format!(
+            "CREATE SINK events_out FROM events {}",
+            self.postgres("received").replace("')", "', primary_key = 'id')")
+        )
+    }
+
+    /// The epoch that the sink's receiver is at, if any, and its rows.
+    pub async fn received(&self) -> Option<(i64, Rows)> {
+        let sql = "SELECT epoch, received.* FROM seamline_sinks LEFT JOIN received ON true WHERE epoch > 0";
+        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
+        let answer =
+            Vec::from_iter(self.sessions[LANES as usize].simple_query(sql).await.ok()?.into_iter().filter_map(row));
+        let rows = integers(&answer).parse();
+        Some((rows.first()?[0]?, rows.iter().filter(|row| row[1].is_some()).map(|row| row[1..].to_vec()).collect()))
+    }
+
+    /// Breaks about half of the cluster's connections to the database, or its next few fetches from the brokers.
+    pub async fn disturb(&self, system: System) {
+        if system == System::Kafka {
+            let mock = self.producer.client().mock_cluster().expect("it was started with one");
+            return mock.request_errors(RDKafkaApiKey::Fetch, &[RDKafkaRespErr::RD_KAFKA_RESP_ERR__TRANSPORT; 3]);
+        }
+        let sql = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()
+            AND usename = current_user AND application_name <> 'chaos' AND random() < 0.5";
+        self.sessions[LANES as usize].batch_execute(sql).await.expect("PostgreSQL answers");
     }
 
     fn postgres(&self, table: &str) -> String {

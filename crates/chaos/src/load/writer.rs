@@ -1,4 +1,4 @@
-//! A worker's SQL writer: increments that race with the other writers', and notes inserted and later deleted.
+//! A worker's SQL writer: increments that race with the other writers', and notes inserted and later deleted. It cancels one statement in ten.
 //!
 //! No statement is sent twice, and all commute, so one whose outcome is unknown may take effect at any later time.
 
@@ -49,19 +49,23 @@ pub async fn run(load: Arc<Load>, worker: Worker, stop: CancellationToken, mut r
         if load.is_resting() || !session.connect().await {
             continue;
         }
-        if rng.random_bool(0.6) {
+        let statement = if rng.random_bool(0.6) {
             let number = load.next_increment.fetch_add(1, Relaxed);
-            if number < SHEETS * DIGITS {
-                session.write(Statement::Increment { number, doomed: rng.random_bool(0.1) }).await;
+            if number >= SHEETS * DIGITS {
+                continue;
             }
+            Statement::Increment { number, doomed: rng.random_bool(0.1) }
         } else if notes.len() > NOTES_KEPT {
-            let note = notes.pop_front().expect("there are notes");
-            session.write(Statement::Delete { note }).await;
+            Statement::Delete { note: notes.pop_front().expect("there are notes") }
         } else {
-            let note = load.next_note.fetch_add(1, Relaxed);
-            if session.write(Statement::Insert { note, copy: rng.random_bool(0.3) }).await == Some(Outcome::Ok) {
-                notes.push_back(note);
-            }
+            Statement::Insert { note: load.next_note.fetch_add(1, Relaxed), copy: rng.random_bool(0.3) }
+        };
+        let outcome = match rng.random_bool(0.1) {
+            true => session.write_and_cancel(statement.clone(), between(&mut rng, 0, 8).mul_f64(rng.random())).await,
+            false => session.write(statement.clone()).await,
+        };
+        if let (Statement::Insert { note, .. }, Some(Outcome::Ok)) = (statement, outcome) {
+            notes.push_back(note);
         }
     }
 }

@@ -11,14 +11,16 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use seamline_client::Target;
 use serde::Deserialize;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder;
-use super::network::Network;
+use super::network::{BUCKET, Network};
 use crate::history::{Event, Recorder};
 use crate::load::Worker;
 
@@ -83,11 +85,33 @@ impl Node {
     }
 }
 
+/// A running `seamline up`.
+pub struct Up(Child);
+
+impl Up {
+    /// Waits until it has described its nodes.
+    async fn nodes(&mut self, dir: &Path) -> Result<Vec<Node>> {
+        let (file, deadline) = (dir.join("cluster.json"), Instant::now() + Duration::from_secs(120));
+        while !file.exists() && self.0.try_wait()?.is_none() && Instant::now() < deadline {
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(serde_json::from_slice::<ClusterFile>(&std::fs::read(file)?).context("reading cluster.json")?.nodes)
+    }
+
+    pub async fn stop(mut self) -> Result<()> {
+        send(&self.0, libc::SIGTERM);
+        timeout(Duration::from_secs(60), self.0.wait()).await.context("`up` does not stop")??;
+        Ok(())
+    }
+}
+
 pub struct Cluster {
     pub nodes: BTreeMap<String, Node>,
     pub network: Network,
     /// The parties besides the nodes that are reached through a proxy.
     pub services: Vec<String>,
+    /// A node, and the seconds by which its clock is ahead from its next start on.
+    pub wrong_clock: Option<(String, i32)>,
     environment: Vec<(String, String)>,
     logs: PathBuf,
     history: Arc<Recorder>,
@@ -102,8 +126,8 @@ impl Cluster {
         let logs = dir.join("logs");
         std::fs::create_dir_all(&logs)?;
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        let (nodes, network, services, environment) = Default::default();
-        let mut cluster = Self { nodes, network, services, environment, logs, history, host, started: 0 };
+        let (nodes, network, services, wrong_clock, environment) = Default::default();
+        let mut cluster = Self { nodes, network, services, wrong_clock, environment, logs, history, host, started: 0 };
         let storage_flags = cluster.proxy_storage(options).await?;
         for node in cluster.run_up(options, storage_flags, &dir.join("cluster")).await? {
             folder::remember(&node.dir)?;
@@ -120,9 +144,9 @@ impl Cluster {
             for variable in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL"] {
                 let endpoint = std::env::var(variable).unwrap_or_default();
                 if let (true, Some(address)) = (store.starts_with("s3://"), endpoint.strip_prefix("http://")) {
-                    let proxy = self.network.proxy("bucket", address.trim_end_matches('/')).await?;
+                    let proxy = self.network.proxy(BUCKET, address.trim_end_matches('/')).await?;
                     self.environment.push((variable.into(), format!("http://{proxy}")));
-                    self.services = vec!["bucket".into()];
+                    self.services = vec![BUCKET.into()];
                 }
             }
         }
@@ -143,20 +167,43 @@ impl Cluster {
 
     /// Runs `up` until it has described its nodes.
     async fn run_up(&self, options: &ClusterOptions, storage_flags: Vec<String>, dir: &Path) -> Result<Vec<Node>> {
-        let mut up = self.command(&std::env::current_exe()?, "up")?;
-        up.args(["up", "--no-restart", "--coordinators=2", "--threads=2", "--dir"]).arg(dir);
-        up.args([format!("--listen={}", self.host), format!("--port={FIRST_PORT}")]);
+        let mut up = self.up(dir)?;
+        up.args(["--coordinators=2", "--threads=2"]).arg(format!("--port={FIRST_PORT}"));
         up.args([format!("--workers={}", options.workers), format!("--partitions={}", options.partitions)]);
-        let mut up = up.args(storage_flags).args(&options.up_flags).spawn()?;
-        let (file, deadline) = (dir.join("cluster.json"), Instant::now() + Duration::from_secs(60));
-        while !file.exists() && up.try_wait()?.is_none() && Instant::now() < deadline {
-            sleep(Duration::from_millis(50)).await;
+        let mut up = Up(up.args(storage_flags).args(&options.up_flags).spawn()?);
+        let nodes = up.nodes(dir).await;
+        up.stop().await?;
+        nodes.with_context(|| format!("the cluster did not start: see {}", self.logs.display()))
+    }
+
+    fn up(&self, dir: &Path) -> Result<Command> {
+        let mut up = self.seamline("up")?;
+        up.args(["--no-restart", &format!("--listen={}", self.host), "--dir"]).arg(dir);
+        Ok(up)
+    }
+
+    /// Starts a backup through any worker.
+    pub fn back_up(&self, rng: &mut StdRng) -> Result<Child> {
+        let url = self.nodes.values().filter_map(|node| node.sql.as_ref()).choose(rng).context("there is no worker")?;
+        let mut backup = self.seamline("backup")?;
+        backup.args(["--connect", url, "--store", &self.storage().0, "--to"]).arg(self.logs.with_file_name("backups"));
+        Ok(backup.stdout(Stdio::piped()).spawn()?)
+    }
+
+    /// Starts a cluster of one worker from a backup, unless that fails.
+    pub async fn restore(&self, epoch: i64) -> Result<Option<(Up, Worker)>> {
+        let (dir, mut restore) = (self.logs.with_file_name(format!("restored-{epoch}")), self.seamline("restore")?);
+        restore.arg(format!("--epoch={epoch}")).arg("--from").arg(self.logs.with_file_name("backups"));
+        if !restore.arg("--dir").arg(&dir).status().await?.success() {
+            return Ok(None);
         }
-        let description = std::fs::read(file);
-        send(&up, libc::SIGTERM);
-        timeout(Duration::from_secs(60), up.wait()).await.context("`up` does not stop")??;
-        ensure!(description.is_ok(), "the cluster did not start: see {}", self.logs.display());
-        Ok(serde_json::from_slice::<ClusterFile>(&description?).context("reading cluster.json")?.nodes)
+        let mut up = Up(self.up(&dir)?.args(["--workers=1", "--threads=2", "--port=0"]).spawn()?);
+        Ok(up
+            .nodes(&dir)
+            .await
+            .ok()
+            .and_then(|nodes| nodes.iter().find_map(Node::as_worker))
+            .map(|worker| (up, worker)))
     }
 
     async fn adopt(&mut self, mut node: Node) -> Result<()> {
@@ -181,8 +228,8 @@ impl Cluster {
 
     /// Runs `seamline rebuild-log`, and returns whether it found entries to restore; or nothing, if it failed.
     pub async fn rebuild_log(&self) -> Result<Option<bool>> {
-        let ((store, meta), mut command) = (self.storage(), self.command(&std::env::current_exe()?, "rebuild-log")?);
-        command.args(["rebuild-log", "--store", &store, "--meta", &meta]).stdout(Stdio::piped());
+        let ((store, meta), mut command) = (self.storage(), self.seamline("rebuild-log")?);
+        command.args(["--store", &store, "--meta", &meta]).stdout(Stdio::piped());
         let output = command.spawn()?.wait_with_output().await?;
         Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).contains("It is now at")))
     }
@@ -232,14 +279,34 @@ impl Cluster {
 
     pub fn launch(&mut self, name: &str) -> Result<()> {
         let argv = &self.nodes[name].argv;
-        let process = self.command(Path::new(&argv[0]), name)?.args(&argv[1..]).spawn()?;
-        self.network.register(name, process.id().expect("it has only just started"));
+        let mut command = self.command(Path::new(&argv[0]), name)?;
+        if let Some(((_, seconds), library)) =
+            self.wrong_clock.as_ref().filter(|(node, _)| node == name).zip(faketime())
+        {
+            command
+                .env("LD_PRELOAD", library)
+                .env("FAKETIME", format!("{seconds:+}"))
+                .env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+        }
+        let process = command.args(&argv[1..]).spawn()?;
+        let pid = process.id().expect("it has only just started");
+        self.network.register(name, pid);
+        let memory = self.nodes.values().find_map(|node| node.flag("--memory"));
+        let budget = memory.and_then(|size| parse_size(size));
+        if let Some(budget) = budget {
+            tokio::spawn(watch_memory(self.history.clone(), name.into(), pid, budget));
+        }
         self.node(name).process = Some(process);
         Ok(())
     }
 
     pub fn signal(&self, name: &str, signal: i32) {
         self.nodes[name].process.iter().for_each(|process| send(process, signal));
+    }
+
+    pub async fn ends_within(&mut self, name: &str, span: Duration) -> bool {
+        let Some(process) = &mut self.node(name).process else { return true };
+        timeout(span, process.wait()).await.is_ok() || process.try_wait().is_ok_and(|status| status.is_some())
     }
 
     /// Waits for a node that was told to end. Returns whether it did in time; if not, it is killed.
@@ -268,6 +335,12 @@ impl Cluster {
         self.nodes.get_mut(name).expect("faults name only nodes of the cluster")
     }
 
+    fn seamline(&self, subcommand: &str) -> Result<Command> {
+        let mut command = self.command(&std::env::current_exe()?, subcommand)?;
+        command.arg(subcommand);
+        Ok(command)
+    }
+
     fn command(&self, program: &Path, log: &str) -> Result<Command> {
         let log = File::options().create(true).append(true).open(self.logs.join(format!("{log}.log")))?;
         let mut command = Command::new(program);
@@ -284,6 +357,33 @@ impl Cluster {
         }
         Ok(command)
     }
+}
+
+/// libfaketime, if it is where Debian puts it.
+pub fn faketime() -> Option<PathBuf> {
+    let folders = std::fs::read_dir("/usr/lib").ok()?.flatten();
+    folders.map(|folder| folder.path().join("faketime/libfaketimeMT.so.1")).find(|library| library.exists())
+}
+
+/// Records each new peak of a node's memory, until it ends.
+async fn watch_memory(history: Arc<Recorder>, node: String, pid: u32, budget: u64) -> Option<()> {
+    let mut peak = 0;
+    loop {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let bytes = parse_size(status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?)?;
+        if bytes > peak {
+            peak = bytes;
+            history.record(Event::Held { node: node.clone(), bytes, budget, at: history.now() });
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// The bytes in a size such as `512MiB`, or `8 kB`.
+fn parse_size(size: &str) -> Option<u64> {
+    let (number, unit) = size.split_at(size.find(char::is_alphabetic).unwrap_or(size.len()));
+    let power = "BKMGT".find(unit.chars().next().unwrap_or('B').to_ascii_uppercase())?;
+    Some((number.trim().parse::<f64>().ok()? * 1024_f64.powi(power as i32)) as u64)
 }
 
 fn send(process: &Child, signal: i32) {

@@ -1,8 +1,11 @@
 //! What can befall a node's own folder. It is only a cache, so none of it may matter.
 
+use std::collections::BTreeMap;
+use std::ffi::CString;
 use std::fs;
 use std::io::Result;
-use std::os::unix::fs::FileExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
 use rand::Rng;
@@ -45,7 +48,7 @@ pub fn damage(dir: &Path, damage: Damage, rng: &mut StdRng) -> Result<()> {
 /// Flips bits in a running worker's cached files, truncates them or deletes them, in place. Files come and go meanwhile,
 /// so one that can't be harmed is passed over.
 pub fn damage_live(dir: &Path, rng: &mut StdRng) {
-    for path in fs::read_dir(dir.join("cache")).into_iter().flatten().flatten().map(|file| file.path()) {
+    for path in cached(dir) {
         let _ = fs::File::options().read(true).write(true).open(&path).and_then(|file| {
             let len = file.metadata()?.len();
             let start = rng.random_range(0..=len / 2);
@@ -58,6 +61,51 @@ pub fn damage_live(dir: &Path, rng: &mut StdRng) {
                 }),
             }
         });
+    }
+}
+
+/// The files in a worker's cache.
+pub fn cached(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(dir.join("cache")).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_fifo())).map(|entry| entry.path())
+}
+
+/// The names of a worker's next cached files all lead to one FIFO, whose `open` blocks.
+pub struct HungDisk {
+    fifo: PathBuf,
+    names: Vec<PathBuf>,
+}
+
+impl HungDisk {
+    pub fn in_folder(dir: &Path) -> Result<Self> {
+        let fifo = dir.with_added_extension("fifo");
+        let path = CString::new(fifo.as_os_str().as_bytes())?;
+        // SAFETY: the path ends in a zero, and outlives the call.
+        if unsafe { libc::mkfifo(path.as_ptr(), 0o600) } != 0 {
+            return Err(std::io::Error::last_os_error());
+        }
+        // An object is named after its generation, its writer, and its number among that writer's.
+        let parse = |file: PathBuf| {
+            let numbers = file.file_name()?.to_str()?.split('-').map(|number| number.parse::<u64>().ok());
+            <[u64; 3]>::try_from(numbers.collect::<Option<Vec<_>>>()?).ok()
+        };
+        let mut objects = Vec::from_iter(cached(dir).filter_map(parse));
+        objects.sort_unstable();
+        let latest = objects.iter().filter(|it| Some(it[0]) == objects.last().map(|last| last[0]));
+        let mut names = Vec::new();
+        for ((generation, writer), last) in BTreeMap::from_iter(latest.map(|it| ((it[0], it[1]), it[2]))) {
+            let next = (last..last + 500).map(|number| dir.join(format!("cache/{generation}-{writer}-{number}")));
+            names.extend(next.filter(|name| fs::hard_link(&fifo, name).is_ok()));
+        }
+        Ok(Self { fifo, names })
+    }
+
+    /// Opening both ends of the FIFO wakes all who wait for either.
+    pub async fn unblock(self) -> Result<()> {
+        let _both_ends = fs::File::options().read(true).write(true).open(&self.fifo)?;
+        self.names.iter().for_each(|name| drop(fs::remove_file(name)));
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        fs::remove_file(&self.fifo)
     }
 }
 

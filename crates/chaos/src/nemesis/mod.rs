@@ -4,10 +4,12 @@
 //! in the middle of detection and recovery, or until the rest of the cluster has committed without the victim, which
 //! makes it a zombie when it returns. Now and then all is left calm, as the promise of freshness needs.
 
+mod backups;
 mod cluster;
 mod folder;
 mod log;
 mod network;
+mod partial;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,15 +20,19 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
+use self::backups::Backups;
 pub use self::cluster::{Cluster, ClusterOptions};
-use self::folder::Damage;
+use self::folder::{Damage, HungDisk};
 use self::log::Backup;
-use self::network::Cut;
-use crate::history::{Event, Goal, Harm};
+use self::network::{Cut, Effect};
+use self::partial::Partial;
+use crate::history::{Event, Goal, Harm, Time};
 use crate::load::{Load, between};
 
-/// How long a healed cluster may take to serve again, or a worker to leave, before it counts as stuck.
-const STUCK: Duration = Duration::from_secs(60);
+/// How long a healed cluster may take to serve again.
+const RECOVERY: Duration = Duration::from_secs(60);
+/// The 20 s that a node has to hand over after SIGTERM, and a second to exit.
+const DEPARTURE: Duration = Duration::from_secs(21);
 /// The longest that a fault is held. It is above the 10 s in which commits must resume after a kill.
 const LONG: Duration = Duration::from_secs(12);
 const CALM: Duration = Duration::from_secs(9);
@@ -54,10 +60,11 @@ enum Fault {
     RollingRestart,
     /// Harms the cached files of all workers while they run.
     CacheDamage,
-    /// One worker can't dial the others, which can still dial it.
-    DiallingCut,
+    Partial(Partial),
     /// A worker comes with a mistyped store or address.
     Misconfigured,
+    /// A node starts again with a wrong clock, which it keeps until the next node gets one.
+    WrongClock,
     /// The commit log is put back from a backup, and later rebuilt.
     OldLog,
     /// Waits until a view trails, and then kills a worker or the leader.
@@ -66,7 +73,7 @@ enum Fault {
     ResizeWhileTrailing,
 }
 
-const DECK: [Fault; 28] = [
+const DECK: [Fault; 37] = [
     Fault::Kill(Target::Worker, None),
     Fault::Kill(Target::Worker, Some(Damage::Wipe)),
     Fault::Kill(Target::Worker, Some(Damage::Stale)),
@@ -89,8 +96,17 @@ const DECK: [Fault; 28] = [
     Fault::RollingRestart,
     Fault::CacheDamage,
     Fault::CacheDamage,
-    Fault::DiallingCut,
+    Fault::Partial(Partial::SlowNode),
+    Fault::Partial(Partial::HungDisk),
+    Fault::Partial(Partial::SmallMessages),
+    Fault::Partial(Partial::NarrowLink),
+    Fault::Partial(Partial::DeadConnections),
+    Fault::Partial(Partial::DiallingCut),
+    Fault::Partial(Partial::RefusedReads),
+    Fault::Partial(Partial::RefusedWrites),
+    Fault::Partial(Partial::RefusedObject),
     Fault::Misconfigured,
+    Fault::WrongClock,
     Fault::OldLog,
     Fault::KillWhileTrailing(Target::Worker),
     Fault::KillWhileTrailing(Target::Leader),
@@ -101,8 +117,10 @@ const DECK: [Fault; 28] = [
 enum Remedy {
     Restart(Vec<String>),
     Resume(Vec<String>),
-    Reconnect(Vec<Cut>),
-    Depart(String),
+    Reconnect,
+    Unblock(HungDisk),
+    /// A node, and when it got SIGTERM.
+    Depart(String, Time),
 }
 
 pub struct Nemesis {
@@ -113,22 +131,50 @@ pub struct Nemesis {
     full_deck: Vec<Fault>,
     deck: Vec<Fault>,
     remedies: Vec<Remedy>,
-    /// The nodes that are down, paused or leaving.
+    backups: Backups,
+    /// The nodes that are down, paused, hung or leaving.
     victims: Vec<String>,
     usual_workers: usize,
     injected: usize,
     /// Whether every worker has served since the last fault.
     healthy: bool,
+    /// How long the cluster is waited for before it counts as stuck.
+    patience: Duration,
+    has_kafka: bool,
 }
 
 impl Nemesis {
-    /// Deals the faults whose names contain `only`.
-    pub fn new(cluster: Cluster, load: Arc<Load>, seed: u64, only: &str) -> Result<Self> {
+    /// Deals the faults whose names contain one of the comma-separated texts of `only`.
+    pub fn new(
+        cluster: Cluster,
+        load: Arc<Load>,
+        seed: u64,
+        only: &str,
+        is_timed: bool,
+        has_kafka: bool,
+    ) -> Result<Self> {
         let (rng, usual_workers) = (StdRng::seed_from_u64(!seed), cluster.workers().len());
-        let full_deck = Vec::from_iter(DECK.into_iter().filter(|fault| format!("{fault:?}").contains(only)));
+        let full_deck = Vec::from_iter(
+            DECK.into_iter().filter(|fault| only.split(',').any(|text| format!("{fault:?}").contains(text))),
+        );
         ensure!(!full_deck.is_empty(), "no fault's name has \"{only}\". They are {DECK:?}");
-        let (deck, remedies, victims) = Default::default();
-        Ok(Self { cluster, load, rng, full_deck, deck, remedies, victims, usual_workers, injected: 0, healthy: false })
+        let (deck, remedies, backups, victims) = Default::default();
+        let patience = if is_timed { RECOVERY } else { 3 * RECOVERY };
+        Ok(Self {
+            cluster,
+            load,
+            rng,
+            full_deck,
+            deck,
+            remedies,
+            backups,
+            victims,
+            usual_workers,
+            injected: 0,
+            healthy: false,
+            patience,
+            has_kafka,
+        })
     }
 
     /// Injects so many faults, unless the cluster gets stuck first. Returns whether it is serving.
@@ -149,10 +195,14 @@ impl Nemesis {
                     return Ok(false);
                 }
                 sleep(between(&mut self.rng, 0, 2000)).await;
+                self.tend_backups().await?;
                 self.episode().await?;
             }
         }
-        let serving = self.settle().await? && self.load.await_producers(STUCK).await;
+        let serving = self.settle().await? && self.load.await_producers(self.patience).await;
+        if serving {
+            self.take_last_backup().await?;
+        }
         self.cluster.revive_crashed(&[])?;
         Ok(serving)
     }
@@ -178,7 +228,7 @@ impl Nemesis {
 
     /// A time without failures, in which a worker may still join or drain.
     async fn calm(&mut self) -> Result<bool> {
-        if !self.settle().await? || !self.load.await_producers(STUCK).await {
+        if !self.settle().await? || !self.load.await_producers(self.patience).await {
             return Ok(false);
         }
         let from = self.load.history.now();
@@ -187,7 +237,7 @@ impl Nemesis {
             self.inject(Fault::Resize).await?;
             self.heal().await?;
             // Partitions move only once caches are warm, and the calm must cover the move and what follows it.
-            self.load.await_shares(STUCK).await;
+            self.load.await_shares(self.patience).await;
             sleep(AFTERMATH).await;
             anyhow::Ok(())
         };
@@ -197,7 +247,7 @@ impl Nemesis {
     }
 
     async fn settle(&mut self) -> Result<bool> {
-        let mut service = std::pin::pin!(self.load.await_service(STUCK));
+        let mut service = std::pin::pin!(self.load.await_service(self.patience));
         self.healthy = loop {
             self.cluster.revive_crashed(&self.victims)?;
             if let Ok(serving) = timeout(Duration::from_secs(1), &mut service).await {
@@ -214,8 +264,7 @@ impl Nemesis {
             Fault::Pause(target) => {
                 let nodes = self.choose(target).await;
                 if !nodes.is_empty() {
-                    let harm = if self.healthy && nodes.len() == 1 { Harm::LonePause } else { Harm::Disruption };
-                    self.announce(format!("pause {target:?} {nodes:?}"), harm);
+                    self.announce(format!("pause {target:?} {nodes:?}"), self.harm(&nodes, Harm::LonePause), &nodes);
                     nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGSTOP));
                     self.victims.extend(nodes.clone());
                     self.remedies.push(Remedy::Resume(nodes));
@@ -223,19 +272,20 @@ impl Nemesis {
             }
             Fault::Outage if !self.cluster.services.is_empty() => {
                 let service = self.cluster.services.choose(&mut self.rng).expect("there are some").clone();
-                self.cut(vec![service], self.cluster.nodes.keys().cloned().collect());
+                self.cut(vec![service], self.cluster.nodes.keys().cloned().collect(), Harm::Disruption);
             }
             Fault::Outage => self.isolate(Target::Any).await,
             Fault::Isolate(target) => self.isolate(target).await,
             Fault::Resize => self.resize().await?,
             Fault::RollingRestart => self.rolling_restart().await?,
             Fault::CacheDamage => {
-                self.announce("damage the workers' caches".into(), Harm::Disruption);
+                self.announce("damage the workers' caches".into(), Harm::Disruption, &[]);
                 let rng = &mut StdRng::from_seed(self.rng.random());
                 self.cluster.nodes.values().for_each(|node| folder::damage_live(&node.dir, rng));
             }
-            Fault::DiallingCut => self.cut_dials().await,
+            Fault::Partial(partial) => self.impair(partial).await?,
             Fault::Misconfigured => self.join_misconfigured().await?,
+            Fault::WrongClock => self.set_wrong_clock().await?,
             Fault::OldLog => self.restore_old_log().await?,
             Fault::KillWhileTrailing(target) => {
                 self.await_trailing().await?;
@@ -265,15 +315,19 @@ impl Nemesis {
 
     async fn kill(&mut self, target: Target, damage: Option<Damage>) -> Result<()> {
         let nodes = self.choose(target).await;
+        self.kill_nodes(target, nodes, damage).await
+    }
+
+    async fn kill_nodes(&mut self, target: Target, nodes: Vec<String>, damage: Option<Damage>) -> Result<()> {
         if nodes.is_empty() {
             return Ok(());
         }
-        let harm = if self.healthy && nodes.len() == 1 { Harm::LoneKill } else { Harm::Kill };
+        let harm = self.harm(&nodes, Harm::LoneKill);
         let harmed = damage.map(|damage| format!(", folder: {damage:?}")).unwrap_or_default();
         nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGKILL));
-        self.announce(format!("kill {target:?} {nodes:?}{harmed}"), harm);
+        self.announce(format!("kill {target:?} {nodes:?}{harmed}"), harm, &[]);
         for node in &nodes {
-            self.cluster.reap(node, STUCK).await?;
+            self.cluster.reap(node, self.patience).await?;
             let dir = &self.cluster.nodes[node].dir;
             match damage {
                 Some(damage) => folder::damage(dir, damage, &mut StdRng::from_seed(self.rng.random()))?,
@@ -283,6 +337,21 @@ impl Nemesis {
         self.victims.extend(nodes.clone());
         self.remedies.push(Remedy::Restart(nodes));
         Ok(())
+    }
+
+    /// Only one clock is wrong at a time, and by less than a bucket's check of signatures allows.
+    async fn set_wrong_clock(&mut self) -> Result<()> {
+        self.heal().await?;
+        // libfaketime misses the timed waits of a worker's Kafka client, which would then last as long as the clock is ahead.
+        let target = if self.has_kafka { Target::Leader } else { Target::Any };
+        let (mut nodes, seconds) = (self.choose(target).await, self.rng.random_range(-600..600));
+        if cluster::faketime().is_some() {
+            println!("the clock of {} will be {seconds:+} s off", nodes[0]);
+            let former = self.cluster.wrong_clock.replace((nodes[0].clone(), seconds)).map(|(node, _)| node);
+            nodes.extend(former.filter(|node| *node != nodes[0] && self.cluster.nodes.contains_key(node)));
+            self.load.history.record(Event::Confirmed { what: "nodes that were given a wrong clock".into() });
+        }
+        self.kill_nodes(target, nodes, None).await
     }
 
     async fn isolate(&mut self, target: Target) {
@@ -295,37 +364,36 @@ impl Nemesis {
             others = others.choose(&mut self.rng).cloned().into_iter().collect();
         }
         if !nodes.is_empty() {
-            self.cut(nodes, others);
+            let harm = self.harm(&nodes, Harm::LoneImpairment);
+            self.cut(nodes, others, harm);
+            if self.rng.random_bool(0.4) {
+                sleep(LONG).await;
+            }
         }
     }
 
-    fn cut(&mut self, near: Vec<String>, far: Vec<String>) {
+    fn cut(&mut self, near: Vec<String>, far: Vec<String>, harm: Harm) {
         let breaks = self.rng.random();
         let (arrow, ways) =
             [("-/->", 0..1), ("<-/-", 1..2), ("<-/->", 0..2), ("<-/->", 0..2)][self.rng.random_range(0..4)].clone();
-        self.announce(format!("cut {near:?} {arrow} {far:?}, breaks: {breaks}"), Harm::Disruption);
-        let outward = Cut { from: near.clone(), to: far.clone(), is_of_dials: false, breaks };
-        let cuts = [outward, Cut { from: far, to: near, is_of_dials: false, breaks }][ways].to_vec();
-        self.cluster.network.cut(&cuts);
-        self.remedies.push(Remedy::Reconnect(cuts));
+        self.announce(format!("cut {near:?} {arrow} {far:?}, breaks: {breaks}"), harm, &near);
+        let cut = |from, to| Cut { from, to, is_of_dials: false, effect: Effect::Silence, breaks };
+        self.apply([cut(near.clone(), far.clone()), cut(far, near)][ways].to_vec());
     }
 
-    async fn cut_dials(&mut self) {
-        let from = self.choose(Target::Worker).await;
-        let to = self.cluster.workers().into_iter().map(|worker| worker.name).filter(|it| !from.contains(it)).collect();
-        let harm = if self.healthy { Harm::LoneMisfit } else { Harm::Disruption };
-        self.announce(format!("{from:?} can't dial {to:?}"), harm);
-        let cuts = vec![Cut { from, to, is_of_dials: true, breaks: self.rng.random() }];
+    fn apply(&mut self, cuts: Vec<Cut>) {
         self.cluster.network.cut(&cuts);
-        self.remedies.push(Remedy::Reconnect(cuts));
-        sleep(LONG).await;
+        self.remedies.push(Remedy::Reconnect);
     }
 
     async fn join_misconfigured(&mut self) -> Result<()> {
-        let (has_wrong_store, harm) =
-            (self.rng.random(), if self.healthy { Harm::LoneMisfit } else { Harm::Disruption });
+        let (has_wrong_store, harm) = (self.rng.random(), self.harm(&[], Harm::LoneImpairment));
         let name = self.cluster.join_misconfigured(has_wrong_store)?;
-        self.announce(format!("{name} comes with a wrong {}", if has_wrong_store { "store" } else { "address" }), harm);
+        self.announce(
+            format!("{name} comes with a wrong {}", if has_wrong_store { "store" } else { "address" }),
+            harm,
+            &[],
+        );
         sleep(Duration::from_secs(2)).await;
         self.load.any_commit(LONG).await;
         self.cluster.reap(&name, Duration::ZERO).await?;
@@ -344,7 +412,7 @@ impl Nemesis {
         let with_workers = self.rng.random();
         let nodes = self.cluster.nodes.iter().filter(|(_, node)| with_workers || !node.is_worker());
         let nodes = Vec::from_iter(nodes.map(|(name, _)| name.clone()));
-        self.announce(format!("the commit log is restored from a backup, under {nodes:?}"), Harm::Disruption);
+        self.announce(format!("the commit log is restored from a backup, under {nodes:?}"), Harm::Disruption, &[]);
         for node in &nodes {
             self.cluster.reap(node, Duration::ZERO).await?;
         }
@@ -370,30 +438,30 @@ impl Nemesis {
 
     /// Keeps the number of workers within one of the usual.
     async fn resize(&mut self) -> Result<()> {
-        let leaving = self.remedies.iter().filter(|remedy| matches!(remedy, Remedy::Depart(_))).count();
+        let leaving = self.remedies.iter().filter(|remedy| matches!(remedy, Remedy::Depart(..))).count();
         let workers = self.cluster.workers().len() - leaving;
         if workers < self.usual_workers || (workers == self.usual_workers && self.rng.random()) {
             let worker = self.cluster.join().await?;
-            self.announce(format!("join {}", worker.name), Harm::Resize);
+            self.announce(format!("join {}", worker.name), self.harm(&[], Harm::Resize), &[]);
             self.load.admit(worker);
         } else if let Some(node) = self.choose(Target::Worker).await.pop() {
-            self.announce(format!("drain {node}"), Harm::Resize);
+            self.announce(format!("drain {node}"), self.harm(&[], Harm::Resize), &[]);
             self.cluster.signal(&node, libc::SIGTERM);
             self.victims.push(node.clone());
-            self.remedies.push(Remedy::Depart(node));
+            self.remedies.push(Remedy::Depart(node, self.load.history.now()));
         }
         Ok(())
     }
 
     async fn rolling_restart(&mut self) -> Result<()> {
         self.heal().await?;
-        self.announce("rolling restart".into(), Harm::Disruption);
+        self.announce("rolling restart".into(), Harm::Disruption, &[]);
         for node in Vec::from_iter(self.cluster.nodes.keys().cloned()) {
             if !self.settle().await? {
                 break;
             }
             self.cluster.signal(&node, libc::SIGTERM);
-            self.await_departure(&node).await?;
+            self.await_departure(&node, self.load.history.now()).await?;
             self.cluster.launch(&node)?;
         }
         self.healthy = false;
@@ -402,7 +470,7 @@ impl Nemesis {
 
     async fn heal(&mut self) -> Result<()> {
         let mut remedies = std::mem::take(&mut self.remedies);
-        remedies.sort_by_key(|remedy| matches!(remedy, Remedy::Depart(_)));
+        remedies.sort_by_key(|remedy| matches!(remedy, Remedy::Depart(..)));
         for remedy in remedies {
             let at = self.load.history.now();
             let what = match remedy {
@@ -414,12 +482,16 @@ impl Nemesis {
                     nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGCONT));
                     format!("resume {nodes:?}")
                 }
-                Remedy::Reconnect(cuts) => {
-                    self.cluster.network.heal(&cuts);
+                Remedy::Reconnect => {
+                    self.cluster.network.heal();
                     "reconnect".into()
                 }
-                Remedy::Depart(node) => {
-                    self.await_departure(&node).await?;
+                Remedy::Unblock(disk) => {
+                    disk.unblock().await?;
+                    "the disk answers again".into()
+                }
+                Remedy::Depart(node, told) => {
+                    self.await_departure(&node, told).await?;
                     self.load.retire(&node);
                     self.cluster.nodes.remove(&node);
                     continue;
@@ -431,10 +503,14 @@ impl Nemesis {
         Ok(())
     }
 
-    async fn await_departure(&mut self, node: &str) -> Result<()> {
-        let from = self.load.history.now();
-        let left = self.cluster.reap(node, STUCK).await?;
-        self.load.awaited(Goal::Departure, format!("{node} to leave after SIGTERM"), from, left);
+    /// Waits for a node that got SIGTERM when it was `told`.
+    async fn await_departure(&mut self, node: &str, told: Time) -> Result<()> {
+        let (what, now) = (format!("{node} to leave after SIGTERM"), self.load.history.now());
+        let is_prompt =
+            self.cluster.ends_within(node, Duration::from_secs_f64(told.plus(DEPARTURE).seconds_since(now))).await;
+        self.load.awaited(Goal::Departure, what.clone(), told, is_prompt);
+        let has_left = self.cluster.reap(node, self.patience).await?;
+        self.load.awaited(Goal::Service, what, told, has_left);
         Ok(())
     }
 
@@ -455,10 +531,21 @@ impl Nemesis {
         }
     }
 
-    fn announce(&mut self, what: String, harm: Harm) {
+    /// A fault of these nodes is alone if the cluster was healthy, and it leaves a worker to go on with.
+    fn harm(&self, nodes: &[String], if_alone: Harm) -> Harm {
+        let spares_a_worker = self.cluster.workers().iter().any(|worker| !nodes.contains(&worker.name));
+        match if_alone {
+            _ if self.healthy && nodes.len() <= 1 && spares_a_worker => if_alone,
+            Harm::LoneKill => Harm::Kill,
+            Harm::LonePause => Harm::Pause,
+            _ => Harm::Disruption,
+        }
+    }
+
+    fn announce(&mut self, what: String, harm: Harm, victims: &[String]) {
         let at = self.load.history.now();
         (self.injected, self.healthy) = (self.injected + 1, false);
         println!("{at} {:>4}  {what}", self.injected);
-        self.load.history.record(Event::Fault { what, harm, at });
+        self.load.history.record(Event::Fault { what, harm, victims: victims.to_vec(), at });
     }
 }
