@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
+- [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
@@ -16,6 +17,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
+- [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
 - [A coordinator that held little took hundreds of MiB](coordinator-took-huge-pages.md)
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
@@ -34,6 +36,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
+- [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
@@ -53,12 +56,14 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
 - [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
+- [A sink let `money`, `"char"` and `jsonb` cut its text](sink-lost-text-in-three-types.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
+- [A spare didn't repair its twin](a-spare-did-not-repair-its-twin.md)
 - [A standby that reached no node kept taking the lead](a-standby-that-reached-no-node-kept-taking-the-lead.md)
 - [A statement acted on whatever had its name by then](name-taken-meanwhile.md)
 - [A statement that failed had written its rows](error-after-the-commit.md)
@@ -105,8 +110,10 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
+- [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
+- [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
 - [Large objects never got through a narrow link, and dead connections were waited for](timeouts-for-whole-requests.md)
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
@@ -117,11 +124,13 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Many streams expanded their dictionaries at once](dictionaries-on-many-streams.md)
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
+- [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
+- [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
@@ -160,6 +169,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
+- [`CASE` didn't guard a subquery by an outer join's pairs, or late in a chain](guards-by-pairs-and-in-chains.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
