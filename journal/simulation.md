@@ -83,8 +83,33 @@ Another quarter of the seeds from 3,000,000 mostly join a relation with itself b
 changes to two broadcast inputs are each joined with the other; now one such seed in five does. `plant` first requires the seeds to pass with no mistake: a real
 bug had once "caught" two.
 
-In the last whole run, at `e6607a3`, 39 of 41 mistakes were caught. One of the other two was `hot_key_shortlist_out_of_order`. **`trailing_replacement_swapped_in` is still caught only by luck:**
-seed 69 caught it at `302c1cd`, and none of the suite's seeds does now, as the successor must begin to trail within one commit's upload. A scenario of the leader's covers it.
+## Relations that change under their readers
+
+Seeds from 5,000,000 send what the gateway and the connectors would for the statements below, while views backfill, trail and start from
+other views. Each acknowledged command must be among the definitions that barriers have carried into a commit.
+
+| statement | what the model requires | planted |
+| --- | --- | --- |
+| `TRUNCATE` | the table has just the last batches of that commit, and as many truncations are committed as the answers allow | `truncation_unseen_by_readers` |
+| a bulk load | all its rows or none, as for an insert | `load_unseen_by_readers` |
+| `CREATE TABLE AS` | the table exists with all its rows, or not at all | `copy_without_its_rows` |
+| `ALTER TABLE`: add, widen, rename and drop a column | older rows have the added column's missing value, in views too | `backlog_lost_in_an_alter` |
+| renaming tables, views and indexes | nothing else changes, and no scan goes back | `backlog_lost_in_a_rename` |
+| `REFRESH` of a view that a stall has failed | it is built again, and is right | `refresh_on_old_state` |
+| retention | a row goes only if it is expired then, under a retention that is in force; one that was read as expired and not written since, does go | `renewed_row_expires` |
+| replacing any view in place | its readers are right in each commit; no replacement waits for ever | `readers_beyond_a_swap`, `seed_outlives_a_replacement` |
+
+They also have **long keys**, which the store and the backfill [cut short](bugs/places-as-large-as-rows.md). The model knows only integers, so a text stands for one: a prefix that all
+have in common, digits, and mostly a long tail. One table is keyed by such texts, and a quarter of the views join, rank or group by them. Scan positions are cut
+at 11 bytes or more instead of 64 KiB, which also puts every operator's positions inside integers. `highest_key_cut_down` and `position_cut_behind_its_rows` are planted, and
+`dataflow/tests/engine/long_keys.rs` tests the same directly, once at the real length. No wrong row has come of it.
+
+Two older mistakes were caught only by luck, and now have a client each. One truncates a table just as the commit is stored that has a replacement on it
+whole (`trailing_replacement_swapped_in`). The other makes a table whose 60 rows have one key, so that some share a salt (`hot_key_shortlist_out_of_order`).
+
+**A sweep's step is bounded by processor time, and not by its waits.** With rows of 1.5 KB, a run for each, and a cache of 4 KiB, each page of a sweep read some hundred blocks
+again, at 25 ms each. Steps then took over 40 s, and 4 of 390 seeds ended with a new view refused for making no progress. Those seeds' caches and puts now grow with their rows.
+The engine is unchanged: a real worker that can't cache one block from each run of a backlog could refuse a view in the same way.
 
 ## Ways that backfills have broken elsewhere
 
@@ -115,6 +140,9 @@ The test of 500 seeds fails if any counter named here stays at zero.
   view with many equal rows: they are one stored row, so 1,067 went at once, and the scan then waited to pay for them.
 - Gentle seeds forbade the recovery that [leaves out a worker without the store](bugs.md).
 - Seeds in which views overrun their budgets must let those views start again, or fail.
+- Gentle seeds forbade the recovery that gives up an epoch which has hung for 15 s ahead of a `DROP` (seed 600004). One is now allowed for each such
+  hang, if the bucket really ails and a drop really waits.
+- A whole replacement had to be swapped in unless its own readers were being built. But replacements with readers take turns, so it may wait for another's too.
 
 **Reviewed** by someone who had written none of them. Each old check did ask for more than is promised. But each replacement
 gave away more than it had to, and is now tighter:
@@ -162,7 +190,7 @@ background could be lost unseen, and kills that overlapped other faults weren't 
 ## What it can't see
 
 Races between threads, as tasks interleave only where they wait. SQL, the gateways, and the real etcd, S3 and folder log.
-Types other than integers. Memory, and a full disk.
+Types other than integers, and texts that stand for them. Sources, sinks and subscribers. Memory, and a full disk.
 
 ## Results
 
@@ -183,7 +211,7 @@ Types other than integers. Memory, and a full disk.
 
 The third checked 1.68 million epochs of unfinished views, 1.39 million commits and 607,000 reads, through 86,000 crashes,
 32,000 takeovers and 61,000 recoveries mid-backfill. All 13 mistakes were caught, the most elusive by seed 259.
-No seed has yet shown a wrong row or a lost write. A seed's story changes with the code, so each bug also has a direct test.
+No seed has yet shown a wrong row or a lost write. A seed's story changes with the code, so a bug also needs a direct test: see [below](#direct-tests-of-what-seeds-once-found).
 
 Of the 18, four were the reviewer's wrong time for a return, and pass without it. One was seed 119472. The other 13 were
 needless recoveries, when a worker's own lack of the bucket overlapped an outage for all, and are [fixed](bugs.md).
@@ -206,3 +234,11 @@ needless recoveries, when a worker's own lack of the bucket overlapped an outage
   more, and the coordinators then rightly ask for a rebuild (seed 3005032). Now the operator runs it whenever they would, within the same 15 s.
 
 Seeds 2001075 and 2001583 failed on a wrong check, which expected a trailing view to keep a result from before it was rebuilt. A second reader agreed with its replacement.
+
+## Direct tests of what seeds once found
+
+The suite replays the seeds that once failed, but they need not meet their bugs any more. [bugs.md](bugs.md) names a direct test for most.
+The index that was failed for a stall (1000259) has `a_stall_fails_a_view_but_not_an_index`, and the late cancel (3023335) has
+`a_view_can_be_cancelled_until_the_commit_that_makes_it_readable_has_begun`. These have none: streams held back by the clock (204757), views that were never
+ready (212948, 1020916), the sweep that moved (3001821), and the seed that fed an index (216).
+The exclusions that ended apart (106, 1714) are now tested by `blame_for_a_cut_that_has_healed_leaves_nobody_out_later`.

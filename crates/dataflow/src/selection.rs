@@ -133,7 +133,7 @@ impl Selector {
             let rest = start.max(from.clone())..end.clone();
             let mut page = trace.page(&host.store, &rest, trace.rows_in(bytes_left), Cut::Anywhere).await?;
             if page.end < end {
-                page.shorten_end();
+                page.shorten_end(host.tuning.position_bytes);
             }
             parts.extend((page.rows() > 0).then(|| page.present(wanted)));
             bytes_left = bytes_left.saturating_sub(page.bytes());

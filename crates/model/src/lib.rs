@@ -3,6 +3,7 @@
 
 mod frame;
 mod planner;
+mod text;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use frame::{Frame, Unit};
 pub use planner::{Planner, SHAPES, Shape};
+pub use text::{texts_of, with_long_keys};
 
 /// An integer, or NULL.
 pub type Value = Option<i64>;
@@ -54,6 +56,8 @@ pub enum Op {
     Frame(Frame),
     /// Its argument plus this.
     Offset(i64),
+    /// Its argument as a [long text](texts_of), with a prefix of this length.
+    Text(usize),
 }
 
 thread_local! {
@@ -77,6 +81,7 @@ impl Op {
         match self {
             Self::Less | Self::Between(..) => DataType::Boolean,
             Self::Frame(Frame { is_sum: true, .. }) => DataType::Decimal128(38, 0),
+            Self::Text(_) => DataType::Utf8,
             _ => DataType::Int64,
         }
     }
@@ -94,7 +99,7 @@ impl Op {
         Ok(Some(match self {
             Self::Constant(value) => value,
             Self::Panic(value) if value == arguments[0] => panic!("a planted bug"),
-            Self::Integer | Self::Slow(_) | Self::Panic(_) => arguments[0],
+            Self::Integer | Self::Slow(_) | Self::Panic(_) | Self::Text(_) => arguments[0],
             Self::Phase => arguments[0] / 700_000 % 8 - 2,
             Self::RunningSum | Self::Frame(_) => unreachable!("a function of groups"),
             Self::Offset(offset) => arguments[0] + offset,
@@ -115,7 +120,11 @@ impl Function for Op {
             let time = Duration::from_millis(milliseconds.into()) * arguments.num_rows() as u32;
             PROCESSOR_TIME.set(PROCESSOR_TIME.get() + time);
         }
-        Ok(cast(&Int64Array::from(self.apply_to_all(&rows_of(arguments))?), &self.returns())?)
+        let values = self.apply_to_all(&rows_of(arguments))?;
+        match *self {
+            Self::Text(prefix) => Ok(texts_of(values, prefix)),
+            _ => Ok(cast(&Int64Array::from(values), &self.returns())?),
+        }
     }
 
     fn bounds(&self, argument: usize) -> [Option<ArrayRef>; 2] {
@@ -154,9 +163,13 @@ impl Compiler for Ops {
     }
 }
 
-/// The rows of a batch whose columns can be cast to integers.
+/// The rows of a batch whose columns can be cast to integers, or are [texts](texts_of).
 pub fn rows_of(batch: &RecordBatch) -> Vec<Row> {
-    let columns: Vec<_> = batch.columns().iter().map(|column| cast(column, &DataType::Int64).unwrap()).collect();
+    let integers = |column: &ArrayRef| match column.as_string_opt() {
+        Some(texts) => text::integers_of(texts),
+        None => cast(column, &DataType::Int64).unwrap(),
+    };
+    let columns: Vec<_> = batch.columns().iter().map(integers).collect();
     let value = |column: &ArrayRef, row| column.is_valid(row).then(|| column.as_primitive::<Int64Type>().value(row));
     (0..batch.num_rows()).map(|row| columns.iter().map(|column| value(column, row)).collect()).collect()
 }

@@ -15,6 +15,8 @@ use crate::world::{Ailment, Service};
 const LASTING: Duration = Duration::from_secs(3);
 /// Workers probe the bucket this often, and so may miss a shorter respite.
 const PROBE_GAP: Duration = Duration::from_secs(1);
+/// An epoch that has taken about this long is given up, if a drop waits behind it.
+const HUNG: Duration = Duration::from_millis(14_500);
 /// How long after its cause a takeover or a recovery may come.
 const AFTERMATH: Duration = Duration::from_secs(6);
 
@@ -28,6 +30,11 @@ pub struct Causes {
     stranded: Vec<Name>,
     recoveries_until: Duration,
     recoveries: u64,
+    /// Since when no epoch had ended, the last time that a drop waited behind one that hung for the bucket.
+    hung_since: Option<Duration>,
+    /// Whether a recovery for that is still to come, and how many have come.
+    owes_drop_a_recovery: bool,
+    recoveries_for_drops: u64,
     /// When the bucket last ailed for any node.
     ailed_at: Duration,
     /// When each node's requests to the bucket last could fail.
@@ -43,7 +50,7 @@ impl Causes {
         self.check_takeovers(cluster);
     }
 
-    /// A stranded worker is left out once, and taken back once.
+    /// A stranded worker is left out once, and taken back once. An epoch that holds up a drop is given up once.
     fn check_recoveries(&mut self, cluster: &Cluster) {
         let workers = cluster.workers();
         let is_lacking = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Down);
@@ -71,8 +78,17 @@ impl Causes {
         let is_return_timely = clock::now() < self.ailed_at + AFTERMATH;
         assert!(!is_any_out || is_returning || is_return_timely, "a stranded worker is still out");
 
-        let recoveries = Mark::GenerationReplaced.count();
-        if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
+        let ended_at = cluster.world.audit().last_epoch_ended_at();
+        let has_hung = clock::now() >= ended_at + HUNG && clock::now() < self.ailed_at + PROBE_GAP;
+        if has_hung && cluster.world.audit().ledger.drops_awaited > 0 {
+            self.owes_drop_a_recovery |= self.hung_since.replace(ended_at) != Some(ended_at);
+        }
+        self.owes_drop_a_recovery &= is_return_timely;
+
+        let recoveries = Mark::GenerationReplaced.count() - self.recoveries_for_drops;
+        if self.recoveries < recoveries && std::mem::take(&mut self.owes_drop_a_recovery) {
+            self.recoveries_for_drops += 1;
+        } else if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
             assert!(clock::now() < self.recoveries_until || is_any_out && is_return_timely, "a recovery without cause");
             assert!(recoveries <= 2 * Mark::WorkerStranded.count(), "more recoveries than stranded workers need");
         }

@@ -1,6 +1,7 @@
 //! The simulated cluster: its shape, drawn from the seed, and its processes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
 use seamline_store::{Bucket, Sizes, Store};
 use tokio::task::JoinHandle;
 
-use crate::clients::{Session, Task};
+use crate::clients::{LONG_STALL, Session, Task};
 use crate::marks::Mark;
 use crate::names::{COORDINATORS, MISFITS, MORE_WORKERS, Name, SCANNER, WORKERS, WRONG_ADDRESS, WRONG_STORE};
 use crate::world::{Disks, Node, Process, World};
@@ -23,6 +24,8 @@ use crate::{clock, dice};
 const DAMAGE_EVERY: Duration = Duration::from_millis(300);
 /// The memory cache of a worker that has a disk cache: so small that most reads go to the disk.
 const SMALL_CACHE_BYTES: u64 = 4 << 10;
+/// Long keys make rows up to this many times as large. Each page of a sweep would take seconds in a cache that held two of them.
+const LONG_ROW_GROWTH: u64 = 64;
 
 /// All is so small that a few rows take every path.
 #[derive(Debug)]
@@ -34,6 +37,7 @@ struct Shape {
     one_slot_queues: bool,
     is_governed: bool,
     has_costly_work: bool,
+    is_evolving: bool,
 }
 
 impl Shape {
@@ -80,7 +84,16 @@ impl Shape {
         Mark::PutsMaySpill.hit_if(has_costly_work);
         let max_scan_wait = if has_costly_work { Duration::from_millis(200) } else { Duration::MAX };
         let tuning = Tuning { put_bytes, max_scan_wait, ..tuning };
-        Self { settings, coordinators, tuning, memory_bytes, one_slot_queues, is_governed, has_costly_work }
+        Self {
+            settings,
+            coordinators,
+            tuning,
+            memory_bytes,
+            one_slot_queues,
+            is_governed,
+            has_costly_work,
+            is_evolving: false,
+        }
     }
 }
 
@@ -117,6 +130,14 @@ impl Cluster {
             disks: Disks::random(),
             next_damage_at: Duration::ZERO,
         }
+    }
+
+    /// Suits its shape to long keys with this prefix, before any node has started.
+    pub fn evolve(&mut self, key_prefix: usize) {
+        // Positions then end within a row's second or third integer, or soon after a text's digits.
+        self.shape.tuning.position_bytes = dice::pick(&[11, 12, 15, 20, 25, key_prefix + 22, key_prefix + 40]);
+        self.shape.tuning.put_bytes *= 8;
+        self.shape.is_evolving = true;
     }
 
     /// Lets a moment pass.
@@ -217,7 +238,7 @@ impl Cluster {
                 store: if matches!(self.disks, Disks::Absent) {
                     store
                 } else {
-                    store.caching_at_most(SMALL_CACHE_BYTES)
+                    store.caching_at_most(SMALL_CACHE_BYTES * if shape.is_evolving { LONG_ROW_GROWTH } else { 1 })
                 },
                 compiler: Arc::new(Ops),
                 foreground: process.foreground().clone(),
@@ -232,8 +253,9 @@ impl Cluster {
                 table_costs: Default::default(),
                 pages: Default::default(),
                 processor_time: match (shape.is_governed, shape.has_costly_work) {
-                    (true, _) => || erratic_processor_time(true),
-                    (false, true) => || erratic_processor_time(false),
+                    (true, _) if shape.is_evolving => || erratic_processor_time(LONG_STALL),
+                    (true, _) => || erratic_processor_time(20_000..20_300),
+                    (false, true) => || erratic_processor_time(0..0),
                     (false, false) => || Duration::ZERO,
                 },
                 tuning: shape.tuning,
@@ -264,15 +286,15 @@ pub fn end_costly_work() {
     IS_WORK_FREE.store(true, Ordering::Relaxed);
 }
 
-/// Work is free, but for pieces that are too much for an epoch or a step, which come mostly in spells. If it `stalls`,
-/// there are also moments at which every piece is too much even for a single row.
-fn erratic_processor_time(stalls: bool) -> Duration {
+/// Work is free, but for pieces that are too much for an epoch or a step, which come mostly in spells. In the
+/// milliseconds of the `stall`, every piece is too much even for a single row.
+fn erratic_processor_time(stall: Range<u64>) -> Duration {
     static SECONDS: AtomicU64 = AtomicU64::new(0);
     static LAST_MILLIS: AtomicU64 = AtomicU64::new(0);
     let (millis, is_free) = (clock::now().as_millis() as u64, IS_WORK_FREE.load(Ordering::Relaxed));
     // They are spaced, or a single row's work could meet enough of them to add up to a stall.
     let may_be_costly = !is_free && millis >= LAST_MILLIS.load(Ordering::Relaxed) + 200;
-    if stalls && !is_free && (20_000..20_300).contains(&millis) {
+    if !is_free && stall.contains(&millis) {
         Mark::WorkStalled.hit();
         SECONDS.fetch_add(40, Ordering::Relaxed);
     } else if may_be_costly && dice::chance(if millis % 12_000 >= 8_000 { 0.15 } else { 0.005 }) {

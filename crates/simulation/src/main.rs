@@ -14,6 +14,8 @@
 //! that is restored from a backup; every other one of them is governed. Half of those from [`AIMED`] on also have faults
 //! that are timed to a step of a commit, a shipment or a trailing view, and another quarter have mostly joins of three relations.
 //! Those from [`PARTIAL`] on also have nodes that still answer but can't do all their work, and end with one that never can again.
+//! Those from [`EVOLVING`] on have no such nodes and no large clusters, and only one in five is extended. Instead they have
+//! long keys, and clients that truncate, alter, rename, load, refresh and replace what views read.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -43,6 +45,7 @@ const GOVERNED: u64 = 1_000_000;
 const EXTENDED: u64 = 2_000_000;
 const AIMED: u64 = 3_000_000;
 const PARTIAL: u64 = 4_000_000;
+const EVOLVING: u64 = 5_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -94,12 +97,13 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     tracing_subscriber::registry().with(log).with(marks::FromLog).init();
     dice::seed(seed);
     clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
-    scenario::run(
-        seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),
-        seed >= EXTENDED,
-        seed >= AIMED && seed % 4 < 2,
-        seed >= PARTIAL,
-    );
+    scenario::run(scenario::Variant {
+        is_governed: seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),
+        is_extended: seed >= EXTENDED && (seed < EVOLVING || seed % 5 == 4),
+        is_aimed: seed >= AIMED && seed % 4 < 2,
+        is_partial: (PARTIAL..EVOLVING).contains(&seed),
+        is_evolving: seed >= EVOLVING,
+    });
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
     ExitCode::SUCCESS
 }

@@ -51,6 +51,10 @@ marks! {
     AimedFault MirrorTrimmed
 
     ScannerScanned WorkStalled ViewFailed
+
+    Truncated Loaded TableCopied ColumnAdded ColumnWidened ColumnRenamed ColumnDropped Renamed Refreshed RowExpired
+    RewrittenUnderUnfinishedReader RewrittenUnderTrailingReader AlteredUnderUnfinishedReader AlteredUnderTrailingReader
+    SwappedUnderUnfinishedReader SwappedUnderTrailingReader SwappedUnderSeededReader
 }
 
 /// A step of the protocols for commits, shipments and trailing views, as seen at the end of an epoch.

@@ -16,3 +16,13 @@ pub const SCANNER: Name = "s1";
 
 /// The view that clients replace again and again.
 pub const REPLACED: &str = "replaced";
+
+/// A relation's or a column's first name, by which the ledger knows it. A rename adds a prime, or takes that away.
+pub fn stem(name: &str) -> String {
+    name.replace('\'', "")
+}
+
+/// The name that a rename gives.
+pub fn alias(name: &str) -> String {
+    if name.ends_with('\'') { stem(name) } else { format!("{name}'") }
+}

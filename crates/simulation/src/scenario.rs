@@ -42,19 +42,51 @@ const WORKLOAD: [(Task, u64); 15] = [
     (Task::HoldCommits, 40_000),
 ];
 
+/// What an evolving seed does besides.
+const EVOLUTION: [(Task, u64); 8] = [
+    (Task::Truncate, 12_000),
+    (Task::Load, 12_000),
+    (Task::CopyTable, 20_000),
+    (Task::AlterTable, 4_000),
+    (Task::Rename, 8_000),
+    (Task::Refresh, 2_000),
+    (Task::Expire, 3_000),
+    (Task::ReplaceInPlace, 8_000),
+];
+/// The lengths of the prefix that long keys have in common. A block's highest key is cut before their last digit, at it, or after it.
+const KEY_PREFIXES: [usize; 5] = [0, 232, 233, 234, 600];
+
+/// What a seed has beyond the plainest ones: see the [crate's documentation](crate).
+pub struct Variant {
+    pub is_governed: bool,
+    pub is_extended: bool,
+    pub is_aimed: bool,
+    pub is_partial: bool,
+    pub is_evolving: bool,
+}
+
 struct Scenario {
     cluster: Cluster,
+    workload: Vec<(Task, u64)>,
     sessions: Vec<(Task, JoinHandle<bool>)>,
     /// Kept while all faults have been gentle.
     causes: Option<Causes>,
 }
 
-pub fn run(is_governed: bool, is_extended: bool, is_aimed: bool, is_partial: bool) {
-    let cluster = Cluster::random(is_governed, is_extended && dice::chance(0.3));
+pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving }: Variant) {
+    let mut cluster = Cluster::random(is_governed, is_extended && !is_evolving && dice::chance(0.3));
+    let mut workload = WORKLOAD.to_vec();
+    if is_evolving {
+        let key_prefix = dice::pick(&KEY_PREFIXES);
+        cluster.world.audit().ledger.key_prefix = Some(key_prefix);
+        cluster.evolve(key_prefix);
+        workload.extend(EVOLUTION);
+    }
     let nemesis = Nemesis::random(is_extended);
     let nemesis = if is_partial { nemesis.partial() } else { nemesis };
     let mut nemesis = if is_aimed { nemesis.aimed() } else { nemesis };
-    let mut scenario = Scenario { cluster, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };
+    let mut scenario =
+        Scenario { cluster, workload, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };
     scenario.storm(&mut nemesis);
     scenario.calm();
     if scenario.causes.take().is_some() && Mark::GenerationReplaced.count() + Mark::LeaderReplaced.count() == 0 {
@@ -77,12 +109,13 @@ pub fn run(is_governed: bool, is_extended: bool, is_aimed: bool, is_partial: boo
 impl Scenario {
     fn storm(&mut self, nemesis: &mut Nemesis) {
         let end = dice::millis(15_000..35_000);
-        let mut due = WORKLOAD.map(|(_, gap)| dice::millis(0..gap));
+        let mut due = Vec::from_iter(self.workload.iter().map(|&(_, gap)| dice::millis(0..gap)));
         let mut next_upkeep = Duration::ZERO;
         while clock::now() < end {
             self.step();
             nemesis.step(&mut self.cluster);
-            for ((task, gap), due) in WORKLOAD.into_iter().zip(&mut due).filter(|(_, due)| **due <= clock::now()) {
+            for (index, due) in due.iter_mut().enumerate().filter(|(_, due)| **due <= clock::now()) {
+                let (task, gap) = self.workload[index];
                 *due = clock::now() + dice::millis(0..gap);
                 self.begin(task);
             }
@@ -145,11 +178,12 @@ impl Scenario {
     /// Runs sessions for a while: one of each task at its usual rate. `check` is called at every step.
     fn work_for(&mut self, time: Duration, check: impl Fn(&Self)) {
         let end = clock::now() + time;
-        let mut due = WORKLOAD.map(|(_, gap)| clock::now() + dice::millis(0..gap));
+        let mut due = Vec::from_iter(self.workload.iter().map(|&(_, gap)| clock::now() + dice::millis(0..gap)));
         while clock::now() < end {
             self.step();
             check(self);
-            for ((task, gap), due) in WORKLOAD.into_iter().zip(&mut due).filter(|(_, due)| **due <= clock::now()) {
+            for (index, due) in due.iter_mut().enumerate().filter(|(_, due)| **due <= clock::now()) {
+                let (task, gap) = self.workload[index];
                 *due = clock::now() + dice::millis(0..gap);
                 if task != Task::HoldCommits {
                     self.begin(task);
@@ -242,8 +276,12 @@ impl Scenario {
 
     fn finish_backfills(&mut self) {
         self.release_until("all backfills finish, and no view trails", PATIENCE, |this| {
-            this.cluster.world.audit().latest().is_some_and(|latest| {
-                latest.unfinished().next().is_none() && latest.commit.trailing.views().next().is_none()
+            let audit = this.cluster.world.audit();
+            audit.latest().is_some_and(|latest| {
+                let awaits_swap = latest.catalog.iter().any(|(_, it)| it.is_ready() && it.is_replacement());
+                latest.unfinished().next().is_none()
+                    && latest.commit.trailing.views().next().is_none()
+                    && !(awaits_swap && audit.ledger.is_evolving())
             })
         });
     }

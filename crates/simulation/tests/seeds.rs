@@ -9,6 +9,27 @@ const REGRESSIONS: &[u64] = &[
     1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335,
 ];
 
+/// What only the seeds from 5,000,000 on are meant to bring about.
+const ONLY_EVOLVING: &[&str] = &[
+    "Truncated",
+    "Loaded",
+    "TableCopied",
+    "ColumnAdded",
+    "ColumnWidened",
+    "ColumnRenamed",
+    "ColumnDropped",
+    "Renamed",
+    "Refreshed",
+    "RowExpired",
+    "RewrittenUnderUnfinishedReader",
+    "RewrittenUnderTrailingReader",
+    "AlteredUnderUnfinishedReader",
+    "AlteredUnderTrailingReader",
+    "SwappedUnderUnfinishedReader",
+];
+/// What they bring about too seldom for the suite's forty to be sure of it.
+const SELDOM: &[&str] = &["SwappedUnderTrailingReader", "SwappedUnderSeededReader"];
+
 fn simulate(arguments: &[&str]) -> Output {
     let run = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
     assert!(run.status.success(), "simulate {arguments:?}:\n{}", String::from_utf8_lossy(&run.stderr));
@@ -33,6 +54,11 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let only_partial = ["LargePacketDropped", "ObjectRefused", "Crawled", "HalfSoundWorkerLeftOut"];
     let is_only_partial = |line: &&str| only_partial.iter().any(|mark| line.ends_with(mark));
     let lines = lines.filter(|line| !is_only_partial(line)).chain(partial.lines().filter(is_only_partial));
+    let evolving = String::from_utf8(simulate(&["5000000..5000040"]).stdout).unwrap();
+    let is_among = |marks: &[&str], line: &str| marks.iter().any(|mark| line.ends_with(&format!(" {mark}")));
+    let is_only_evolving = |line: &&str| is_among(ONLY_EVOLVING, line);
+    let lines = lines.filter(|line| !is_among(SELDOM, line));
+    let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));
     let lines = lines.chain(aimed.lines().filter(is_aimed));
     let lines = lines.chain(governed.lines().filter(is_only_there)).chain(extended.lines().filter(is_only_extended));
     let untested: Vec<_> = lines.filter(|line| line.trim().starts_with("0 ")).collect();

@@ -59,3 +59,15 @@ pub fn refusal(tuning: &Tuning, cost: Cost, given_bytes: u64, is_copy: bool) -> 
 pub fn refuse(reason: &str) -> Error {
     SqlState::REFUSED.error(format!("{reason}. Filter or aggregate before the join, or join on a more selective key"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_fails_a_view_but_not_an_index() {
+        let stall = Cost { time: 2 * MAX_ROW_TIME, ..Cost::default() };
+        let is_refused = |is_copy| refusal(&Tuning::default(), stall, 0, is_copy).is_some();
+        assert_eq!([false, true].map(is_refused), [true, false]);
+    }
+}

@@ -113,7 +113,7 @@ impl Sweep<'_> {
         let (operator, mut range, mut rows) = (&self.flow.operator, start.clone()..self.partition.end.clone(), 0);
         for trace in [&self.backlogs[input]].into_iter().chain((!operator.is_linear()).then_some(&self.inputs[input])) {
             let max_rows = max_rows.min(trace.rows_in(host.tuning.batch_bytes));
-            let page = operator.page(&host.store, trace, &range, max_rows).await?;
+            let page = operator.page(host, trace, &range, max_rows).await?;
             (rows, range.end) = (rows.max(page.rows()), page.end);
         }
         let Some((row_end, _)) = &cursor.within else {

@@ -110,6 +110,8 @@ pub struct Tuning {
     pub put_bytes: usize,
     /// An edit that doesn't name its keys searches a larger table than this in the background.
     pub search_rows: u64,
+    /// The length to which the end of a scan's page is cut, where that still moves the scan on. It is 2 at least.
+    pub position_bytes: usize,
 }
 
 impl Default for Tuning {
@@ -128,6 +130,7 @@ impl Default for Tuning {
             edit_bytes: 256 << 20,
             put_bytes: 128 << 20,
             search_rows: 1 << 17,
+            position_bytes: 64 << 10,
         }
     }
 }

@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use seamline_core::plan::JoinKind;
 use seamline_core::{Partition, Result, batches};
-use seamline_store::{ArrangementId, Cut, Key, Located, Page, Slices, Sorted, Store, Trace};
+use seamline_store::{ArrangementId, Cut, Key, Located, Page, Slices, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compare::Compare;
@@ -142,10 +142,10 @@ impl Operator {
     }
 
     /// A page of an input, which ends where that may be cut. The end is kept short, as it may become a position in every manifest.
-    pub async fn page(&self, store: &Store, input: &Trace, range: &Range<Key>, max_rows: usize) -> Result<Page> {
-        let mut page = input.page(store, range, max_rows, self.cut()).await?;
+    pub async fn page(&self, host: &Host, input: &Trace, range: &Range<Key>, max_rows: usize) -> Result<Page> {
+        let mut page = input.page(&host.store, range, max_rows, self.cut()).await?;
         if self.cut() == Cut::Anywhere && page.end < range.end {
-            page.shorten_end();
+            page.shorten_end(host.tuning.position_bytes);
         }
         Ok(page)
     }
@@ -159,7 +159,7 @@ impl Operator {
         output: &mut Output<'_>,
     ) -> Result<Advance> {
         let (store, layout) = (&output.host.store, inputs[0].layout());
-        let page = self.page(store, &inputs[0], range, max_rows).await?;
+        let page = self.page(output.host, &inputs[0], range, max_rows).await?;
         match self {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.

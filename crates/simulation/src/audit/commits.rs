@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use seamline_core::catalog::{Cause, Relation, Shadow, View, ViewState};
+use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewState};
 use seamline_core::cluster::PartitionScan;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, Overrun, RelationId, Result, SqlState};
@@ -16,10 +16,10 @@ use seamline_store::{ArrangementId, Catalogs, Manifest};
 
 use super::ledger::Table;
 use super::steps::Steps;
-use super::{Audit, at_once, contents, indexes};
+use super::{Audit, at_once, contents, evolution, indexes};
 use crate::clock;
 use crate::marks::Mark;
-use crate::names::{REPLACED, WRONG_STORE};
+use crate::names::{REPLACED, WRONG_STORE, stem};
 
 /// A commit that has passed its checks.
 pub struct Committed {
@@ -27,8 +27,10 @@ pub struct Committed {
     /// When the log took it.
     pub at: Duration,
     pub catalog: Catalog,
+    /// Those that have come since the last commit.
+    pub definitions: Vec<Definition>,
     scans: Vec<PartitionScan>,
-    /// What a read of each relation must give, sorted.
+    /// What a read of each relation's visible columns must give, sorted.
     pub rows: BTreeMap<RelationId, Result<Vec<Row>>>,
     /// All that it names: with what its earlier commits do, and without.
     pub objects: BTreeSet<ObjectName>,
@@ -37,7 +39,7 @@ pub struct Committed {
 
 impl Committed {
     pub fn id_of(&self, table: Table) -> Option<RelationId> {
-        Some(self.catalog.find(&table.name())?.0)
+        Some(self.catalog.iter().find(|(_, it)| Table::named(&it.name) == Some(table))?.0)
     }
 
     /// The size of what a view reads, as far as that can be read.
@@ -103,6 +105,9 @@ impl Audit {
             (0..offsets.len()).for_each(|row| self.ledger.offset_committed(names.value(row), last.value(row) as usize));
         }
         self.ledger.check_catalog(&catalog);
+        let last = self.latest();
+        let first = last.as_ref().map_or(Epoch(0), |last| last.commit.epoch.next());
+        let definitions = self.steps.definitions(commit.generation, first..=epoch);
 
         let mut rows = BTreeMap::from([(RelationId::CLOCK, Ok(clock_at(commit.barrier_at)))]);
         for (id, relation) in catalog.in_dependency_order() {
@@ -114,11 +119,13 @@ impl Audit {
             let trailing_upstream = relation.upstream().into_iter().find(|&it| commit.trailing.cause(it).is_some());
             assert!(trails || trailing_upstream.is_none(), "{} doesn't trail with its upstream", relation.name);
             if trails {
-                // A spill excuses the table's readers and theirs, and no other cause.
-                let is_for_spill = Mark::TrailedForSpill.count() > 0
+                // A spill excuses the table's readers and theirs, and no other cause. So does a truncation, a load or a swap.
+                let is_rewritten =
+                    self.ledger.is_evolving() && evolution::depends_on(&catalog, id, &self.steps.rewritten);
+                let is_for_bulk = (Mark::TrailedForSpill.count() > 0 || is_rewritten)
                     && matches!(commit.trailing.cause(id), Some(Overrun::BulkChange | Overrun::Upstream));
                 assert!(
-                    is_for_spill || Mark::WorkWasCostly.count() + Mark::WorkStalled.count() > 0,
+                    is_for_bulk || Mark::WorkWasCostly.count() + Mark::WorkStalled.count() > 0,
                     "{} trails for {:?}, though work is free",
                     relation.name,
                     commit.trailing.cause(id)
@@ -133,10 +140,13 @@ impl Audit {
                 rows.insert(id, Err(SqlState::NOT_READY.error("trailing")));
                 continue;
             }
-            let stored = copies(&self.stored(&commit, &manifests, id, 0), relation.columns.len());
+            let stored = copies(&self.stored(&commit, &manifests, id, 0), &relation.visible());
             let mut expected = match relation.view() {
                 Some(view) => recompute(&view.plan, &|upstream| rows[&upstream].clone()),
-                None => Ok(self.ledger.rows_of(Table::named(&relation.name), &stored)),
+                None => {
+                    let before = last.as_ref().and_then(|last| last.catalog.get(id));
+                    Ok(self.ledger.rows_of(relation, before.map(Arc::as_ref), &definitions, &stored))
+                }
             };
             let has_errors = self.stored(&commit, &manifests, id, 1).iter().any(|errors| !errors.is_empty());
             let inherits_errors = relation.upstream().iter().any(|upstream| rows[upstream].is_err());
@@ -150,9 +160,10 @@ impl Audit {
         }
 
         let scans = self.steps.scans.remove(&(commit.generation, epoch)).expect("an epoch that was run");
-        let committed = Committed { commit, at: clock::now(), catalog, scans, rows, objects, own_objects };
+        let committed = Committed { commit, at: clock::now(), catalog, definitions, scans, rows, objects, own_objects };
         tracing::info!("{committed}");
-        if let Some(last) = self.latest() {
+        if let Some(last) = last {
+            evolution::count(&last.catalog, &last.commit.trailing.views().collect(), &committed.definitions);
             compare_views(&last, &committed, &self.steps);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
             compare_scans(&last, &committed, &self.ledger.unpaused, &self.steps);
@@ -186,11 +197,11 @@ fn has_failed(view: &View) -> bool {
     matches!(view.state, ViewState::Failed(_))
 }
 
-/// Each row as often as its weight says, without any hidden key, sorted.
-fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
+/// Each row as often as its weight says, with just these columns, sorted.
+fn copies(parts: &[Changes], columns: &[usize]) -> Vec<Row> {
     let mut rows = Vec::new();
     for part in parts {
-        let visible = part.project(&Vec::from_iter(0..width)).to_batch();
+        let visible = part.project(columns).to_batch();
         for (row, &weight) in rows_of(&visible).into_iter().zip(&part.weights) {
             rows.extend(std::iter::repeat_n(row, weight.try_into().expect("no row is there less than never")));
         }
@@ -216,7 +227,7 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         Mark::RecoveredMidBackfill.hit_if(is_scanning && has_recovered);
         Mark::RecoveredWhileScanPaused.hit_if(has_recovered && view.rate_limit == Some(0));
         Mark::PartitionMovedMidBackfill.hit_if(is_scanning && owners(last) != owners(next));
-        Mark::DroppedMidBackfill.hit_if(next.catalog.find(&relation.name).is_none());
+        Mark::DroppedMidBackfill.hit_if(next.catalog.iter().all(|(_, it)| stem(&it.name) != stem(&relation.name)));
         let has_scanned = last.scans.iter().all(|scan| scan.view != relation.name || scan.done);
         Mark::RecoveredAfterScanEnded.hit_if(is_scanning && has_recovered && has_scanned);
     }
@@ -263,7 +274,11 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
         let is_trailing = steps.trails(next.commit.generation, Epoch(next.commit.epoch.0 - 1), id);
         // So does one whose view has readers, until those have been built on it.
-        let has_shadows = |at: &Committed| at.catalog.shadows().any(|(.., it)| it.cause == Cause::Replacement(id));
+        // Such replacements take turns.
+        let has_readers =
+            last.catalog.iter().any(|(_, it)| view.replaces.is_some_and(|old| it.upstream().contains(&old)));
+        let is_awaited = |cause| matches!(cause, Cause::Replacement(new) if new == id || has_readers);
+        let has_shadows = |at: &Committed| at.catalog.shadows().any(|(.., it)| is_awaited(it.cause));
         let may_be_waiting = !was_due || has_shadows(last) || has_shadows(next) || !relation.is_ready() || is_trailing;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
@@ -305,11 +320,11 @@ fn needs_no_scan(plan: &Plan) -> bool {
 
 /// Whoever owns a partition now, its scan must have gone on from where it was, or if it is paused, stayed there.
 fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>, steps: &Steps) {
-    let place = |scan: &PartitionScan| (scan.view.clone(), scan.upstream.clone(), scan.partition);
+    let place = |scan: &PartitionScan| (stem(&scan.view), stem(&scan.upstream), scan.partition);
     let after: BTreeMap<_, _> = next.scans.iter().map(|scan| (place(scan), scan)).collect();
     assert_eq!(after.len(), next.scans.len(), "a partition has two scans");
     for before in &last.scans {
-        if !next.unfinished().any(|(relation, _)| relation.name == before.view) {
+        if !next.unfinished().any(|(relation, _)| stem(&relation.name) == stem(&before.view)) {
             continue;
         }
         // A view that has lost a donor starts again, and scans other rows.
@@ -320,7 +335,7 @@ fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>
         let has_gone_back = after.rows_scanned < before.rows_scanned || before.done && !after.done;
         let has_moved = (after.rows_scanned, &after.position) != (before.rows_scanned, &before.position);
         let was_paused = last.unfinished().any(|(it, view)| it.name == before.view && view.rate_limit == Some(0));
-        let must_stay = before.done || was_paused && !unpaused.contains(&before.view);
+        let must_stay = before.done || was_paused && !unpaused.contains(&stem(&before.view));
         assert!(!(has_gone_back || has_moved && must_stay), "{before:?} has become {after:?}");
     }
 }

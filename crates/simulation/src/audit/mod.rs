@@ -6,6 +6,7 @@
 //! * Nothing that is needed may be deleted ([`objects`]).
 
 mod commits;
+mod evolution;
 mod indexes;
 pub mod ledger;
 mod objects;

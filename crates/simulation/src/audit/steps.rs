@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
-use seamline_core::catalog::Definition;
+use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::PartitionScan;
 use seamline_core::{Barrier, Epoch, EpochReport, Generation, Overrun, RelationId, Result};
 use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
 use super::{Audit, at_once, contents};
+use crate::clock;
 use crate::marks::{Mark, Phase};
 use crate::names::{REPLACED, SCANNER};
 
@@ -22,6 +24,12 @@ pub(super) struct Steps {
     shipping: Option<(Generation, Epoch)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
+    /// When all workers last ended an epoch.
+    ended_at: Duration,
+    /// What each barrier has carried.
+    definitions: BTreeMap<(Generation, Epoch), Vec<Definition>>,
+    /// The relations whose rows a barrier has ever changed.
+    pub rewritten: BTreeSet<RelationId>,
     /// The views that trailed at the end of each epoch.
     trailing: BTreeMap<(Generation, Epoch), BTreeSet<RelationId>>,
     /// The views that have been moved from their seeds to their own upstream.
@@ -43,6 +51,12 @@ struct Account {
 }
 
 impl Steps {
+    /// What the barriers of some epochs have carried.
+    pub fn definitions(&self, generation: Generation, epochs: RangeInclusive<Epoch>) -> Vec<Definition> {
+        let epochs = (generation, *epochs.start())..=(generation, *epochs.end());
+        self.definitions.range(epochs).flat_map(|(_, it)| it).cloned().collect()
+    }
+
     pub fn trails(&self, generation: Generation, epoch: Epoch, view: RelationId) -> bool {
         self.trailing.get(&(generation, epoch)).is_some_and(|views| views.contains(&view))
     }
@@ -64,6 +78,17 @@ impl Audit {
         self.steps.phase_counts.get(&phase).copied().unwrap_or(0)
     }
 
+    pub fn last_epoch_ended_at(&self) -> Duration {
+        self.steps.ended_at
+    }
+
+    /// Whether a barrier that is to be committed has carried the news that this view is ready, or has followed that.
+    pub fn is_committing_ready(&self, view: RelationId) -> bool {
+        let is_it = |it: &_| matches!(*it, Definition::SetState(id, ViewState::Ready { .. }) if id == view);
+        let ready = self.steps.definitions.iter().rev().take(12).find(|(_, all)| all.iter().any(is_it));
+        ready.is_some_and(|(at, _)| self.steps.phases.range(at..).any(|(_, it)| it.contains(&Phase::Committing)))
+    }
+
     /// One worker has ended an epoch. Once all have, the invariant is checked.
     pub fn step_taken(&mut self, generation: Generation, barrier: &Barrier, dataflow: &Dataflow, report: &EpochReport) {
         let skipped = barrier.definitions.iter().any(|it| !it.swapped_together().is_empty());
@@ -72,7 +97,10 @@ impl Audit {
         let was_trailing = self.steps.trailing.get(&(generation, previous)).cloned();
         self.steps.trailing.insert((generation, epoch), trailing.clone());
         report.builds.iter().for_each(|it| _ = self.steps.started.entry(it.view).or_insert((generation, epoch)));
+        self.steps.definitions.entry((generation, epoch)).or_insert_with(|| barrier.definitions.clone());
         for definition in &barrier.definitions {
+            let swapped = definition.swapped_together().iter().map(|&(view, _)| view);
+            self.steps.rewritten.extend(definition.rewritten().into_iter().chain(swapped));
             if let Definition::Unseed(view) = definition
                 && self.steps.started.get(view).is_some_and(|it| *it < (generation, epoch))
             {
@@ -130,6 +158,7 @@ impl Audit {
             self.steps.open.insert((generation, epoch), (workers, accounts));
             return;
         }
+        self.steps.ended_at = clock::now();
         Mark::StepChecked.hit_if(!accounts.is_empty());
         for (id, Account { layout, held, due }) in accounts {
             let [held, due] = [held, due].map(|parts| Sorted::merge(&layout, &parts));

@@ -10,18 +10,19 @@ use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_core::{RelationId, Result, SqlState};
-use seamline_model::{Planner, SHAPES, Shape, recompute};
+use seamline_model::{Planner, SHAPES, Shape, recompute, with_long_keys};
 use tokio::time::sleep;
 
-use super::{Session, is_refusal};
+use super::{BEING_REPLACED, Session, is_refusal, lost_race};
+use crate::audit::Committed;
 use crate::audit::ledger::{Life, Table};
 use crate::dice;
 use crate::marks::Mark;
-use crate::names::REPLACED;
+use crate::names::{REPLACED, alias, stem};
 
-const MAX_VIEWS: usize = 4;
+pub(super) const MAX_VIEWS: usize = 4;
 /// Larger views are neither made nor built on, so that checking stays quick.
-const MAX_ROWS: usize = 80;
+pub(super) const MAX_ROWS: usize = 80;
 const RATE_LIMITS: [Option<u64>; 8] = [None, None, Some(0), Some(2), Some(8), Some(8), Some(20), Some(40)];
 /// A backfill has to finish without help if it is allowed this many rows a second, and all its rows in this time.
 const AMPLE_RATE: u64 = 8;
@@ -32,10 +33,21 @@ pub static FAVOURS_JOINS: AtomicBool = AtomicBool::new(false);
 
 impl Session {
     pub(super) async fn create_tables(&self) -> Result<()> {
+        let is_evolving = self.world.audit().ledger.is_evolving();
         let create = |table: Table| {
             self.world.audit().ledger.relations.entry(table.name()).or_insert(Life::Proposed);
-            let relation = relation(table.name(), Kind::Table { key: table.key() });
-            self.worker.command(Command::Create { relation, if_not_exists: true })
+            let mut relation = relation(table.name(), Kind::Table { key: table.key() });
+            if is_evolving && table == Table::Keyed {
+                relation.columns.push(column("text".into(), DataType::Utf8));
+                relation.kind = Kind::Table { key: vec![3, 0] };
+            }
+            let create = Command::Create { relation, if_not_exists: true };
+            let is_not_renamed = Binding::from_iter([Premise::NoOtherRelation(alias(&table.name()), None)]);
+            let command = if is_evolving { create.bound(is_not_renamed) } else { create };
+            async {
+                let outcome = self.worker.command(command).await.map(drop);
+                outcome.or_else(|error| if error.state == SqlState::CONFLICT { Ok(()) } else { Err(error) })
+            }
         };
         futures::future::try_join_all(Table::ALL.map(create)).await.map(drop)
     }
@@ -69,8 +81,7 @@ impl Session {
         let audit = self.world.audit();
         let latest = audit.latest()?;
         let entered = Vec::from_iter(latest.catalog.iter().map(|(_, it)| it).filter(|it| is_entered(it)));
-        let is_donor =
-            |it: &&&Arc<Relation>| it.is_ready() && audit.ledger.relations.get(&it.name) == Some(&Life::Alive);
+        let is_donor = |it: &&&Arc<Relation>| it.is_ready() && audit.ledger.is_alive(it);
         let donors = Vec::from_iter(
             entered.iter().filter(is_donor).filter_map(|it| it.view()).filter(|it| it.plan.width() == 3),
         );
@@ -80,21 +91,29 @@ impl Session {
         Some(View::new(Default::default(), plan))
     }
 
-    fn next_name(&self) -> String {
+    pub(super) fn next_name(&self) -> String {
         format!("v{}", self.world.audit().ledger.relations.len())
     }
 
-    async fn create(&self, relation: Relation) -> Result<()> {
+    pub(super) async fn create(&self, relation: Relation) -> Result<()> {
         let name = relation.name.clone();
         tracing::info!("creating {name}: {:?}", relation.kind);
         let latest = self.world.audit().latest().expect("a commit");
-        let upstream = relation.upstream().into_iter().filter_map(|id| Some(latest.catalog.get(id)?.name.clone()));
+        let upstream = relation.upstream().into_iter().filter_map(|id| Some(stem(&latest.catalog.get(id)?.name)));
         self.world.audit().ledger.propose(&name, upstream);
         let create = Command::Create { relation, if_not_exists: false };
-        let outcome = self.worker.command(create).await;
+        let outcome = self.worker.command(create).await.map(drop);
+        let is_evolving = self.world.audit().ledger.is_evolving();
+        self.settle_creation(
+            &name,
+            outcome.map_err(|it| if is_evolving && it.state == BEING_REPLACED { lost_race(it) } else { it }),
+        )
+    }
 
+    /// Checks the answer to the creation of a relation that the ledger has, and passes it on.
+    pub(super) fn settle_creation(&self, name: &str, outcome: Result<()>) -> Result<()> {
         let mut audit = self.world.audit();
-        let life = audit.ledger.relations.get_mut(&name).expect("just entered");
+        let life = audit.ledger.relations.get_mut(name).expect("just entered");
         match &outcome {
             Ok(_) => assert_ne!(*life, Life::Proposed, "{name} is acknowledged, but not committed"),
             Err(error) if error.state == SqlState::UNDEFINED_RELATION && *life == Life::Doomed => return Ok(()),
@@ -103,7 +122,7 @@ impl Session {
             }
             Err(_) => Mark::DefinitionInDoubt.hit(),
         }
-        outcome.map(drop)
+        outcome
     }
 
     /// Gives one view a new query, and sometimes thinks better of it. The ledger lacks that view, so no other task
@@ -111,7 +130,12 @@ impl Session {
     pub(super) async fn replace_view(&self) -> Result<()> {
         let Some(view) = self.random_view(self.id_of(Table::Static)?) else { return Ok(()) };
         let latest = self.world.audit().latest().expect("a commit");
-        if view.plan.upstream().iter().any(|&id| latest.catalog.get(id).is_some_and(|it| it.view().is_some())) {
+        if view
+            .plan
+            .upstream()
+            .iter()
+            .any(|&id| latest.catalog.get(id).is_some_and(|it| Table::named(&it.name).is_none()))
+        {
             return Ok(());
         }
         if dice::chance(0.5) {
@@ -154,7 +178,7 @@ impl Session {
             let relation = relation(name.clone(), Kind::View(view.clone()));
             tracing::info!("creating {name}: {:?}", relation.kind);
             match self.worker.command(Command::Create { relation, if_not_exists: true }).await {
-                Err(error) if error.state == SqlState::new("55006") => return Ok(()),
+                Err(error) if error.state == BEING_REPLACED => return Ok(()),
                 outcome => outcome?,
             };
             ids.extend(self.world.audit().latest().and_then(|it| Some(it.catalog.find(&name)?.0)));
@@ -165,13 +189,22 @@ impl Session {
     /// Drops or cancels a view, with those that read it.
     pub(super) async fn drop_view(&self) -> Result<()> {
         let Some((id, name, noun)) = self.random_victim() else { return Ok(()) };
-        let drop = Command::Drop { names: vec![name.clone()], noun, if_exists: true, cascade: true };
+        let alias = self.world.audit().ledger.is_evolving().then(|| alias(&name));
+        let drop = Command::Drop {
+            names: [name.clone()].into_iter().chain(alias).collect(),
+            noun,
+            if_exists: true,
+            cascade: true,
+        };
         let is_cancel = dice::chance(0.4);
         tracing::info!("dropping {name}");
         let before = self.world.audit().latest().expect("a commit");
-        let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await?;
+        self.world.audit().ledger.drops_awaited += usize::from(!is_cancel);
+        let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await;
 
         let mut audit = self.world.audit();
+        audit.ledger.drops_awaited -= usize::from(!is_cancel);
+        let outcome = outcome?;
         match audit.latest().expect("a commit").catalog.get(id).filter(|it| it.is_named()) {
             Some(view) => {
                 // A view that was ready when the cancel was decided may have failed by the commit that answers it.
@@ -181,7 +214,7 @@ impl Session {
                 let was_too_late = is_cancel && was_ready && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
             }
-            None => _ = audit.ledger.relations.insert(name, Life::Dead),
+            None => _ = audit.ledger.relations.insert(stem(&name), Life::Dead),
         }
         Ok(())
     }
@@ -212,7 +245,7 @@ impl Session {
 
     async fn limit(&self, name: String, limit: Option<u64>) -> Result<()> {
         tracing::info!("limiting {name} to {limit:?}");
-        self.world.audit().ledger.unpaused.extend((limit != Some(0)).then(|| name.clone()));
+        self.world.audit().ledger.unpaused.extend((limit != Some(0)).then(|| stem(&name)));
         match self.worker.command(Command::SetRateLimit(name, limit)).await {
             Err(error) if error.state == SqlState::UNDEFINED_RELATION => Ok(()),
             outcome => outcome.map(drop),
@@ -234,28 +267,16 @@ impl Session {
         })?;
         let is_small = |id| latest.rows[&id].as_ref().map_or(0, Vec::len) <= MAX_ROWS;
         let usable = latest.catalog.iter().filter(|(id, relation)| {
-            audit.ledger.relations.get(&relation.name) == Some(&Life::Alive)
+            audit.ledger.is_alive(relation)
                 && relation.index().is_none()
                 && is_small(*id)
                 && (*id != unchanging || is_loaded)
         });
-        let mut relations: Vec<_> = usable.map(|(id, _)| (id, 3)).collect();
+        let mut relations: Vec<_> = usable.map(|(id, it)| (id, readable_width(it))).collect();
         if is_loaded && dice::chance(0.15) {
             relations = vec![(unchanging, 3)];
         }
-        if relations.is_empty() {
-            return None;
-        }
-        let depth = dice::pick(&[0, 1, 1, 1, 1, 2]);
-        let plan = match FAVOURS_JOINS.load(Ordering::Relaxed) && dice::chance(0.7) {
-            true => triple_join(dice::pick(&relations)),
-            false => dice::with(|rng| Planner { rng, shapes: &SHAPES, relations }.plan(depth)),
-        };
-        if recompute(&plan, &|id| latest.rows[&id].clone()).is_ok_and(|rows| rows.len() > MAX_ROWS) {
-            return None;
-        }
-        let (rate_limit, placement) = (dice::pick(&RATE_LIMITS), dice::pick(&[Placement::Owner, Placement::Other]));
-        Some(View { rate_limit, placement, ..View::new(Default::default(), plan) })
+        view_of(relations, &latest, audit.ledger.key_prefix)
     }
 
     /// Something that has use for the same indexes as a view that exists: its twin, or an index by a key that it wants.
@@ -263,7 +284,7 @@ impl Session {
         let audit = self.world.audit();
         let latest = audit.latest()?;
         let entered = Vec::from_iter(latest.catalog.iter().map(|(_, it)| it).filter(|it| is_entered(it)));
-        let is_alive = |it: &&&Arc<Relation>| audit.ledger.relations.get(&it.name) == Some(&Life::Alive);
+        let is_alive = |it: &&&Arc<Relation>| audit.ledger.is_alive(it);
         let views = Vec::from_iter(
             entered.iter().filter(is_alive).filter_map(|it| it.view()).filter(|it| !it.wants.is_empty()),
         );
@@ -277,15 +298,45 @@ impl Session {
         Some(relation(name, Kind::View(View { rate_limit: dice::pick(&[None, None, Some(20)]), ..twin })))
     }
 
-    /// Dooms a view, and all that may read it.
+    /// Dooms a view or a copy, and all that may read it.
     fn random_victim(&self) -> Option<(RelationId, String, Noun)> {
         let mut audit = self.world.audit();
         let latest = audit.latest()?;
-        let views = Vec::from_iter(latest.catalog.iter().filter(|(_, it)| it.view().is_some() && is_entered(it)));
+        let views =
+            Vec::from_iter(latest.catalog.iter().filter(|(_, it)| Table::named(&it.name).is_none() && is_entered(it)));
         let (id, victim) = (!views.is_empty()).then(|| dice::pick(&views))?;
-        audit.ledger.doom(&victim.name);
+        audit.ledger.doom(&stem(&victim.name));
         Some((id, victim.name.clone(), victim.noun()))
     }
+}
+
+/// A random view of some of these relations, given with their widths, unless it would be large. It may have long keys.
+pub(super) fn view_of(
+    relations: Vec<(RelationId, usize)>,
+    latest: &Committed,
+    key_prefix: Option<usize>,
+) -> Option<View> {
+    if relations.is_empty() {
+        return None;
+    }
+    let depth = dice::pick(&[0, 1, 1, 1, 1, 2]);
+    let mut plan = match FAVOURS_JOINS.load(Ordering::Relaxed) && dice::chance(0.7) {
+        true => triple_join(dice::pick(&relations)),
+        false => dice::with(|rng| Planner { rng, shapes: &SHAPES, relations }.plan(depth)),
+    };
+    if recompute(&plan, &|id| latest.rows[&id].clone()).is_ok_and(|rows| rows.len() > MAX_ROWS) {
+        return None;
+    }
+    if let Some(prefix) = key_prefix.filter(|_| dice::chance(0.25)) {
+        with_long_keys(&mut plan, prefix);
+    }
+    let (rate_limit, placement) = (dice::pick(&RATE_LIMITS), dice::pick(&[Placement::Owner, Placement::Other]));
+    Some(View { rate_limit, placement, ..View::new(Default::default(), plan) })
+}
+
+/// How many leading columns views may read: also the first that was added, which is never changed again.
+pub(super) fn readable_width(relation: &Relation) -> usize {
+    if relation.columns.len() > 3 && relation.was_added(3) { 4 } else { 3 }
 }
 
 /// Two broadcast joins of a relation, given with its width, with itself. Each of its changes reaches all three inputs at once.
@@ -307,17 +358,19 @@ fn triple_join(relation: (RelationId, usize)) -> Plan {
 }
 
 /// Whether it is in the ledger.
-fn is_entered(relation: &Relation) -> bool {
-    relation.is_named() && !relation.name.starts_with(REPLACED)
+pub(super) fn is_entered(relation: &Relation) -> bool {
+    relation.is_named() && !relation.name.starts_with(REPLACED) && !relation.is_staging && !relation.is_replacement()
 }
 
-fn relation(name: String, kind: Kind) -> Relation {
-    let column = Column {
-        name: "c".into(),
-        data_type: DataType::Int64,
-        sql_type: "bigint".into(),
-        not_null: false,
-        default: None,
+pub(super) fn relation(name: String, kind: Kind) -> Relation {
+    Relation::new(name, vec![column("c".into(), DataType::Int64); 3], kind)
+}
+
+pub(super) fn column(name: String, data_type: DataType) -> Column {
+    let sql_type = match data_type {
+        DataType::Utf8 => "text",
+        DataType::Int32 => "integer",
+        _ => "bigint",
     };
-    Relation::new(name, vec![column; 3], kind)
+    Column { name, data_type, sql_type: sql_type.into(), not_null: false, default: None }
 }

@@ -4,6 +4,7 @@
 //! that it is given. An acknowledgement that the log doesn't back *then* is a failure.
 
 mod define;
+mod evolve;
 mod read;
 mod write;
 
@@ -12,10 +13,13 @@ use seamline_model::Value;
 use seamline_node::Worker;
 
 pub use self::define::FAVOURS_JOINS;
+pub use self::evolve::LONG_STALL;
 use crate::dice;
 use crate::marks::Mark;
 use crate::names::Name;
 use crate::world::World;
+
+const BEING_REPLACED: SqlState = SqlState::new("55006");
 
 /// What a session does.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +45,19 @@ pub enum Task {
     ReadAll,
     /// Asks how the backfills stand.
     Inspect,
+    Truncate,
+    /// Adds rows to a table by way of a staging table.
+    Load,
+    /// `CREATE TABLE ... AS`.
+    CopyTable,
+    AlterTable,
+    Rename,
+    /// Builds a failed view again.
+    Refresh,
+    /// Changes a retention, or makes a pass under it.
+    Expire,
+    /// Gives a view a new query, under whatever reads it.
+    ReplaceInPlace,
 }
 
 pub struct Session {
@@ -68,6 +85,14 @@ impl Session {
             Task::Read => self.read_some().await,
             Task::Inspect => self.inspect().await,
             Task::ReadAll => self.read_all().await,
+            Task::Truncate => self.truncate().await,
+            Task::Load => self.load().await,
+            Task::CopyTable => self.copy_table().await,
+            Task::AlterTable => self.alter_table().await,
+            Task::Rename => self.rename().await,
+            Task::Refresh => self.refresh().await,
+            Task::Expire => self.expire().await,
+            Task::ReplaceInPlace => self.replace_in_place().await,
         };
         if let Err(error) = &outcome {
             tracing::info!("{task:?} ends with: {error}");
@@ -81,6 +106,12 @@ impl Session {
 fn is_refusal(error: &Error) -> bool {
     let is_garbled = error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0;
     error.state == SqlState::UNAVAILABLE || is_garbled
+}
+
+/// Turns an error that says only that another client was quicker into a refusal.
+fn lost_race(error: Error) -> Error {
+    let is_race = [SqlState::CONFLICT, SqlState::UNDEFINED_RELATION, BEING_REPLACED].contains(&error.state);
+    if is_race { SqlState::UNAVAILABLE.error(error.message) } else { error }
 }
 
 fn random_value() -> Value {

@@ -82,7 +82,7 @@ impl Session {
 
     async fn read(&self, snapshot: &dyn Snapshot, relation: RelationId) -> Result<()> {
         let reading = async {
-            let columns = (0..snapshot.catalog().get(relation).expect("a relation to read").columns.len()).collect();
+            let columns = snapshot.catalog().get(relation).expect("a relation to read").visible();
             let read = Read { relation, selection: Selection::default(), columns };
             let batches: Vec<_> = stream::iter(snapshot.read(read).await?).flatten().try_collect().await?;
             let mut rows: Vec<_> = batches.iter().flat_map(rows_of).collect();

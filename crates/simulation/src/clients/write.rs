@@ -1,11 +1,15 @@
 //! Streams and statements.
 
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
 use futures::future::join_all;
+use seamline_core::catalog::Column;
 use seamline_core::cluster::Cluster;
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::write::{Action, Edit, Put, Write};
-use seamline_core::{RelationId, Result, SqlState};
-use seamline_model::{Op, batch_of};
+use seamline_core::{RelationId, Result, SqlState, ipc};
+use seamline_model::{Op, Row, batch_of, texts_of};
 use tokio::time::sleep;
 
 use super::{Session, is_refusal, random_value};
@@ -33,22 +37,26 @@ impl Session {
 
         let mut acknowledgements = Vec::new();
         for offset in first..=last {
+            let columns =
+                world.audit().latest().expect("a commit").catalog.get(table).expect("a table").columns.clone();
             let (batch, is_fenced, is_new) = {
                 let stream = &mut world.audit().ledger.streams[index];
                 let is_new = offset > stream.batches.len();
-                stream.batches.extend(is_new.then(|| random_batch(index, offset)));
+                stream.batches.extend(is_new.then(|| random_batch(index, offset, &columns)));
                 Mark::BatchRepeated.hit_if(offset <= stream.committed);
                 (stream.batches[offset - 1].clone(), stream.newest_open > contemporaries, is_new)
             };
             let (rows, deletes): (Vec<_>, _) = batch.into_iter().unzip();
-            let acknowledgement =
-                match producer.send(offset as u64, Put { deletes, ..Put::new(table, batch_of(&rows, 3)) }).await {
-                    Err(error) if error.state == SqlState::FENCED => {
-                        Mark::StreamFenced.hit();
-                        break;
-                    }
-                    sent => sent?,
-                };
+            let acknowledgement = match producer
+                .send(offset as u64, Put { deletes, ..Put::new(table, self.typed(&rows, &columns)) })
+                .await
+            {
+                Err(error) if error.state == SqlState::FENCED => {
+                    Mark::StreamFenced.hit();
+                    break;
+                }
+                sent => sent?,
+            };
             acknowledgements.push(tokio::spawn(async move {
                 let epoch = acknowledgement.await?;
                 let mut audit = world.audit();
@@ -75,15 +83,33 @@ impl Session {
         self.world.audit().ledger.inserts.push((rows, Fate::Open));
 
         let outcome = self.write(Write::Put(put)).await;
+        self.settle_insert(index, outcome.map(|rows| assert_eq!(rows, 2, "the count of insert {index}")))
+    }
+
+    /// Checks the answer to one of the ledger's inserts, and passes it on.
+    pub(super) fn settle_insert(&self, index: usize, outcome: Result<()>) -> Result<()> {
         let fate = &mut self.world.audit().ledger.inserts[index].1;
         match &outcome {
-            Ok(rows) => assert_eq!((*rows, *fate), (2, Fate::Committed), "insert {index} is acknowledged"),
+            Ok(()) => assert_eq!(*fate, Fate::Committed, "insert {index} is acknowledged"),
             Err(error) if is_refusal(error) => {
                 assert_eq!(std::mem::replace(fate, Fate::Refused), Fate::Open, "insert {index} is refused");
             }
             Err(_) => {}
         }
-        outcome.map(drop)
+        outcome
+    }
+
+    /// One row or more, of one width, with the types of a table's leading `columns`.
+    pub(super) fn typed(&self, rows: &[Row], columns: &[Column]) -> RecordBatch {
+        let prefix = self.world.audit().ledger.key_prefix.unwrap_or(0);
+        let column = |(at, column): (usize, &Column)| -> ArrayRef {
+            let values = rows.iter().map(|row| row[at]);
+            match &column.data_type {
+                DataType::Utf8 => texts_of(values, prefix),
+                integer => cast(&Int64Array::from_iter(values), integer).expect("small integers"),
+            }
+        };
+        ipc::batch_of(columns[..rows[0].len()].iter().enumerate().map(column).collect(), rows.len())
     }
 
     pub(super) async fn increment(&self) -> Result<()> {
@@ -113,14 +139,14 @@ impl Session {
         self.world.audit().latest().is_some_and(|latest| latest.rows[&table] != Ok(Vec::new()))
     }
 
-    async fn write(&self, write: Write) -> Result<u64> {
+    pub(super) async fn write(&self, write: Write) -> Result<u64> {
         let count = |error: &_| if is_refusal(error) { Mark::StatementRefused } else { Mark::StatementInDoubt }.hit();
         self.worker.write(write).await.inspect_err(count)
     }
 }
 
 /// The first batch loads the table. Later ones insert, update and delete all over it, and above its highest key.
-fn random_batch(producer: usize, offset: usize) -> Batch {
+fn random_batch(producer: usize, offset: usize, columns: &[Column]) -> Batch {
     let (table, keys) = (PRODUCERS[producer], 16 + offset as i64 / 3);
     let count = match table {
         Table::Heap => 1,
@@ -128,7 +154,7 @@ fn random_batch(producer: usize, offset: usize) -> Batch {
         _ => dice::pick(&[1, 3, 8]),
     };
     let row = |_| {
-        let row = match table {
+        let mut row = match table {
             Table::Keyed => vec![Some(dice::within(0..keys) * 2 + producer as i64), random_value(), random_value()],
             Table::Paired | Table::Static => {
                 vec![random_value(), Some(dice::within(0..4)), Some(dice::within(0..keys / 2))]
@@ -136,6 +162,9 @@ fn random_batch(producer: usize, offset: usize) -> Batch {
             Table::Heap => vec![Some(dice::within(0..keys)), random_value(), random_value()],
             Table::Counters => vec![Some(dice::within(0..8)), Some(0), Some(1)],
         };
+        // A text is part of the key, and a few rows have the same.
+        let text = row[0].map(|key| key / 3);
+        row.extend(columns[3..].iter().map(|it| if it.data_type == DataType::Utf8 { text } else { random_value() }));
         (row, offset > 1 && table != Table::Heap && dice::chance(0.35))
     };
     (0..count).map(row).collect()

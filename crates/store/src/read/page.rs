@@ -25,8 +25,6 @@ use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
-/// A place of over this many bytes is worth shortening.
-const LONG_END_BYTES: usize = 64 << 10;
 /// A block of over this many bytes has a very large row. One from each of many runs would not fit in memory.
 const LARGE_BLOCK_BYTES: usize = 1 << 20;
 
@@ -313,11 +311,11 @@ impl Page {
         (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
     }
 
-    /// Moves a long end back to a prefix of itself, if the page then still gets somewhere. The place of a row is as large as
+    /// Moves an end of over `max_bytes` back to a prefix of itself, if the page then still gets somewhere. The place of a row is as large as
     /// the row, and a reader holds several copies. The new end is not the place of a row: it only parts the rows before it from the rest.
-    pub fn shorten_end(&mut self) {
-        if self.end.memory_bytes() > LONG_END_BYTES
-            && let end = self.end.lower_bound(LONG_END_BYTES)
+    pub fn shorten_end(&mut self, max_bytes: usize) {
+        if self.end.memory_bytes() > max_bytes
+            && let end = self.end.lower_bound(max_bytes)
             && end > self.start
         {
             self.end_at(end);
