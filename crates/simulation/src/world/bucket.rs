@@ -128,7 +128,7 @@ impl ObjectStore for Objects {
 /// The object that is at `path`, or whose spare is; unless that is a probe or a copy of a log entry.
 fn name(path: &Path) -> Option<ObjectName> {
     let name = ["objects/", "spares/"].iter().find_map(|folder| path.as_ref().strip_prefix(folder))?;
-    Some(name.parse().expect("an object's name"))
+    (name != "probe").then(|| name.parse().expect("an object's name"))
 }
 
 /// The number of the log entry whose copy is at `path`, if one is.
