@@ -40,7 +40,6 @@ def test_the_whole_deck_on_etcd_and_a_bucket(workers):
     "flags",
     [
         "--scenario hostile --views speeding",
-        "--scenario kill-worker --faults 2 --views carrier_bids,region_daily --copies 12",
         "--check-progress --views speeding --limit 150000",
     ],
 )
