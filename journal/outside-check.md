@@ -8,21 +8,27 @@ cd tests
 SEAMLINE=../target/release/seamline python -m outside --seed 1 --faults 42 --workers 3   # about twenty minutes
 python -m outside --timed --only cut_pair join --without hauler   # missed times fail too; these faults, and no large requests
 python -m outside --bucket --without usurper deepener   # on SeaweedFS and etcd; without two of the clients
-python -m outside --judge HISTORY --doctor              # judge a history again, then falsify it in 33 ways
+python -m outside --mix towers --small-disk --partitions 16   # long keys under views that are built again; a disk that fills, which takes root
+python -m outside --judge HISTORY --doctor              # judge a history again, then falsify it in up to 40 ways
+python -m outside.campaign FOLDER --seeds 1 40 --at-once 3 --brief --faults 50   # many seeds in eight shapes, with short faults
+python -m outside.campaign FOLDER                       # the sum of their verdicts, for each run and each row
 ```
 
 It exits with 1 if a promise is broken, and leaves the history and the nodes' logs in a temporary folder. A seed fixes the choices, not the timing.
 
 - **Nodes** are processes, and so are their links, which can be silenced, reset or impaired.
 - **Faults:** kills of one node, several or all; pauses; wiped and damaged folders; rolling restarts, drains and joins; a node cut off
-  from those who dial it, from the store or from the log; outages of either; crashes of the PostgreSQL that is followed and fed.
+  from those who dial it, from the store or from the log; outages of either; crashes of the PostgreSQL that is followed and fed; damage to one copy of each object that has a spare;
+  a full disk; workers without the secret. With `--brief` most last under 4 s, so they try answers more than times.
 - **Partial faults** last for 20 s, so the cluster must get past them: a link that drops large packets or is narrow; connections that die silently; a cut between
   two workers, or a worker and the leader; a standby that reaches nobody; a slow node; a bucket that refuses one worker's reads or writes, one object, or all writes.
 - **Large requests** come one at a time, first for a round without faults: a large `INSERT`, `DELETE` and `TRUNCATE` under joins, a window, readers, a subscriber and a sink;
-  a large transaction and a `TRUNCATE` upstream; a costly view; long reads; statements that need too much memory; a flood.
-- **Drills** end a run on a folder: all is dropped and the store must empty; a block keeps its epoch; the log is lost and rebuilt; an object is damaged.
+  a large transaction and a `TRUNCATE` upstream; a costly view; long reads; statements that need too much memory; a crowd of large writes; floods, with writes that time out behind them.
+- **Drills** end a run on a folder: all is dropped and the store must empty; a block keeps its epoch; the log is lost and rebuilt; an object is damaged; TLS is turned on.
 - **Clients** record what they send and get: Flight producers, SQL writes, blocks with DDL, views that are created, replaced and
   dropped, changes to tables under streams, subscribers, sinks, followed tables, a Kafka topic, backups, and users.
+- **Towers** (`--mix towers`) are tables whose keys share up to 66,000 bytes. They change in bulk and by the row, while the view under their other views, index, sinks and subscribers is replaced.
+  Beside them, transactions upstream are large enough to be staged. Each report says which views were seen to trail, and how many transactions were staged. Shadows can't be seen from outside.
 - **Checks** read only the history. SQLite recomputes each answer from the batches up to that answer's offsets.
 - **Times** are reported, and fail a run only with `--timed`, but for the minute that a recovery may take. Rows 62 to 64 are timed for each producer, and rows 25 to 28 by reading a cheap view.
 
@@ -31,7 +37,7 @@ What no promise rules out is not held against the cluster:
 - Commits may be slow while a link is narrow or a node slow, and stop while the store fails all nodes. Nothing is timed during a flood, and no staleness for 10 s after a fault.
 - A producer isn't timed while it is on a paused worker, nor for its first 7 s on a faulty one. A fault is timed only if all nodes were in service when it began.
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
-- Beside a large request, another statement may get `53200`, and a new view may be refused.
+- Beside a large request, another statement may get `53200`, and a new view may be refused. So may one on a full disk, or while a tower's view is replaced.
 
 ## At 57b1ac2
 

@@ -1,7 +1,9 @@
 """From the folder `tests`: `SEAMLINE=path/to/seamline python -m outside --seed 1 --faults 30 --workers 3`."""
 
 import argparse
+import json
 import random
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -14,6 +16,12 @@ parser.add_argument("--seed", type=int, default=random.randrange(1 << 32))
 parser.add_argument("--faults", type=int, default=30)
 parser.add_argument("--workers", type=int, default=3)
 parser.add_argument("--bucket", action="store_true", help="use SeaweedFS and etcd in place of a folder")
+parser.add_argument("--small-disk", action="store_true", help="mount a file system for the folder, and fill it now and then")
+parser.add_argument("--partitions", type=int, help="with few, more of a scan's pages end inside one")
+parser.add_argument("--brief", action="store_true", help="deal faults from the start, and let most last under 4 s")
+parser.add_argument("--minutes", type=float, default=float("inf"), help="deal no further fault after so long")
+parser.add_argument("--folder", type=Path, help="a new folder for the history and the logs")
+parser.add_argument("--mix", choices=load.MIXES, default="stories", help="which clients there are")
 parser.add_argument("--without", nargs="+", default=[], choices=load.CLIENTS, metavar="CLIENT", help="leave out clients")
 parser.add_argument("--only", nargs="+", metavar="FAULT", help="deal only these faults")
 parser.add_argument("--timed", action="store_true", help="fail if a time is missed: for a release build on a quiet machine")
@@ -22,13 +30,16 @@ parser.add_argument("--doctor", action="store_true", help="then falsify the hist
 options = parser.parse_args()
 
 if not (path := options.judge):
-    folder = Path(tempfile.mkdtemp(prefix=f"seamline-outside-{options.seed}-"))
+    folder = options.folder or Path(tempfile.mkdtemp(prefix=f"seamline-outside-{options.seed}-"))
+    folder.mkdir(exist_ok=True)
     print(f"seed {options.seed}; the history and the logs are in {folder}", flush=True)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended"))  # So that it cleans up.
     run.record(options, folder)
     path = folder / "history.jsonl"
 history = History.load(path)
 verdict = checks.judge(history, options.timed)
 print(verdict.report(history))
+path.with_name("verdict.json").write_text(json.dumps(verdict.counts(history)))
 if options.doctor:
     sys.exit(not doctor.catches_all(history, verdict))
 sys.exit(bool(verdict.broken))

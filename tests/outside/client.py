@@ -28,9 +28,9 @@ class Client:
         other.connection = None
         return other
 
-    def connect(self):
+    def connect(self, preferred_port=None):
         while not self.connection:
-            self.port = self.random.choice(self.run.ports)
+            self.port, preferred_port = preferred_port or self.random.choice(self.run.ports), None
             try:
                 self.connection = psycopg.connect(url(self.port), autocommit=True, prepare_threshold=None)
             except psycopg.OperationalError:

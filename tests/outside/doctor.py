@@ -15,6 +15,10 @@ def first_answer(change):
     return lambda call: {"answers": [call.answers[0] | {"rows": change(call.answers[0]["rows"])}]}
 
 
+def other_digests(call):
+    return {"digests": {name: [count, checksum + 1] for name, (count, checksum) in call.digests.items()}}
+
+
 #: The promise, the kind of call, which of those will do, and the fields to put in.
 LIES = [
     (1, "read", lambda it: it.progress, first_answer(lambda rows: rows[1:])),
@@ -50,6 +54,14 @@ LIES = [
     (56, "restore", None, lambda it: {"calls": [call | {"counters": [[10**6]] * 8} for call in it.calls]}),
     (61, "recovery", None, lambda it: {"stuck": ["worker-0"]}),
     (68, "node", None, lambda it: {"peak_mib": it.limit_mib + 1}),
+    (31, "look", lambda it: it.promise == 31, lambda it: {"rows": [[1, 1]]}),
+    (74, "trespass", lambda it: it.promise == 74, lambda it: {"succeeded": True}),
+    # These need the mix `towers`, which has no calls for some of the above.
+    (9, "tower_read", lambda it: it.at and not it.key, other_digests),
+    (44, "tower_read", lambda it: it.key, lambda it: {"at": it.at - 10**9}),
+    (48, "tide_read", None, lambda it: {"view_row": [it.view_row[0] + 1, it.view_row[1]]}),
+    (51, "tower_subscribed", None, other_digests),
+    (54, "tower_received", None, other_digests),
 ]
 
 
@@ -65,5 +77,5 @@ def catches_all(history, honest):
             verdict = checks.judge(History(false if call is victim else call for call in history.calls), honest.is_timed)
             outcome = "caught" if len(verdict.broken[promise]) > len(honest.broken.get(promise, [])) else "MISSED"
         print(f"row {promise:2}: a false {op}: {outcome}", flush=True)
-        missed += outcome != "caught"
+        missed += outcome == "MISSED"
     return not missed

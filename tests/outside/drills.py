@@ -1,12 +1,16 @@
 """What would spoil the clients' stories, and so is done after them, to the same cluster. Each drill needs a store in a folder."""
 
+import contextlib
 import shutil
+import socket
 import subprocess
 import time
 
+import psycopg
 from harness.cluster import BINARY
+from harness.keys import Keys
 
-from .client import Client
+from .client import Client, url
 from .nemesis import RECOVERY_LIMIT_S
 
 #: Far more than the catalog and the manifests of an empty cluster take.
@@ -25,7 +29,8 @@ class Drills:
 
     def run(self):
         """Stops at the first drill that the cluster doesn't get through."""
-        return all(drill() for drill in (self.drop_everything, self.keep_an_epoch, self.lose_the_log, self.damage_an_object))
+        drills = self.drop_everything, self.keep_an_epoch, self.lose_the_log, self.damage_an_object, self.turn_on_tls
+        return all(drill() for drill in drills)
 
     def step(self, promise, about, holds):
         self.recorder.note("drill", promise=promise, about=about, holds=bool(holds))
@@ -127,3 +132,35 @@ class Drills:
         for node in nodes:
             node.start()
         return self.story(16, "commits and DROP get past a damaged object", carry_on)
+
+    def turn_on_tls(self):
+        """Restarts all nodes with certificates, and tries each port without."""
+        keys, nodes, worker = Keys(self.nodes.folder / "keys"), self.nodes.running(), self.nemesis.worker()
+
+        def ask(query):
+            with contextlib.suppress(psycopg.Error):
+                with psycopg.connect(url(worker.port), sslmode="verify-full", sslrootcert=str(keys.ca)) as connection:
+                    return connection.execute(query).fetchall()
+
+        def answer(port, request):
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 3) as connection:
+                connection.sendall(request)
+                return connection.recv(100)
+
+        for node in nodes:
+            node.kill()
+            node.argv += map(str, ["--tls-cert", keys.cert, "--tls-key", keys.key, "--tls-ca", keys.ca])
+        for node in nodes:
+            node.start()
+        deadline = time.monotonic() + RECOVERY_LIMIT_S
+        while not (rows := ask("SELECT * FROM bystander")) and time.monotonic() < deadline:
+            time.sleep(0.3)
+        self.step(74, "the cluster serves with TLS", rows == [(1,)])
+        self.step(74, "SQL takes only TLS", self.nemesis.ask(worker, "SELECT 1") is None)
+        greetings = {1: b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0]), 2: b"GET /health HTTP/1.0\r\n\r\n", 3: bytes(64)}
+        for at, greeting in greetings.items():
+            # TLS's alerts begin with 21.
+            self.step(74, f"port {at} of a worker takes only TLS", (answer(worker.port + at, greeting) or [21])[0] == 21)
+        no_tls = dict.fromkeys(["--tls-cert", "--tls-key", "--tls-ca"])
+        self.nemesis.keep_out({"plain": no_tls}, 3, ask)
+        return True

@@ -1,5 +1,7 @@
 """Faults, dealt from a shuffled deck. Each ends healed, and the next waits until every worker commits again."""
 
+import contextlib
+import os
 import re
 import shutil
 import signal
@@ -7,6 +9,7 @@ import subprocess
 import threading
 import time
 import urllib.request
+import zlib
 
 import psycopg
 
@@ -17,27 +20,75 @@ RECOVERY_LIMIT_S = 60
 LASTING_S = 20
 
 
+class Files:
+    """A store in a folder. To write None is to delete."""
+
+    def __init__(self, folder):
+        self.folder = folder
+
+    def names(self, part):
+        return set(os.listdir(self.folder / part))
+
+    def read(self, path):
+        return (self.folder / path).read_bytes()
+
+    def write(self, path, content):
+        (self.folder / path).unlink()  # A backup may hold a link to it.
+        if content is not None:
+            (self.folder / path).write_bytes(content)
+
+
+class BucketFiles:
+    """The same for a store in a bucket."""
+
+    def __init__(self, bucket):
+        self.url = f"http://127.0.0.1:{bucket.port}/bucket"
+
+    def names(self, part):
+        names = [""]
+        while True:
+            with urllib.request.urlopen(f"{self.url}?prefix=cluster/{part}/&marker=cluster/{part}/{names[-1]}") as listing:
+                if not (more := re.findall(f"<Key>cluster/{part}/(.*?)</Key>", listing.read().decode())):
+                    return set(names[1:])
+            names += more
+
+    def read(self, path):
+        try:
+            with urllib.request.urlopen(f"{self.url}/cluster/{path}") as answer:
+                return answer.read()
+        except urllib.error.HTTPError as error:
+            raise FileNotFoundError(path) from error
+
+    def write(self, path, content):
+        method, headers = "DELETE" if content is None else "PUT", {"Content-Type": "application/octet-stream"}
+        urllib.request.urlopen(urllib.request.Request(f"{self.url}/cluster/{path}", content, headers, method=method)).close()
+
+
 class Nemesis:
-    def __init__(self, nodes, upstream, recorder, random, only=None):
+    def __init__(self, nodes, upstream, recorder, random, options):
         self.nodes, self.upstream, self.recorder, self.random = nodes, upstream, recorder, random
+        self.is_brief, self.deadline = options.brief, time.monotonic() + 60 * options.minutes
         self.deck = [self.kill_worker, self.kill_leader, self.kill_several, self.kill_all, self.pause_worker]
         self.deck += [self.pause_leader, self.spoil_folder, self.rolling_restart, self.drain, self.join, self.cut_peers]
         self.deck += [self.reset_links, self.crash_database, self.kill_during_recovery]
         self.deck += [self.cut_pair, self.cut_from_leader, self.cut_off_standby, self.drop_large_packets, self.narrow_link]
-        self.deck += [self.kill_connections_silently, self.slow_node]
+        self.deck += [self.kill_connections_silently, self.slow_node, self.damage_vital_objects, self.intrude]
+        self.deck += [self.fill_disk] * 2 * options.small_disk
         if nodes.bucket:
             self.deck += [self.cut_store, self.cut_log, self.outage, self.refuse_reads, self.refuse_writes]
             self.deck += [self.refuse_object, self.fill_store]
-        self.deck = [getattr(self, name) for name in only] if only else self.deck
+        self.deck = [getattr(self, name) for name in options.only] if options.only else self.deck
 
     def run(self, count):
         """Returns whether the cluster recovered from all."""
         hand = []
         for number in range(count):
+            if time.monotonic() > self.deadline:
+                break
             hand = hand or self.random.sample(self.deck, len(self.deck))
             fault = hand.pop()
             print(f"fault {number + 1}: {fault.__name__}", flush=True)
-            if fault in (self.join, self.drain):
+            if fault in (self.join, self.drain) and not self.is_brief:
                 time.sleep(10)  # Views must stay fresh through these, but need not be so just after a fault.
             with self.recorder.call("fault", kind=fault.__name__, was_whole=self.await_members()) as self.fault:
                 chosen = fault() or []
@@ -48,6 +99,10 @@ class Nemesis:
         return True
 
     def await_recovery(self):
+        """A recovery that is late breaks its promise, but the run goes on if it comes."""
+        return any(self.recovers() for _ in range(4))
+
+    def recovers(self):
         with self.recorder.call("recovery") as call:
             deadline = time.monotonic() + RECOVERY_LIMIT_S
             waiting = self.nodes.running("worker")
@@ -101,7 +156,11 @@ class Nemesis:
 
     def linger(self):
         """Waits for less than it takes to notice a fault, or for longer."""
-        time.sleep(self.random.choice([0.3, 1.4, 3, 3, 7, 12, LASTING_S]))
+        time.sleep(self.random.choice([0.1, 0.3, 1.4, 2, 3.5] if self.is_brief else [0.3, 1.4, 3, 3, 7, 12, LASTING_S]))
+
+    @property
+    def lasting_s(self):
+        return 3.5 if self.is_brief else LASTING_S
 
     def restart(self, *nodes, meanwhile=lambda: None):
         self.revive_the_dead()
@@ -125,7 +184,7 @@ class Nemesis:
         for link, rules in impairments:
             link.impair(**rules)
         meanwhile()
-        time.sleep(LASTING_S)
+        time.sleep(self.lasting_s)
         for link, _ in impairments:
             link.impair()
 
@@ -194,6 +253,58 @@ class Nemesis:
                         file.write(b"\xa5" * 64)
 
         return self.restart(worker, meanwhile=scribble)
+
+    def damage_vital_objects(self):
+        """While all nodes are down and have no caches, each object that has a spare loses one of its two copies."""
+        nodes, store = self.nodes.running(), BucketFiles(self.nodes.bucket) if self.nodes.bucket else Files(self.nodes.store)
+
+        def damage():
+            names = store.names("spares") & store.names("objects")
+            self.fault.about = f"{len(names)} objects"
+            for name in names:
+                # The name decides which, so that a second fault never takes the other copy.
+                path = f"{['objects', 'spares'][zlib.crc32(name.encode()) % 4 == 0]}/{name}"
+                with contextlib.suppress(FileNotFoundError):
+                    whole = store.read(path)
+                    flipped = whole[:-9] + bytes(byte ^ 0xA5 for byte in whole[-9:-8]) + whole[-8:]
+                    store.write(path, self.random.choice([None, whole[: len(whole) // 2], flipped]))
+            for node in nodes:
+                shutil.rmtree(node.folder, ignore_errors=True)
+
+        return self.restart(*nodes, meanwhile=damage)
+
+    def intrude(self):
+        """Workers with another secret and with none reach the store, the log and all nodes."""
+        (guess := self.nodes.folder / "guess").write_text("a-guess-at-the-secret-of-the-nodes")
+        self.keep_out({"guesser": {"--secret-file": guess}, "stranger": {"--secret-file": None}}, self.lasting_s / 2 + 2)
+
+    def keep_out(self, strangers, seconds, listed=None):
+        processes = [self.nodes.stranger(name, flags) for name, flags in strangers.items()]
+        for process in processes:
+            process.start()
+        time.sleep(seconds)
+        if rows := (listed or (lambda query: self.ask(self.worker(), query)))("SELECT name FROM seamline.nodes"):
+            for name in strangers:
+                self.recorder.note("trespass", promise=74, about=f"the {name} joins", succeeded=(name,) in rows)
+        for process in processes:
+            process.kill()
+
+    def fill_disk(self):
+        """Fills the store's disk. After a while a table is dropped, which must get through."""
+        ballast = self.nodes.store / "ballast"
+        is_made = self.ask(self.worker(), "CREATE TABLE IF NOT EXISTS sacrifice AS SELECT md5(n::text) FROM generate_series(1, 200000) n")
+        # First nearly, so that the cluster can see it coming. What is freed later is the cluster's own to use.
+        for free_bytes in 1 << 30, 0, 0:
+            with open(ballast, "ab") as file, contextlib.suppress(OSError):
+                os.posix_fallocate(file.fileno(), ballast.stat().st_size, shutil.disk_usage(ballast).free - free_bytes)
+            time.sleep(3 if free_bytes else 1)
+        time.sleep(LASTING_S / 2)
+        deadline, is_dropped = time.monotonic() + RECOVERY_LIMIT_S, False
+        while is_made is not None and not is_dropped and time.monotonic() < deadline:
+            is_dropped = self.ask(self.worker(), "DROP TABLE IF EXISTS sacrifice") is not None
+        if is_made is not None:
+            self.recorder.note("drill", promise=71, about="a DROP gets through on a full disk", holds=is_dropped)
+        ballast.unlink()
 
     def rolling_restart(self):
         for node in self.nodes.running():
@@ -275,8 +386,7 @@ class Nemesis:
 
     def refuse_object(self):
         """The store is too busy to give one object to anybody, while a worker starts without its cache."""
-        with urllib.request.urlopen(f"http://127.0.0.1:{self.nodes.bucket.port}/bucket?prefix=cluster/objects/") as listing:
-            name = self.random.choice(re.findall("<Key>(.*?)</Key>", listing.read().decode()))
+        name = f"cluster/objects/{self.random.choice(sorted(BucketFiles(self.nodes.bucket).names('objects')))}"
         worker, rules = self.worker(), {"refused": f"GET /bucket/{re.escape(name)}[ ?]", "status": "503 Busy"}
         worker.kill()
         shutil.rmtree(worker.folder, ignore_errors=True)
@@ -285,7 +395,7 @@ class Nemesis:
 
     def slow_node(self):
         """Lets a node run for a tenth of the time, and never pauses it for long enough to be missed."""
-        node, until = self.random.choice([self.worker(), self.worker(), self.leader()]), time.monotonic() + LASTING_S
+        node, until = self.random.choice([self.worker(), self.worker(), self.leader()]), time.monotonic() + self.lasting_s
         while time.monotonic() < until:
             for number, seconds in (signal.SIGSTOP, 0.45), (signal.SIGCONT, 0.05):
                 node.signal(number)

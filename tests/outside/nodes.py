@@ -14,21 +14,25 @@ from harness.cluster import BINARY
 from harness.processes import spawn
 
 PASSWORD = "outside-admin-password"
+SECRET = "outside-secret-that-all-nodes-share"
 MEMORY_MIB = 768
 #: Workers that are down at first, and may join.
 SPARE_WORKERS = 2
 #: A node's own four ports, then one for each link.
 PORTS_PER_NODE = 7
+PORTS_PER_CLUSTER = 200
 
 
-def free_port_range(count):
-    """The first of `count` free ports, below those that outgoing connections take."""
+def claim_ports(count):
+    """A socket that claims the `count` ports after its own while it is open.
+
+    They are above those of outgoing connections and of `seamline up`. Otherwise another cluster could take the ports of a
+    node that is down, and answer its clients.
+    """
+    assert count < PORTS_PER_CLUSTER
     while True:
-        first = random.SystemRandom().randrange(20_000, 32_000 - count)
         with contextlib.suppress(OSError):
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
+            return socket.create_server(("127.0.0.1", random.SystemRandom().randrange(61_000, 65_400, PORTS_PER_CLUSTER)))
 
 
 class Process:
@@ -70,6 +74,8 @@ class Node(Process):
         targets, environment = {"peers": port + 3}, {"RUST_BACKTRACE": "1"}
         argv = [BINARY, role, "--name", self.name, "--dir", self.folder, "--port", port, "--store", cluster.store]
         argv += ["--peer-advertise", f"127.0.0.1:{port + 4}", "--admin-password-file", cluster.folder / "password"]
+        argv += ["--secret-file", cluster.folder / "secret"]
+        argv += ["--partitions", cluster.partitions] if role == "coordinator" and cluster.partitions else []
         argv += ["--threads", 2, "--memory", f"{MEMORY_MIB}MiB"] if role == "worker" else []
         if cluster.bucket:
             targets |= {"store": cluster.bucket.port, "log": cluster.bucket.etcd_port}
@@ -91,17 +97,19 @@ class Node(Process):
 class Nodes:
     """Two coordinators and some workers, on `bucket` and its etcd, or else on the folder `store` within `folder`."""
 
-    def __init__(self, folder, workers, bucket=None):
-        self.folder, self.bucket = folder, bucket
+    def __init__(self, folder, workers, bucket=None, partitions=None):
+        self.folder, self.bucket, self.partitions = folder, bucket, partitions
         self.store = "s3://bucket/cluster" if bucket else folder / "store"
         roles = [("coordinator", 0), ("coordinator", 1), *(("worker", n) for n in range(workers + SPARE_WORKERS))]
-        first = free_port_range(PORTS_PER_NODE * len(roles))
+        self.claim = claim_ports(PORTS_PER_NODE * len(roles))
+        first = self.claim.getsockname()[1] + 1
         self.all = [Node(*role, first + PORTS_PER_NODE * at, self) for at, role in enumerate(roles)]
         self.ports = [node.port for node in self.all if node.role == "worker"]
 
     def __enter__(self):
         self.folder.mkdir(exist_ok=True)
         (self.folder / "password").write_text(PASSWORD)
+        (self.folder / "secret").write_text(SECRET)
         for process in [*self.links(), *self.all[:-SPARE_WORKERS]]:
             process.start()
         return self
@@ -109,6 +117,15 @@ class Nodes:
     def __exit__(self, *_):
         for process in [*self.all, *self.links()]:
             process.kill()
+        self.claim.close()
+
+    def stranger(self, name, flags):
+        """A worker that is like the others but for these flags, of which None leaves one out."""
+        model = self.all[-1]
+        flags = {"--name": name, "--dir": self.folder / name, "--port": 0, "--peer-advertise": None} | flags
+        flags = dict(zip(model.argv[2::2], model.argv[3::2])) | flags
+        argv = [word for flag in flags.items() if flag[1] is not None for word in flag]
+        return Process([*model.argv[:2], *argv], self.folder / "strangers.txt", model.environment)
 
     def links(self):
         return [link for node in self.all for link in node.links.values()]

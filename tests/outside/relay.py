@@ -17,6 +17,7 @@ import os
 import re
 import signal
 import socket
+import struct
 import sys
 import threading
 import time
@@ -26,27 +27,36 @@ NARROW_PIECE_BYTES = 4096
 rules, narrows = {}, threading.Lock()
 
 
-def is_opened_by(port, pids):
-    """Whether the TCP socket with this local port belongs to one of the processes."""
-    with open("/proc/net/tcp") as table:
-        sockets = {f"socket:[{row[9]}]" for row in map(str.split, table) if row[1].endswith(f":{port:04X}")}
+def inode(port, peer_port):
+    """Of the TCP socket between these ports on loopback. To find it in /proc/net/tcp takes seconds on a crowded machine."""
+    netlink_sock_diag, by_family, request, address = 4, 20, 1, socket.inet_aton("127.0.0.1")
+    query = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + struct.pack("!HH16s16sIq", port, peer_port, address, address, 0, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, netlink_sock_diag) as kernel:
+        kernel.send(struct.pack("=IHHII", 16 + len(query), by_family, request, 0, 0) + query)
+        answer = kernel.recv(4096)
+    return struct.unpack_from("=I", answer, 84)[0] if struct.unpack_from("=H", answer, 4)[0] == by_family else None
+
+
+def is_opened_by(ports, pids):
+    """Whether the TCP socket from the first port to the second belongs to one of the processes."""
+    wanted = f"socket:[{inode(*ports)}]"
     for pid in pids:
         with contextlib.suppress(OSError):
             for descriptor in os.listdir(f"/proc/{pid}/fd"):
                 with contextlib.suppress(OSError):
-                    if os.readlink(f"/proc/{pid}/fd/{descriptor}") in sockets:
+                    if os.readlink(f"/proc/{pid}/fd/{descriptor}") == wanted:
                         return True
     return False
 
 
 class Connection:
-    def __init__(self, client_port):
-        self.client_port, self.opened_at, self.openers = client_port, time.monotonic(), {}
+    def __init__(self, ports):
+        self.ports, self.opened_at, self.openers = ports, time.monotonic(), {}
 
     def is_held(self, data):
         pids = tuple(rules.get("deaf_to", []))
         if pids and pids not in self.openers:
-            self.openers[pids] = is_opened_by(self.client_port, pids)
+            self.openers[pids] = is_opened_by(self.ports, pids)
         is_dead = self.opened_at < rules.get("dead_before", 0)
         return is_dead or self.openers.get(pids) or len(data) > rules.get("largest", len(data))
 
@@ -91,7 +101,7 @@ def serve(port, target, path):
         except OSError:
             client.close()
             continue
-        connection = Connection(client_port)
+        connection = Connection((client_port, port))
         for ends in (client, server), (server, client):
             threading.Thread(target=connection.forward, args=ends).start()
 

@@ -22,9 +22,12 @@ from .history import History, Recorder
 from .load import views, writes
 from .load.changes import USER_PASSWORD
 from .nemesis import RECOVERY_LIMIT_S, Nemesis
-from .nodes import MEMORY_MIB, PASSWORD, Nodes
+from .nodes import MEMORY_MIB, PASSWORD, SECRET, Nodes
+from .towers import TOWERS
 
 RESTORED_BACKUPS = 2
+#: For some eighty statements, on a crowded machine.
+PREPARING_LIMIT_S = 300
 #: A view may trail for ten minutes.
 HAULING_LIMIT_S = 600 + RECOVERY_LIMIT_S
 
@@ -43,10 +46,10 @@ def processes(*jobs):
             process.join()
 
 
-def finishes(*job):
-    """Whether the job succeeds in the time that a recovery may take."""
+def finishes(*job, limit_s=RECOVERY_LIMIT_S):
+    """Whether the job succeeds in time."""
     with processes(job) as [process]:
-        process.join(RECOVERY_LIMIT_S)
+        process.join(limit_s)
         return process.exitcode == 0
 
 
@@ -69,9 +72,20 @@ def watched(nodes, recorder):
         if node.log.exists():
             lines = node.log.read_text(errors="replace").splitlines()
             panics = [" ".join(lines[at : at + 2]) for at, line in enumerate(lines) if "panicked at" in line]
-            leaks = [line for line in lines if any(word in line for word in (PASSWORD, USER_PASSWORD, "hunter2"))]
+            leaks = [line for line in lines if any(word in line for word in (PASSWORD, SECRET, USER_PASSWORD, "hunter2"))]
             fields = {"peak_mib": node.peak_mib, "limit_mib": MEMORY_MIB, "panics": panics, "leaks": leaks}
-            recorder.note("node", node=node.name, **fields)
+            recorder.note("node", node=node.name, staged=sum("is being staged" in line for line in lines), **fields)
+
+
+@contextlib.contextmanager
+def small_disk(folder):
+    """Mounts a file system that is small enough to be filled, in memory. That takes root."""
+    folder.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", folder], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def await_rounds(run, names, recorder):
@@ -130,25 +144,30 @@ def record(options, folder):
     os.environ["PYTEST_XDIST_WORKER"] = f"gw{60 + os.getpid() % 80}"
     history, chance = folder / "history.jsonl", random.Random(options.seed)
     recorder = Recorder(history, "nemesis")
+    store = "a bucket" if options.bucket else "a small disk" if options.small_disk else "a folder"
+    shape = [options.mix, f"{options.workers} workers", store, options.partitions and f"{options.partitions} partitions", options.brief and "brief"]
+    recorder.note("shape", flags=", ".join(filter(None, [*shape, options.timed and "timed"])), towers=TOWERS)
     with contextlib.ExitStack() as stack:
         stack.callback(lambda: [shutil.rmtree(path) for path in folder.iterdir() if path.is_dir()])
         upstream = stack.enter_context(Upstream())
         bucket = stack.enter_context(Bucket()) if options.bucket else None
-        nodes = Nodes(folder, options.workers, bucket)
+        nodes = Nodes(folder, options.workers, bucket, options.partitions)
+        if options.small_disk:
+            stack.enter_context(small_disk(nodes.store))
         run = SimpleNamespace(history=history, seed=options.seed, ports=nodes.ports, upstream=upstream, store=nodes.store)
-        run.producers, run.backups = queries.PRODUCERS, folder / "backups"
+        run.producers, run.backups, run.mix = queries.PRODUCERS, folder / "backups", options.mix
         run.last_call = folder / "last-call"  # Once this file exists, no large request begins.
         run.environment = bucket.flags()["environment"] if bucket else {}
-        kinds = {kind: clients for kind, clients in load.CLIENTS.items() if kind not in options.without}
+        kinds = {kind: clients for kind, clients in load.CLIENTS.items() if kind in load.MIXES[run.mix] - {*options.without}}
         jobs = [(load.repeat, run, name, function) for function, names in kinds.values() for name in names]
         endless = ("producer", "subscriber", "upstream_writer", "publisher", "bulk_subscriber")
         with nodes, watched(nodes, recorder):
-            assert finishes(load.prepare, Client(run, "prepare")), f"the cluster did not start: see {folder}"
+            assert finishes(load.prepare, Client(run, "prepare"), limit_s=PREPARING_LIMIT_S), f"the cluster did not start: see {folder}"
             with processes(*jobs):
                 time.sleep(5)
-                nemesis = Nemesis(nodes, upstream, recorder, chance, options.only)
+                nemesis = Nemesis(nodes, upstream, recorder, chance, options)
                 hauled = lambda: "hauler" not in kinds or await_hauler(run, nemesis)
-                is_well = hauled() and nemesis.run(options.faults)
+                is_well = (options.brief or hauled()) and nemesis.run(options.faults)
                 run.last_call.touch()
                 if is_well := is_well and hauled():
                     await_rounds(run, [name for kind in kinds if kind not in endless for name in kinds[kind][1]], recorder)

@@ -1,5 +1,6 @@
 """Views come and go when they are told to, and changes to tables, followed ones too, do just what they say."""
 
+import itertools
 import math
 import re
 
@@ -32,10 +33,11 @@ def check_views(history, verdict):
                 if since(call.view) < call.start:
                     verdict.check(promise, call.error != error, call, why)
     creates = {call.view: call for call in reversed(history.all("create"))}
+    strains = history.all("burden") + history.all("tower_version") + history.all("fault", kind="fill_disk")
     for call in history.ok("state"):
         create = creates[call.view]
         # A view that is refused in the background stays, as `failed`. The usual load is too light to warrant that.
-        may_refuse = any(it.start < call.end and create.start < it.end for it in history.all("burden"))
+        may_refuse = any(it.start < call.end and create.start < it.end for it in strains)
         holds = all(state != "failed" or (may_refuse and error and not NO_REFUSAL.search(error)) for state, error, _ in call.rows)
         verdict.check(20, holds, call, f"{call.view} is {call.rows}")
         if isinstance(create.rate, int) and call.rows:
@@ -82,6 +84,12 @@ def check_followed(history, verdict):
             verdict.check(50, call.last >= committed.by(call.confirmed), call, f"the slot is ahead of {why}")
 
 
+def check_staged(history, verdict):
+    for earlier, call in itertools.pairwise(history.ok("tide_read")):
+        why = f"transaction {call.number}, read after {earlier.number}, left {call.mark}: table {call.table}, view {call.view_row}"
+        verdict.check(48, call.mark == call.table == call.view_row and call.number >= earlier.number, call, why)
+
+
 def check_stories(history, verdict):
     for source in [history, *(restore.copy_history for restore in history.all("restore"))]:
         for call in source.calls:
@@ -99,5 +107,5 @@ def check_stories(history, verdict):
 
 
 def check(history, verdict):
-    for part in check_views, check_truncation, check_retention, check_followed, check_stories:
+    for part in check_views, check_truncation, check_retention, check_followed, check_staged, check_stories:
         part(history, verdict)

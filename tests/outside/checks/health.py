@@ -3,13 +3,13 @@
 from ..history import LOST
 
 #: The promise that a client's getting stuck breaks, if not that of recovery.
-WAITS_FOR = dict.fromkeys(["analyst", "seeder", "swapper", "replacer", "deepener", "roller"], 20)
+WAITS_FOR = dict.fromkeys(["analyst", "seeder", "swapper", "replacer", "deepener", "roller", "rebuilder"], 20)
 
 
 def check_errors(history, verdict):
     for call in history.calls:
         if call.error and call.error != LOST and not call.allowed and call.op != "sink":
-            is_read = call.op in ("read", "audit", "followed", "extent", "retained", "subscribe", "bulk_read", "watch", "topic")
+            is_read = call.op in ("read", "audit", "followed", "extent", "retained", "subscribe", "bulk_read", "watch", "topic", "tower_read")
             documented = ["57P03", *call.expecting, *([] if is_read else ["40003"])]
             # All statements on a worker share its memory, so a large one may leave others none.
             if call.error == "53200" and any(it.start < call.end and call.start < it.end + 1 for it in history.all("burden")):

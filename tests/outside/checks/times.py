@@ -70,7 +70,7 @@ def measure_faults(history, verdict):
             for call in history.all("probe"):
                 if (waited := overlap(call, fault.start, fault.end)) and not (fault.kind == "pause_worker" and call.port in fault.ports):
                     verdict.time(65, waited, RESUME_S + CALL_WAIT_S, call, f"during {fault.kind}, {call.statements} took")
-        if fault.kind == "fill_store" and history.all("watch"):
+        if fault.kind in ("fill_store", "fill_disk") and history.all("watch"):
             waits = (end - start for start, end in gaps([call.end for call in history.ok("watch")], fault.start, fault.end))
             verdict.time(71, max(waits), RESUME_S, fault, "with a full store, nothing was read for")
     for call in history.all("terminate"):

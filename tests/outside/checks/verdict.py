@@ -27,12 +27,25 @@ class Verdict:
         if self.is_timed:
             self.check(promise, seconds <= limit_s, call, f"{about} {seconds:.1f} s")
 
+    def counts(self, history):
+        """What a campaign adds up."""
+        times, late = Counter(), Counter()
+        for (promise, limit_s), taken in sorted(self.times.items()):
+            times[promise] += len(taken)
+            late[promise] += sum(seconds > limit_s for seconds, _ in taken)
+        broken = {promise: len(calls) for promise, calls in sorted(self.broken.items())}
+        run = {"flags": "".join(it.flags for it in history.all("shape")), "faults": len(history.all("fault")), "calls": len(history.calls)}
+        return run | {"checks": self.exercised, "broken": broken, "times": times, "late": late}
+
     def report(self, history):
         faults = history.all("fault")
         lines = [f"{len(history.calls)} calls, {len(faults)} faults: {dict(Counter(fault.kind for fault in faults))}"]
         lines.append(f"errors: {dict(Counter(call.error for call in history.calls if call.error))}")
         lines.append(f"peak MiB: {[(node.node, node.peak_mib) for node in history.all('node')]}")
         lines.append(f"largest manifest: {max((call.rows[0][0] or 0 for call in history.ok('sizes')), default=0)} bytes")
+        lines.append(f"seen to trail: {dict(Counter(view for call in history.ok('trailing') for view, _ in call.rows))}")
+        lines.append(f"transactions staged: {sum(node.staged or 0 for node in history.all('node'))}")
+        lines.append(f"large or impatient writes: {dict(Counter(call.error or 'done' for call in history.all('gamble')))}")
         for promise, count in sorted(self.exercised.items()):
             broken = self.broken.get(promise, [])
             lines.append(f"row {promise:2}: {count:6} checks, {f'{len(broken)} BROKEN' if broken else 'held'}")

@@ -5,7 +5,7 @@ import traceback
 
 from .. import queries
 from ..client import Client
-from . import changes, crossings, heavy, neighbours, probes, streams, views, writes
+from . import changes, crossings, heavy, neighbours, probes, rebuilds, refusals, streams, views, writes
 
 #: Each function, and the names of the clients that run it.
 CLIENTS = {
@@ -23,10 +23,21 @@ CLIENTS = {
         (1, [crossings.usurper, crossings.resumer, crossings.lurker, crossings.resinker]),
         (1, [neighbours.upstream_writer, neighbours.follower, neighbours.receiver, neighbours.archivist]),
         (1, [heavy.hauler, heavy.bulk_subscriber, heavy.bulk_receiver, probes.watcher, probes.pedant, probes.vandal]),
-        (2, [heavy.bulk_reader]),
+        (2, [heavy.bulk_reader, rebuilds.mason, rebuilds.rebuilder]),
+        (4, [rebuilds.surveyor, rebuilds.tower_subscriber]),
+        (1, [rebuilds.tower_receiver, neighbours.stager, neighbours.stage_watcher, refusals.gambler]),
         (3, [probes.prober]),
     ]
     for function in functions
+}
+TOWER_CLIENTS = {"mason", "rebuilder", "surveyor", "tower_subscriber", "tower_receiver"}
+#: All clients together need more than a few cores, so a run takes one of these.
+MIXES = {
+    "stories": set(CLIENTS) - TOWER_CLIENTS - {"stager", "stage_watcher"},
+    "towers": TOWER_CLIENTS
+    | {"stager", "stage_watcher", "gambler", "producer", "subscriber", "reader", "analyst", "replacer", "inserter", "auditor"}
+    | {"upstream_writer", "follower", "receiver", "archivist", "watcher", "prober"},
+    "all": set(CLIENTS),
 }
 
 
@@ -42,10 +53,14 @@ def repeat(run, name, function):
 
 def prepare(client):
     upstream = client.run.upstream
+    upstream.administer("ALTER SYSTEM SET max_wal_size = '96MB'", "SELECT pg_reload_conf()")
     upstream.sql(
         "CREATE TABLE moves (number int PRIMARY KEY)",
         "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint)",
         "CREATE TABLE heap (id bigint PRIMARY KEY)",
+        "CREATE TABLE tide (id bigint PRIMARY KEY, v bigint, filler text)",
+        "CREATE TABLE tide_marks (id int PRIMARY KEY, number bigint, n bigint, s bigint)",
+        "INSERT INTO tide_marks VALUES (1, 0, 0, 0)",
         "INSERT INTO accounts SELECT id, 0 FROM generate_series(0, 7) id",
     )
     tables = queries.TABLES | queries.BULK_TABLES | {
@@ -60,12 +75,15 @@ def prepare(client):
         "divisors": "id int PRIMARY KEY, d int",
         "facts": "id int PRIMARY KEY, a int, b int, d int",
         "kinds": "id int PRIMARY KEY, x int",
+        "stakes": "tag text, n bigint, word text, PRIMARY KEY (tag, n)",
         "lurked": "id int PRIMARY KEY, n int",
     }
     standing = {name: queries.VIEWS[name] for name in queries.STANDING} | queries.BULK_VIEWS | {
         "latest": "SELECT producer, max(seq) AS seq FROM events GROUP BY producer",
         "recent": probes.RECENT,
         "heap_size": "SELECT count(*) AS n FROM heap",
+        "tide_level": neighbours.TIDE_LEVEL,
+        "staked": refusals.STAKED,
         "progress": queries.progress(0),
         "rolled_up": queries.rollup("progress"),
         "extent": changes.EXTENT,
@@ -77,7 +95,7 @@ def prepare(client):
     }
     for statement in [
         *(f"CREATE TABLE IF NOT EXISTS {name} ({columns})" for name, columns in tables.items()),
-        *(f"CREATE TABLE IF NOT EXISTS {name} {upstream.source(name)}" for name in ("moves", "accounts", "heap")),
+        *(f"CREATE TABLE IF NOT EXISTS {name} {upstream.source(name)}" for name in ("moves", "accounts", "heap", "tide", "tide_marks")),
         "INSERT INTO counters SELECT id, 0 FROM generate_series(1, 8) id",
         f"INSERT INTO facts SELECT id, id % 10, id % 7, 1 FROM generate_series(1, {crossings.FACTS}) id",
         "INSERT INTO kinds SELECT id, id FROM generate_series(0, 9) id",
@@ -88,6 +106,7 @@ def prepare(client):
         f"CREATE SINK out FROM progress {upstream.source('received')}",
         f"CREATE SINK bulk_out FROM bulk_joined {upstream.source('bulk_received')}",
         f"CREATE SINK all_out FROM events {upstream.source('received_events')[:-1]}, primary_key = 'id')",
+        *(rebuilds.definitions(upstream) if client.run.mix != "stories" else []),
     ]:
         call = client.insist("prepare", statement)
         assert call.ok, call

@@ -64,7 +64,7 @@ def roller(client, number):
 
 def interrupted_block(client, before, meanwhile, after, **fields):
     """A block, in the middle of which another connection runs a statement. It may be refused, but only whole."""
-    with client.call("block", expecting=["0A000", "40001", "42P01"], statements=[*before, *after], **fields) as call:
+    with client.call("block", expecting=["0A000", "40001", "42P01", "53000"], statements=[*before, *after], **fields) as call:
         client.sql("BEGIN", *before)
         other = client.another()
         for statement in meanwhile:
@@ -140,7 +140,7 @@ def resumer(client, number):
     name = f"reordered_{number}"
     if build(client, name, "SELECT id, id * 10 AS n FROM kinds") and (first := take_changes(client, name, None)).ok:
         replace = f"CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT id * 10 AS n, id FROM kinds WHERE id < 9"
-        if client.attempt("swap", "RESET ALL", replace).ok:
+        if client.attempt("swap", "RESET ALL", replace, expecting=["53000"]).ok:
             take_changes(client, name, first.epoch, promise=52, allowed=[[[9, 90, -1]]], expecting=["42P01", "72000"])
     drop(client, name)
     time.sleep(3)

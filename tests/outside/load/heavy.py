@@ -15,6 +15,7 @@ import pyarrow as pa
 from .. import queries
 from ..history import LOST
 from ..queries import BULK_ROWS, BULK_VIEWS
+from . import refusals
 from .streams import Stream
 from .views import create, drop
 
@@ -151,7 +152,9 @@ def hauler(client, number):
     burden("long reads", 28, long_reads)
     for about in GLUTTONS:
         burden(f"too much memory for {about}", 69, glutton, about)
+    burden("a crowd of large writes", 69, refusals.crowd)
     burden("a flood", None, flood)
+    burden("floods under a view, with impatient writes", None, refusals.floods)
     time.sleep(5)
 
 

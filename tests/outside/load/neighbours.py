@@ -12,6 +12,11 @@ from harness.cluster import BINARY
 from .. import queries
 from ..client import url
 
+#: Backups end at this size, to spare the machine's disk.
+MAX_BACKUP_BYTES = 500 << 20
+TIDE_ROWS = 16_000
+TIDE_LEVEL = "SELECT count(*) AS n, coalesce(sum(id * v + length(filler)), 0) AS s FROM tide"
+
 
 def upstream_writer(client, _):
     """Each transaction adds the next move, and applies it to its account."""
@@ -42,6 +47,37 @@ def follower(client, _=None):
     time.sleep(0.4)
 
 
+def stager(client, number):
+    """Every fifth transaction is large enough to be staged, and changes rows again and again. Each leaves a mark of its result."""
+    random, last = client.random, TIDE_ROWS if number % 5 == 1 else 20
+    rows = f"SELECT id, id * {number} % 997, repeat(md5(id::text), 28) FROM generate_series(1, {last}) id"
+    fill = f"INSERT INTO tide {rows} ON CONFLICT (id) DO UPDATE SET v = excluded.v"
+    others = [
+        f"UPDATE tide SET v = v + 1 WHERE id % 3 = 0 AND id <= {last}",
+        f"DELETE FROM tide WHERE id % 4 = {number % 4} AND id <= {last}",
+        f"DELETE FROM tide WHERE id < 0; UPDATE tide SET id = -id WHERE id % 5 = 0 AND id <= {last}",
+        f"SAVEPOINT undone; DELETE FROM tide WHERE id <= {last}; ROLLBACK TO undone",
+        *["TRUNCATE tide"] * (last == TIDE_ROWS),
+    ]
+    mark = f"UPDATE tide_marks SET number = {number}, (n, s) = ({TIDE_LEVEL})"
+    with contextlib.suppress(psycopg.OperationalError):
+        client.run.upstream.sql("BEGIN", *random.sample([fill, *random.sample(others, 3)], 4), mark, "COMMIT")
+        client.recorder.note("tide", number=number)
+        # Waits for the large one only after the small ones, so that those queue behind it.
+        while number % 5 == 0 and client.insist("read", "SELECT number FROM tide_marks").rows != [[number]]:
+            time.sleep(1)
+    time.sleep(random.choice([0, 1, 3]) if number % 5 else 30)
+
+
+def stage_watcher(client, _):
+    with client.call("tide_read", expecting=["53200"]) as call:
+        client.begin_reading(call)
+        [[call.number, *call.mark]] = client.sql("SELECT number, n, s FROM tide_marks")
+        [call.table], [call.view_row] = client.sql(TIDE_LEVEL), client.sql("SELECT * FROM tide_level")
+        client.end_reading(call)
+    time.sleep(0.7)
+
+
 def receiver(client, _=None):
     with contextlib.suppress(psycopg.OperationalError, psycopg.errors.UndefinedTable):
         with client.run.upstream.connect() as database:
@@ -57,6 +93,8 @@ def receiver(client, _=None):
 def archivist(client, _):
     """Takes a backup, or kills it part of the way."""
     run = client.run
+    if sum(path.stat().st_size for path in run.backups.rglob("*")) > MAX_BACKUP_BYTES:
+        return time.sleep(8)
     client.connect()
     argv = [BINARY, "backup", "--connect", url(client.port), "--store", run.store, "--to", run.backups]
     limit_s = client.random.choice([0.1, 0.3, 60, 60])

@@ -22,6 +22,7 @@ COLUMNS = {
     "shifting": {"seq": NUMBER, "part": NUMBER},
     "aging": {"seq": NUMBER, "at": pa.timestamp("us")},
     "ballast": {"id": NUMBER, "word": TEXT},
+    "stakes": {"tag": TEXT, "n": NUMBER, "word": TEXT},
     "refusals": {"id": NUMBER, "is_bad": pa.bool_()},
 }
 
