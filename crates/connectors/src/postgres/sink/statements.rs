@@ -141,8 +141,8 @@ fn essence(ty: &str) -> Option<&'static str> {
         "\"char\"" => Some("VALUE"),
         // Its significant digits, whatever the currency and the separators.
         "money" => Some("btrim(regexp_replace(VALUE, '[^0-9]', '', 'g'), '0')"),
-        // The quotes around its strings, of which it has fewer if a key was repeated.
-        "jsonb" => Some(r#"regexp_replace(VALUE, E'\\\\.|[^"]', '', 'g')"#),
+        // The number of quotes around its strings, of which it has fewer if a key was repeated.
+        "jsonb" => Some(r#"cardinality(string_to_array(replace(replace(VALUE, E'\\\\', ''), E'\\"', ''), '"'))"#),
         _ => None,
     }
 }
