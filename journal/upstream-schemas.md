@@ -131,8 +131,9 @@ no cause, or else refusing everything would pass. It found no wrong answer, so s
 Most of its DDL had been aimed at types that the table didn't have, and it attached a partition only after dropping one, which starts a copy anyway.
 Its own failures were mistakes in its oracle: PostgreSQL's sum of floats depends on the order of rows, and a widened column may reject for good.
 
-At b9a03e0, the 100 seeds from 750978052 found one wrong answer, [`max` of `"char"`](bugs/default-collation-upstream.md), which is fixed. 750978136 and 750978137 stop at a second copy that
-the fuzzer doesn't expect: it adds a label to an enum inside a key's array or composite, which it means to avoid, as that always costs a copy.
+At b9a03e0, the 100 seeds from 750978052 found one wrong answer, [`max` of `"char"`](bugs/default-collation-upstream.md), which is fixed. 750978136 and 750978137 stopped at a second copy that
+the fuzzer didn't expect: it added a label to an enum inside a key's array or composite, which always costs a copy. It means to avoid that, but had taken a change of the key's type for done
+that PostgreSQL had refused. It now asks the catalog.
 
 It now also requires each reject to be in a column that has had an odd value or another type, and each query that PostgreSQL refuses to be refused.
 That found [four lenient checks of types](bugs.md). Then one seed of 200 failed, 575026109, through one more mistake in the oracle. Upstream swapped the names

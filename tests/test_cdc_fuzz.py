@@ -119,6 +119,7 @@ class Run:
         for transaction in transactions:
             self.apply(table, transaction)
             table.may_recopy |= transaction.startswith("VACUUM") and self.has_partition_without_toast(table)
+            table.may_recopy |= "ADD VALUE" in transaction and self.has_enum_inside_a_column(table)
             if is_watched:
                 self.check_on_the_way(table)
 
@@ -126,6 +127,11 @@ class Run:
         """After `VACUUM FULL`, nothing else would show that it hasn't been unlogged."""
         query = "SELECT FROM pg_partition_tree(%s) JOIN pg_class ON oid = relid WHERE isleaf AND level > 0 AND reltoastrelid = 0"
         return self.theirs.execute(query, [table.name]).rowcount > 0
+
+    def has_enum_inside_a_column(self, table):
+        """A new label then costs a copy. The table avoids that, but doesn't know if PostgreSQL has refused a change of type."""
+        query = "SELECT FROM pg_attribute WHERE attrelid = %s::regclass AND attname = ANY (%s) AND atttypid::regtype::text = ANY (%s)"
+        return self.theirs.execute(query, [table.name, table.followed, [f"{table.name}_mood[]", f"{table.name}_pair"]]).rowcount > 0
 
     def check_on_the_way(self, table):
         """What is read must be a state that upstream has had, and none from before the table's offset."""
