@@ -19,7 +19,9 @@ EXPRESSIONS = """at; at::text; at::varchar(13); at::date; at::timestamp; local::
     day AT TIME ZONE 'UTC'; to_timestamp(to_char(local, 'YYYY-MM-DD HH24'), 'YYYY-MM-DD HH24'); concat(at, ARRAY[at]); at || ''
     format('%s', at); to_json(at)::text; jsonb_build_object('a', ARRAY[at, NULL]); ARRAY[at, NULL]; array_to_string(ARRAY[at], '')
     ARRAY[at]::date[]; ARRAY[local, NULL]::timestamp[]::timestamptz[]; ARRAY[at]::timestamptz[]::timestamp[]
-    ('{"' || written || '"}')::timestamptz[]; at = ANY ('{2024-03-10 03:00}'); day = ANY (ARRAY[at])"""
+    ('{"' || written || '"}')::timestamptz[]; at = ANY ('{2024-03-10 03:00}'); day = ANY (ARRAY[at])
+    local IN (timestamptz '2020-01-01', timestamp '2024-03-10 03:30'); extract(timezone FROM at); extract(timezone_hour FROM at)
+    date_part('timezone_minute', at); date_part(CASE WHEN id > 4 THEN 'hour' ELSE 'epoch' END, at)"""
 EXPRESSIONS = [expression.strip() for line in EXPRESSIONS.splitlines() for expression in line.split(";")]
 
 
@@ -104,14 +106,55 @@ def test_a_view_compares_with_the_time_in_its_authors_zone(sessions):
     same(sessions, "SELECT * FROM recent")
 
 
+@pytest.mark.parametrize("zone", ["America/New_York", "America/Santiago"])
+def test_series_and_frames_step_by_the_days_of_the_sessions_zone(sessions):
+    """Santiago skips a midnight. The frames' ends go backwards where the clocks do."""
+    queries = [
+        "SELECT generate_series(date '2024-03-01', date '2024-12-01', '1 day') AS at",
+        "SELECT * FROM generate_series(timestamptz '2024-11-05 01:30', '2024-11-01', '-1 day 1 hour') at",
+        "SELECT at::date, count(id) FROM generate_series(timestamptz '2024-03-08 02:30', '2024-03-12 03:00', '1 day') at LEFT JOIN t USING (at) GROUP BY 1",
+        "SELECT * FROM generate_series(timestamptz '2024-03-08', NULL, '1 day') at",
+        "SELECT id, sum(id) OVER (ORDER BY at RANGE BETWEEN '1 day' PRECEDING AND '2 days' FOLLOWING) FROM t",
+    ]
+    same(sessions, *queries)
+    ours, theirs = sessions
+    for place, query in enumerate(queries):
+        ours.execute(f"CREATE MATERIALIZED VIEW v{place} AS {query}")
+        theirs.execute(f"CREATE VIEW v{place} AS {query}")
+    for first, day in [(100, 3), (200, 2), (300, 1), (400, 4)]:
+        rows = f"SELECT {first} + n, timestamptz '2024-11-0{day} 04:00+00' + n * interval '17 minutes' FROM generate_series(0, 12) n"
+        same(sessions, f"INSERT INTO t (id, at) {rows}", "DELETE FROM t WHERE id % 7 = 0", *(f"SELECT * FROM v{place}" for place in range(len(queries))))
+
+
+def test_a_default_that_is_a_literal_keeps_its_authors_zone(sessions):
+    same(
+        sessions,
+        "CREATE TABLE u (id int, a timestamptz DEFAULT '2024-01-01', b timestamptz DEFAULT timestamptz '2024-07-01', c timestamptz DEFAULT date '2024-01-01')",
+        "INSERT INTO u (id) VALUES (1)",
+        "ALTER TABLE u ADD d timestamptz[] DEFAULT '{2024-01-01}'::timestamptz[]",
+        "SET TimeZone = 'UTC'",
+        "INSERT INTO u (id) VALUES (2)",
+        "SELECT * FROM u",
+    )
+
+
+@pytest.mark.parametrize("noun", ["VIEW", "MATERIALIZED VIEW"])
+def test_show_create_gives_the_same_view_in_any_zone(cluster, sessions, noun):
+    with cluster.connect() as in_utc:
+        for author, other in [(sessions[0], in_utc), (in_utc, sessions[0])]:
+            author.execute(f"CREATE {noun} v AS SELECT id, at::date FROM t WHERE at > '2024-11-03 03:00'")
+            [shown], before = other.execute(f"SHOW CREATE {noun} v").fetchone(), outcome(other, "SELECT * FROM v")
+            other.execute(f"DROP {noun} v")
+            other.execute(shown)
+            assert_same(outcome(other, "SELECT * FROM v"), before, shown)
+            other.execute(f"DROP {noun} v")
+        assert outcome(in_utc, f"CREATE {noun} v WITH (timezone = 'Mars/Olympus') AS SELECT 1").sqlstate == "22023"
+
+
 def test_what_is_not_built_for_a_zone_is_refused_with_its_cure(sessions):
     ours, _ = sessions
     statements = [
-        "SELECT extract(timezone FROM at) FROM t",
-        "SELECT date_part(written, at) FROM t WHERE false",
-        "SELECT generate_series(date '2024-03-09', date '2024-03-12', interval '1 day')",
-        "SELECT count(*) OVER (ORDER BY at RANGE interval '1 day' PRECEDING) FROM t",
-        "CREATE TABLE u (at timestamptz DEFAULT '2024-01-01')",
+        "CREATE TABLE u (at timestamptz DEFAULT greatest(now(), '2024-01-01'))",
         "ALTER TABLE t ALTER local TYPE timestamptz",
     ]
     for statement in statements:

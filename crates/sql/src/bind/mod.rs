@@ -209,7 +209,7 @@ impl<'a> Binder<'a> {
             in_view: false,
             rebound: None,
             now: context.now,
-            zones: Zones::all((context.setting)("timezone").filter(|name| name != "UTC")),
+            zones: Zones::all((context.setting)("timezone")),
             search_path: names::search_path(context),
             binding: RefCell::default(),
             ids,

@@ -60,8 +60,9 @@ fn alias(sql: &Sql, own: &Reference) -> String {
     with_suffix(&own.name, &suffix.expect("endless numbers"))
 }
 
-/// The statement that would create it again, but for any secrets.
-pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
+/// The statement that would create it again, but for any secrets. It names a view's time zone, unless both that and the
+/// session that asks are in UTC.
+pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> String {
     // An index is in the schema of what it is on.
     let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
     let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());
@@ -81,8 +82,10 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
         return format!("{start} FROM {} WITH ({sink})", quote_relation(&from.name));
     }
     let Kind::Table { key } = &relation.kind else {
-        let sql = query(relation.sql().expect("a view"), catalog);
-        return format!("{start} ({}) AS\n{sql}", columns(relation, relation.visible()));
+        let sql = relation.sql().expect("a view");
+        let zone = sql.zone.as_deref().or((!is_in_utc).then_some("UTC"));
+        let with = zone.map(|zone| format!(" WITH (timezone = {})", quote_string(zone))).unwrap_or_default();
+        return format!("{start} ({}){with} AS\n{}", columns(relation, relation.visible()), query(sql, catalog));
     };
     let lines = relation.visible().into_iter().map(|index| {
         let column = &relation.columns[index];

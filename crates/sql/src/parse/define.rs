@@ -132,6 +132,12 @@ impl Reader<'_> {
 
     pub(super) fn create_view(&mut self, noun: Noun, replace: bool) -> Result<Syntax> {
         let (if_not_exists, name, columns) = (!replace && self.eat("if not exists"), self.name()?, self.column_list()?);
+        let mut zone = None;
+        if self.word(2).as_deref() == Some("timezone") && self.eat("with") {
+            let [(_, Secret(name))] = <[_; 1]>::try_from(self.source_options()?)
+                .map_err(|_| unsupported("a view's options other than timezone"))?;
+            zone = Some(name);
+        }
         if !self.eat("as") {
             if matches!(self.word(0).as_deref(), Some("with" | "using" | "tablespace")) {
                 self.no_more("CREATE VIEW")?;
@@ -142,7 +148,7 @@ impl Reader<'_> {
         let query = self.with(Parser::parse_query)?;
         let at = start..offset(self.text, self.parser.get_current_token().span.end);
         self.with_data()?;
-        Ok(Syntax::CreateView(NewView { name, noun, if_not_exists, replace, columns, query, at }))
+        Ok(Syntax::CreateView(NewView { name, noun, if_not_exists, replace, columns, zone, query, at }))
     }
 
     pub(super) fn refresh(&mut self) -> Result<Syntax> {

@@ -150,6 +150,8 @@ pub struct NewView {
     pub if_not_exists: bool,
     pub replace: bool,
     pub columns: Vec<Ident>,
+    /// The time zone that it names in place of the session's.
+    pub zone: Option<String>,
     pub query: Box<ast::Query>,
     /// Where the query is in the text.
     pub at: Range<usize>,

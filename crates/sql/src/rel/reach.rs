@@ -3,16 +3,17 @@
 use seamline_core::plan::{Carry, Ranking, Reach, Total};
 
 use super::{Rel, Window};
-use crate::scalar::{Fold, Frame, Scalar, Unit, Var, WindowFunction};
+use crate::scalar::{Fold, Frame, Function, Local, Node, Scalar, Unit, Var, WindowFunction};
 use crate::value::rows::reader;
 use crate::value::{Interval, Type};
 
-/// Whether it adds months. A later day of a month can then give an earlier time, so frames don't follow the rows' order.
-fn has_months(value: &Scalar) -> bool {
+/// Whether it adds months, or days in a time zone. A later time can then give an earlier one, so frames don't follow the rows' order.
+fn is_uneven(value: &Scalar) -> bool {
     let is_constant_interval = value.ty == Type::Interval && value.as_literal().is_some();
     let constant = is_constant_interval.then(|| value.constant().ok()).flatten();
     constant.is_some_and(|interval| reader::<Interval>(&interval)(0).is_some_and(|interval| interval.parts()[0] != 0))
-        || value.arguments().iter().any(has_months)
+        || matches!(value.node, Node::Call(Function::Local(Local::Add | Local::Subtract), _))
+        || value.arguments().iter().any(is_uneven)
 }
 
 /// The reach of all `windows` together, over an `input` that has their operands as columns. `None` if any needs more
@@ -42,7 +43,7 @@ pub(super) fn reach(input: &Rel, windows: &[(Var, Window)]) -> Option<Reach> {
         match frame.unit {
             Unit::Rows => reach.rows = reach.rows.max(distance.unwrap_or(0)),
             Unit::Peers => reach.peers = reach.peers.max(distance),
-            Unit::Values { .. } if window.ends.iter().any(|end| has_months(&input.definition(end.clone()))) => {
+            Unit::Values { .. } if window.ends.iter().any(|end| is_uneven(&input.definition(end.clone()))) => {
                 return None;
             }
             Unit::Values { .. } => {

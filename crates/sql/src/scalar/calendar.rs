@@ -322,6 +322,19 @@ fn extract(ty: Type, at: i64, Field { name: field, unit }: &Field) -> Result<Sca
     Ok(scaled(whole, 0))
 }
 
+/// Fields of instants, as the clocks of a zone show them.
+pub(super) fn extract_in(zone: Zone, rows: Rows) -> Result<ArrayRef> {
+    extract_all(rows, |at: i64, field| {
+        let local = zone.clock(at)?;
+        match field.name.as_str() {
+            "timezone" => Ok(scaled((local - at) / SECOND, 0)),
+            "timezone_hour" => Ok(clock_field(HOUR, local - at)),
+            "timezone_minute" => Ok(clock_field(MINUTE, local - at)),
+            name => extract(Type::TimestampTz, if name == "epoch" { at } else { local }, field),
+        }
+    })
+}
+
 fn extract_from_interval(interval: Interval, Field { name: field, unit }: &Field) -> Result<Scaled> {
     let whole = match (*unit, field.as_str()) {
         (Some(Unit::Micros(DAY)), _) => interval.days,

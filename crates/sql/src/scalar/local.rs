@@ -2,11 +2,14 @@
 //!
 //! Each takes the zone's name as its last argument. So an expression means the same wherever and whenever it runs.
 
+use std::iter::successors;
+
 use arrow::array::{ArrayRef, AsArray};
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
-use super::calendar::{age_by_clocks, truncate_to};
+use super::calendar::{age_by_clocks, extract_in, truncate_to};
+use crate::value::array::try_join;
 use crate::value::rows::{Rows, reader};
 use crate::value::time::{Unit, checked_timestamp};
 use crate::value::zone::Zone;
@@ -23,6 +26,9 @@ pub enum Local {
     Subtract,
     Truncate,
     Age,
+    Extract,
+    /// The array of instants from a start to a stop, each an interval after the one before.
+    Series,
     /// An instant as text, or an array of them as one of texts.
     Print {
         is_json: bool,
@@ -37,19 +43,27 @@ impl Local {
         let name = (!name.is_empty()).then(|| name.as_string::<i32>().value(0));
         let (zone, rows) = (name.map_or(Ok(Zone::UTC), Zone::of_session)?, Rows(arguments, ty));
         let instant = |local: i64| checked_timestamp(zone.instant(local.into()));
+        let after = |mut at: i64, Interval { months, days, micros }: Interval| -> Result<i64> {
+            let none = Interval::default();
+            for step in [Interval { months, ..none }, Interval { days, ..none }] {
+                if step.months != 0 || step.days != 0 {
+                    at = instant(step.after(zone.clock(at)?)?)?;
+                }
+            }
+            Interval { micros, ..none }.after(at)
+        };
         match self {
             Self::Clock => rows.map(|at| zone.clock(at)),
             Self::Instant => rows.map(instant),
-            Self::Add | Self::Subtract => rows.map2(|mut at: i64, interval: Interval| {
-                let Interval { months, days, micros } = if self == Self::Add { interval } else { interval.negate()? };
-                let none = Interval::default();
-                for step in [Interval { months, ..none }, Interval { days, ..none }] {
-                    if step.months != 0 || step.days != 0 {
-                        at = instant(step.after(zone.clock(at)?)?)?;
-                    }
-                }
-                Interval { micros, ..none }.after(at)
+            Self::Add => rows.map2(after),
+            Self::Subtract => rows.map2(|at, interval: Interval| after(at, interval.negate()?)),
+            Self::Series => rows.map3(|start: i64, stop: i64, step: Interval| {
+                let times = successors(Some(Ok(start)), |last| Some(after(*last.as_ref().ok()?, step)));
+                let is_past = |&at: &i64| step.span() == 0 || if step.span() > 0 { at > stop } else { at < stop };
+                let times = times.take_while(|at| !at.as_ref().is_ok_and(is_past));
+                try_join(times.map(|at| Ok(Some(Zone::UTC.text_of(at?, false)))))
             }),
+            Self::Extract => extract_in(zone, rows),
             Self::Truncate => rows.map2(|unit: &str, at: i64| {
                 let local = zone.clock(at)?;
                 let start = truncate_to(unit, ty, local)?;

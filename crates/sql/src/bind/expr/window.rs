@@ -251,7 +251,6 @@ impl Binder<'_> {
             refuse([(offset.ty().is_some_and(is_misfit), "RANGE with an offset of this type")])?;
             let offset = self.convert(offset, offset_type)?;
             refuse([(offset.as_literal().flatten().is_none(), "RANGE with an offset that is NULL or no constant")])?;
-            self.check_even_steps(wide, &offset, "RANGE")?;
             if offset.clone().key().compare(Comparison::Less, Scalar::literal(offset_type, 0).key())
                 == Scalar::boolean(true)
             {

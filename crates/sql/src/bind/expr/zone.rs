@@ -4,9 +4,13 @@
 //! [`Local`] function that names it, or is refused. So nothing after the binder knows of a session's zone.
 
 use arrow::array::ArrayRef;
+use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::Value::SingleQuotedString;
 use seamline_core::{Result, SqlState};
 
+use super::{sql_type, unnest};
 use crate::bind::Binder;
+use crate::parse::{quote_string, reparse};
 use crate::scalar::{Calendar, Function, Local, Scalar, Templates};
 use crate::value::rows::reader;
 use crate::value::zone::Zone;
@@ -26,6 +30,7 @@ pub struct Zones {
 
 impl Zones {
     pub fn all(name: Option<String>) -> Self {
+        let name = name.filter(|name| name != "UTC");
         Self { operations: name.clone(), literals: name, is_kept_in_utc: false }
     }
 }
@@ -54,7 +59,7 @@ impl Binder<'_> {
         let Some(name) = self.zones.literals.as_ref().filter(|_| ty.has_zone()) else { return parse(Zone::UTC) };
         let value = parse(Zone::of_session(name)?)?;
         if self.zones.is_kept_in_utc && *value != *parse(Zone::UTC)? {
-            return Err(refusal("a time without an offset in a DEFAULT", name));
+            return Err(refusal("a DEFAULT that computes with a time without an offset", name));
         }
         Ok(value)
     }
@@ -99,15 +104,7 @@ impl Binder<'_> {
             (Function::Calendar(Calendar::Subtract), Some(_)) => Some(Local::Subtract),
             (Function::Calendar(Calendar::Truncate), Some(_)) => Some(Local::Truncate),
             (Function::Calendar(Calendar::Age), Some(_)) => Some(Local::Age),
-            (Function::Calendar(Calendar::Extract), Some(at)) => {
-                let field = arguments[0].as_literal().map(|field| field.unwrap_or_default().to_ascii_lowercase());
-                let is_of_offset = field.as_ref().is_none_or(|field| field.starts_with("timezone"));
-                self.refuse_in_zone(is_of_offset, "extracting an offset, or a field that is no constant,")?;
-                if field.as_deref() != Some("epoch") {
-                    arguments[at] = self.toward(arguments[at].clone(), Type::Timestamp);
-                }
-                None
-            }
+            (Function::Calendar(Calendar::Extract), Some(_)) => Some(Local::Extract),
             // No template shows or reads an offset.
             (Function::Templates(Templates::Write), Some(at)) => {
                 arguments[at] = self.toward(arguments[at].clone(), Type::Timestamp);
@@ -124,10 +121,36 @@ impl Binder<'_> {
         })
     }
 
-    /// Refuses a `construct` that takes steps among values of type `ty` to be all alike, unless they are.
-    pub(in crate::bind) fn check_even_steps(&self, ty: Type, step: &Scalar, construct: &str) -> Result<()> {
-        let is_uneven = ty == Type::TimestampTz && self.zones.operations.is_some() && !has_fixed_length(step);
-        self.refuse_in_zone(is_uneven, &format!("{construct} of timestamptz, by days or by no constant,"))
+    /// A series of instants as an array, if its steps may differ in length.
+    pub(in crate::bind) fn uneven_series(&self, ends: &[Scalar], step: Scalar) -> Result<Option<Scalar>> {
+        if self.zones.operations.is_none() || has_fixed_length(&step) {
+            return Ok(None);
+        }
+        let ends = ends.iter().map(|end| end.clone().cast(Type::TimestampTz));
+        Ok(Some(self.local(Local::Series, ends.chain([step]).collect(), Type::TimestampTz.array()?)))
+    }
+
+    /// The default of a column of type `ty`, as it is stored. If it is just a literal with times, they are given their offsets.
+    pub(in crate::bind) fn with_offsets(&self, ty: Type, default: &str) -> Result<String> {
+        if self.zones.literals.is_none() || !ty.has_zone() {
+            return Ok(default.into());
+        }
+        let is_own = |written| sql_type(written).is_ok_and(|written| written == ty);
+        let expr = reparse(default, |parser| parser.parse_expr())?;
+        let literal = match unnest(&expr) {
+            Expr::Value(literal) => Some(literal),
+            Expr::TypedString(typed) if is_own(&typed.data_type) => Some(&typed.value),
+            Expr::Cast { expr, data_type, .. } if is_own(data_type) => {
+                if let Expr::Value(literal) = unnest(expr) {
+                    Some(literal)
+                } else {
+                    None
+                }
+            }
+            _ => None,
+        };
+        let Some(SingleQuotedString(text)) = literal.map(|literal| &literal.value) else { return Ok(default.into()) };
+        Ok(quote_string(&ty.to_text(&self.parse_literal(ty, text)?, 0).expect("a literal")))
     }
 
     /// Refuses a `construct`, if it `is_present` and the zone isn't UTC.

@@ -147,16 +147,23 @@ impl Binder<'_> {
 
     /// `generate_series`, if its ends are constants: its rows, and the value in each.
     pub(in crate::bind) fn series(&mut self, values: Vec<Value>) -> Result<Option<(Rel, Scalar)>> {
-        let (ends, ty) = self.series_ends(values)?;
+        let (step, (ends, ty)) = (values.get(2).cloned(), self.series_ends(values)?);
         if ends.iter().any(|end| !end.columns().is_empty()) {
             return Ok(None);
         }
-        let ends = ends.into_iter().map(|end| self.count_of(end.into(), Type::BigInt, "generate_series"));
-        let source = match ends.collect::<Result<Vec<_>>>()?[..] {
+        let counts = ends.iter().map(|end| self.count_of(end.clone().into(), Type::BigInt, "generate_series"));
+        let source = match counts.collect::<Result<Vec<_>>>()?[..] {
             [Some(_), Some(_), Some(0)] => return Err(SqlState::INVALID_ARGUMENT.error("step size cannot equal zero")),
             [Some(start), Some(stop), Some(step)] => Source::Series { start, stop, step },
             _ => Source::Series { start: 1, stop: 0, step: 1 },
         };
+        if let Some(step) = step.filter(|_| ty == Type::TimestampTz)
+            && let step = self.convert(step, Type::Interval)?
+            && let Some(array) = self.uneven_series(&ends[..2], step)?
+        {
+            let (var, array) = self.unnest_column(array);
+            return Ok(Some((Rel::unit().unnest(vec![(var, array)]), var.into())));
+        }
         let var = self.ids.var(Type::BigInt);
         Ok(Some((Rel::Scan(source, vec![(var, 0)]), Scalar::from(var).cast(ty))))
     }
@@ -184,23 +191,19 @@ impl Binder<'_> {
         let ends = values.into_iter().enumerate().map(|(index, value)| {
             let end = match ty.is_integer() {
                 true => self.convert(value, ty)?,
-                false => self.microseconds(value, ty, index == 2)?,
+                false => self.microseconds(value, if index == 2 { Type::Interval } else { ty })?,
             };
             Ok(end.cast(Type::BigInt))
         });
         Ok((ends.collect::<Result<_>>()?, ty))
     }
 
-    /// An end of a series of `values` of a type of timestamps, or its step, which has no months, as a number.
-    fn microseconds(&mut self, value: Value, values: Type, is_step: bool) -> Result<Scalar> {
-        let ty = if is_step { Type::Interval } else { values };
+    /// A timestamp, or an interval without months, as a number.
+    fn microseconds(&mut self, value: Value, ty: Type) -> Result<Scalar> {
         let value =
             self.assign(value, ty, |given| format!("generate_series takes type {ty} here, not type {given}"))?;
         let printed = value.as_literal().flatten().unwrap_or_default();
         refuse([(printed.contains("mon") || printed.contains("year"), "generate_series by months or years")])?;
-        if is_step {
-            self.check_even_steps(values, &value, "generate_series")?;
-        }
         let seconds = self.resolve("extract", vec![Scalar::literal(Type::Text, "epoch").into(), value.into()])?;
         let micros = self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into())?;
         // Over about 300 years, the step after the last value may leave the range of timestamps.

@@ -29,6 +29,7 @@ use crate::scalar::{Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::serial::serial_default;
 use crate::value::Type;
+use crate::value::zone::Zone;
 
 fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> {
     let mut columns: Vec<Column> = Vec::new();
@@ -194,7 +195,7 @@ impl<'a> Binder<'a> {
                 return Err(unsupported("a sequence other than a serial column's own"));
             }
             Some(text) => {
-                column.default = Some(text.clone());
+                column.default = Some(self.with_offsets(ty, text)?);
                 self.check_default(column)?;
             }
         }
@@ -237,6 +238,9 @@ impl<'a> Binder<'a> {
     }
 
     pub(in crate::bind) fn create_view(&mut self, view: &NewView) -> Result<Statement> {
+        if let Some(zone) = &view.zone {
+            self.zones = Zone::of_session(zone).map(|_| Zones::all(Some(zone.clone())))?;
+        }
         (self.in_view, self.references) = (view.noun == Noun::MaterializedView, Some(Vec::new()));
         let (name, table) = (self.new_name(&view.name)?, self.query(&view.query)?);
         let table = table
@@ -416,8 +420,10 @@ impl<'a> Binder<'a> {
     }
 
     pub(in crate::bind) fn show_create(&mut self, name: &ObjectName) -> Result<Query> {
-        let statement =
-            Scalar::literal(Type::Text, definition::statement(self.existing(name)?.1, self.context.catalog));
+        let statement = Scalar::literal(
+            Type::Text,
+            definition::statement(self.existing(name)?.1, self.context.catalog, self.zones.literals.is_none()),
+        );
         let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
         Ok(self.finish(table))
     }
