@@ -133,7 +133,7 @@ Its own failures were mistakes in its oracle: PostgreSQL's sum of floats depends
 
 At b9a03e0, the 100 seeds from 750978052 found one wrong answer, [`max` of `"char"`](bugs/default-collation-upstream.md), which is fixed. 750978136 and 750978137 stopped at a second copy that
 the fuzzer didn't expect: it added a label to an enum inside a key's array or composite, which always costs a copy. It means to avoid that, but had taken a change of the key's type for done
-that PostgreSQL had refused. It now asks the catalog.
+that PostgreSQL had refused. It now asks the catalog. That was traced in the first seed; the second, in four more runs, did not fail again.
 
 It now also requires each reject to be in a column that has had an odd value or another type, and each query that PostgreSQL refuses to be refused.
 That found [four lenient checks of types](bugs.md). Then one seed of 200 failed, 575026109, through one more mistake in the oracle. Upstream swapped the names
