@@ -39,6 +39,66 @@ What no promise rules out is not held against the cluster:
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
 - Beside a large request, another statement may get `53200`, and a new view may be refused. So may one on a full disk, or while a tower's view is replaced.
 
+## At c19730c
+
+A release build, on one machine. In four runs, with 127 faults and 510,115 calls, no row was broken but for times. No run at this commit exercised row 29. [The list](../docs/promises.md) has each row's counts.
+That is far short of the 2,000 faults that were the aim, most of the faults were brief, and no run had 8 workers.
+
+| seed | clients, workers, store | machine | faults | calls | rows broken | missed times |
+| --- | --- | --- | --- | --- | --- | --- |
+| 339 | towers, 3 workers, a bucket, 16 partitions, brief | crowded | 38 | 154,872 | none | 26 |
+| 340 | stories, 2 workers, a small disk, brief | crowded | 37 | 172,320 | none | none |
+| 342 | towers, 2 workers, a small disk, 4 partitions, brief | quiet | 27 | 98,493 | none | none |
+| 344 | stories, 3 workers, a folder, brief | quiet | 25 | 84,430 | none | none |
+
+- A crowded machine had up to ten times as many busy threads as cores. The one time that was missed there was 10.4 s of staleness during a join.
+- Row 71's `DROP` got through all six full disks. A bucket that is full is tried only by reads.
+- Row 7 is tried for 12 s, and rows 74, 76 to 78, 80 and 81 by a few kinds of request each. No stranger is a coordinator, no clock is wrong, and no disk hangs.
+
+## At b9a03e0
+
+A release build, on one machine: 16 runs, with 325 faults and 1,951,062 calls, while the newer clients were being written. No answer of the cluster's was wrong, and nothing was lost. Two rows were broken by the engine:
+
+- **Row 71** (seeds 311 and 312). On a full disk, each small `DROP` halved the room that is set aside, until a large one hung for over a minute. Writes now wait until that room is whole.
+- **Row 68** (seed 327). A worker took 834 MiB of 768, once. The run had a crowd of large writes, but the time of a peak isn't recorded. Memory has been worked on since, and no run at c19730c passed 768.
+
+| seed | clients, workers, store | machine | faults | calls | rows broken | missed times |
+| --- | --- | --- | --- | --- | --- | --- |
+| 301 | stories, 3 workers, a folder | crowded | 26 | 257,960 | 10 | 25, 26, 28, 62, 69 |
+| 306 | all, 3 workers, a folder, 16 partitions, brief | crowded | 3 | 21,316 | 61 | none |
+| 310 | all, 2 workers, a small disk, 16 partitions, brief | crowded | 1 | 9,104 | 61 | 27 |
+| 311 | towers, 2 workers, a small disk, 16 partitions, timed | quiet | 12 | 74,540 | 10, 20, 61, 71 | none |
+| 312 | towers, 2 workers, a small disk, 16 partitions, brief | quiet | 22 | 81,271 | 71 | none |
+| 313 | stories, 3 workers, a folder, timed | quiet | 8 | 79,013 | none | none |
+| 320 | towers, 3 workers, a folder, 16 partitions, brief | crowded | 17 | 107,853 | 10 | 25, 26, 64, 66 |
+| 321 | stories, 2 workers, a bucket, brief | crowded | 21 | 140,576 | many | 25, 26, 27, 28, 64, 69 |
+| 322 | stories, 8 workers, a folder, brief | crowded | 14 | 140,694 | 42 | 26, 64, 69 |
+| 323 | towers, 3 workers, a bucket, 16 partitions, brief | crowded | 36 | 149,526 | none | 25, 26 |
+| 324 | stories, 2 workers, a small disk, brief | crowded | 27 | 156,435 | 67, 69 | 69 |
+| 325 | towers, 8 workers, a bucket, brief | crowded | 8 | 114,322 | 61 | 25, 26, 64 |
+| 326 | towers, 2 workers, a small disk, 4 partitions, brief | crowded | 26 | 123,110 | 20 | 25, 26, 64 |
+| 327 | stories, 3 workers, a bucket, brief | crowded | 34 | 158,156 | 68 | 25, 64 |
+| 328 | towers, 3 workers, a folder, 16 partitions, brief | crowded | 52 | 169,423 | none | 25, 26 |
+| 335 | stories, 3 workers, a bucket | crowded | 18 | 167,763 | 20, 61 | 25, 63 |
+
+All the other failures were traced:
+
+| seeds | rows | cause |
+| --- | --- | --- |
+| 321; 324 | many; 67 | The check: other clusters on the machine took the ports of a node that was down, and in 321 answered its clients. It now keeps to ports of its own. |
+| 301; 311, 320; 324 | 10; 10; 69 | The check: it didn't expect a documented `53000`, `0A000` and `54000`. |
+| 311 | 20, 61 | The check: a view was rightly refused on a full disk; and its disk of 2 GiB filled with the objects that trailing views and subscriptions keep. |
+| 306, 310, 325, 335 | 61 | The crowding: commits went on, but took so long that the check, which gives each `FLUSH` 10 s, gave up. In 325 and 335 other clients' `FLUSH`es succeeded within 19 s. |
+| 326, 335 | 20 | Probably the crowding: two replacements took longer than the calm at the end, as others had taken 100 s; two views were refused for want of capacity, with that reason. |
+| 322 | 42 | Probably the crowding: expired rows stayed for 140 s in a table of 5,000. On quiet cores (313) it was 7 s at worst, during faults. |
+| 301 | 62's time | Probably the check: its relays searched all of the machine's sockets, and the leader heard nobody for 20 s. With a direct lookup, on quiet cores (313), producers waited 1 s. |
+
+Seeds 307 and 309 were given up, at the start and after one fault, on the crowded machine; 311 and 320 were cut short, before their drills. The seven new falsifications were caught, in seed 312; the older 33 were not tried again.
+
+## At 1b87e97
+
+Seed 211 (26 faults, 3 workers, a folder) made 221,000 calls. Every row that was exercised held, and so did its times. Rows 71 and 74 were not exercised.
+
 ## At 57b1ac2
 
 A release build. In six runs, with 91 faults and 600,000 calls, no answer was wrong, nothing was lost, no error was undocumented, and no node died or passed its memory. Only times were missed.
