@@ -175,6 +175,9 @@ Fresh seeds, each run once. The engine is that of `b9a03e0` with `6dbd45f`, unle
 | untimed, folder, `--sources`, `79cdcfa` | 3109909011 | 20 | 19: a worker whose clock was 220 s ahead read no Kafka for as long. That is libfaketime, which fakes the deadlines of librdkafka's `cnd_timedwait` and not the call. Such runs now fake only coordinators' clocks |
 | untimed, folder, `--sources`, `79cdcfa` | 2214743024, 2422710263 | 20, 20 | none |
 | untimed, `0f0c835`: folder; with `--sources`; etcd and SeaweedFS with refusals only | 1241815911, 4039860566, 371150389 | 29, 20, 11 | none |
+| untimed, etcd and SeaweedFS, `0f0c835`: 2 workers and `--sources`; 8 workers and second homes | 2098610647, 3863861764 | 45, 40 | 2, 15, 19: [sound objects were called unreadable](bugs/stalled-connections-taken-for-damage.md), so clients got `58030`, a ready view was built again, and its subscriber got `72000` |
+| the same after that fix, 8 workers, refusals and hung disks only | 1426613081 | 10 | none |
+| timed, kills, pauses and resizes, 100,000 keys: the first engine; `bc539f8` twice | 52848819, 2688996874, 3859247266 | 12 each | none |
 | crowded but timed, etcd and SeaweedFS, partial faults | 1298548218 | 11 | 21, 32, 35, 36: the starved proxies, which then held up all connections at each cut |
 | timed, folder, partial faults | 2619597040 | 13 | 36: four writes took over 7 s, three of them behind a narrow link. Writes then had the limit of other calls |
 | timed, etcd and SeaweedFS, partial faults and cuts | 3874287541 | 14 | 35, 36: **a narrow link** |

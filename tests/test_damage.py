@@ -293,6 +293,22 @@ def test_silence_that_singles_no_object_out_is_not_taken_for_damage(stack, launc
     assert not cluster.logged("is unreadable")
 
 
+def test_a_path_on_which_new_connections_stall_is_not_taken_for_damage(stack, launch):
+    """As when a NAT is full. Those in the pool still carry the probes."""
+    cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
+    # Requests that overlap leave many connections in the pool.
+    bucket.delay = lambda *_: time.sleep(0.2)
+    cluster.pass_commits(3)
+    bucket.delay, since = lambda *_: None, time.monotonic()
+    is_old_read = lambda data: data.startswith(b"GET ") and data.split()[1].decode() in old  # noqa: E731
+    bucket.drops = lambda connection, data, _: connection.opened > since or is_old_read(data)
+    in_background(cluster.sql, "INSERT INTO asked VALUES (7)")
+    time.sleep(9)
+    bucket.drops = lambda *_: False
+    patiently(cluster.sql, "FLUSH")
+    assert not cluster.logged("is unreadable")
+
+
 def answer_reads(bucket, status, is_affected):
     """Has the bucket answer with `status` to the reads of objects whose paths are affected."""
 

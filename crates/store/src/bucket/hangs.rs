@@ -1,7 +1,7 @@
 //! Tells an object whose reads hang from a store that is out, slow, or at the end of a narrow link.
 //!
 //! All are silence to the read that meets them. So while a read is overdue, equal work decides: one byte of its object is asked for,
-//! again and again on new connections, and each time a few bytes of another file are read.
+//! again and again on new connections, and each time a few bytes of another file are read, on a new connection too.
 //!
 //! > An object *hangs* only if none of those bytes has come, while the other file was read in each of many rounds.
 //!
@@ -20,7 +20,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::Bucket;
+use super::{Bucket, OBJECTS, PROBE};
 
 /// The rounds that show a hang, and the least time that each lasts. With two more ahead of them, they make up 5 s.
 const ROUNDS: u32 = 8;
@@ -97,7 +97,9 @@ impl Bucket {
                 let began = Instant::now();
                 sleep(ROUND / 2).await;
                 let asked_at = Instant::now();
-                let is_read = self.reads_other_objects().await;
+                // Connections in the pool may work while no new one does.
+                let is_read = self.reads_other_objects().await
+                    && self.client_for(1).get_range(&Path::from_iter([OBJECTS, PROBE]), 0..1).await.is_ok();
                 tokio::time::sleep_until((began + ROUND).max(asked_at + asked_at.elapsed() * MARGIN)).await;
                 is_read
             };
