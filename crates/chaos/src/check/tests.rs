@@ -572,13 +572,16 @@ fn a_producer_that_is_stuck_while_others_go_on() {
 #[test]
 fn a_call_that_hangs() {
     let hung = || {
-        let call = Call { ended: second(58), ..call(50, error("57P03")) };
+        let call = Call { ended: second(65), ..call(50, error("57P03")) };
         Event::Listing { views: vec![], call }
     };
     assert_breaks([hung()], &[CallsEnd]);
     let pause = Event::Fault { what: "pause".into(), harm: Harm::Pause, victims: vec!["w".into()], at: second(49) };
-    let resumed = Event::Healed { what: "resume".into(), at: second(52) };
-    assert_breaks([pause, resumed, hung(), wrote(53, Statement::Flush, Outcome::Ok)], &[]);
+    let resumed = Event::Healed { what: "resume".into(), at: second(59) };
+    let flush = || wrote(60, Statement::Flush, Outcome::Ok);
+    let early = Event::Healed { what: "resume".into(), at: second(57) };
+    assert_breaks([pause.clone(), resumed, hung(), flush()], &[]);
+    assert_breaks([pause, early, hung(), flush()], &[CallsEnd]);
 
     let mut untimed = sound();
     untimed[0] = Event::Start { seed: 0, own_faults: true, is_timed: false };

@@ -108,15 +108,17 @@ fn check_calls(index: &Index, phases: &[Phase], report: &mut Report) {
         // Its time runs from when its worker last woke.
         let own = pauses.iter().filter(|(victims, pause)| victims.contains(&call.worker) && pause.start < call.ended);
         let span = own.map(|(_, pause)| pause.end).fold(call.began, Time::max)..call.ended;
-        // A write that has been taken waits for its commit, or for a recovery, and so for as long as commits may stall.
-        let (seconds, limit) = match kind {
-            "write" => (
-                phases.iter().filter(|it| it.promises_commits()).map(|it| overlap(&it.span, &span)).fold(0.0, f64::max),
-                RESUME_SECONDS,
-            ),
-            _ => (span.end.seconds_since(span.start), CALL_SECONDS),
+        // A write or a FLUSH that has been taken waits for a commit, and so for as long as commits may stall. Amid several
+        // faults, a read may meet a second recovery just as it gets past the first.
+        let (limit, overall_limit) = if matches!(kind, "write" | "FLUSH") {
+            (RESUME_SECONDS, f64::INFINITY)
+        } else {
+            (CALL_SECONDS, 2.0 * CALL_SECONDS)
         };
-        report.observe(Promise::CallsEnd, seconds <= limit, || format!("a {kind} took {seconds:.1} s {call}"));
+        let seconds = span.end.seconds_since(span.start);
+        let mut promising = phases.iter().filter(|phase| phase.promises_commits());
+        let is_kept = seconds <= overall_limit && promising.all(|phase| overlap(&phase.span, &span) <= limit);
+        report.observe(Promise::CallsEnd, is_kept, || format!("a {kind} took {seconds:.1} s {call}"));
         let most = worst.entry(kind).or_default();
         *most = most.max(seconds);
     }
