@@ -131,17 +131,19 @@ impl Suspension {
     }
 
     /// Sleeps until the next look. It ends as soon as the urgent threads are not busy, so they can't be left waiting for the background.
+    /// One that has run out ends before the sleep, or the next might follow at once: long reads go on, and can stay in the way.
     fn last_until_next_look(self, threads: usize) -> Option<Self> {
         let wanted = |(ran, waited): (Duration, Duration)| ran + waited;
         let (step, mut before) = (LOOK_EVERY / CHECKS_PER_LOOK, wanted(total_times(Rank::Urgent)));
-        let mut lasting = Some(Self { looks_left: self.looks_left - 1, ..self });
+        let mut lasting =
+            (self.looks_left > 0).then_some(Self { looks_left: self.looks_left.saturating_sub(1), ..self });
         for _ in 0..CHECKS_PER_LOOK {
             std::thread::sleep(step);
             let now = wanted(total_times(Rank::Urgent));
             let busy = now.saturating_sub(std::mem::replace(&mut before, now)).div_duration_f64(step) / threads as f64;
             lasting = lasting.filter(|_| busy > BUSY);
         }
-        lasting.filter(|it| it.looks_left > 0)
+        lasting
     }
 }
 
@@ -214,6 +216,8 @@ fn set_policy(thread: libc::pid_t, policy: libc::c_int) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
 
     /// The looks at which they are raised or lowered.
@@ -249,6 +253,14 @@ mod tests {
         assert!(is_done.recv_timeout(LOOK_EVERY).is_err());
         assert!(suspension.last_until_next_look(1).is_none());
         is_done.recv().unwrap();
+
+        let run_out = Suspension { looks_left: 0, ..Suspension::begin(runtime.handle()) };
+        let began = Instant::now();
+        let held = std::iter::repeat_with(Instant::now).take_while(|_| SUSPENSION.is_locked_exclusive());
+        let last_held = std::thread::spawn(|| held.last());
+        assert!(run_out.last_until_next_look(1).is_none());
+        let free_for = Instant::now() - last_held.join().unwrap().unwrap_or(began);
+        assert!(free_for >= LOOK_EVERY, "one that has run out leaves the background a whole look");
     }
 
     #[test]
