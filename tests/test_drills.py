@@ -25,6 +25,10 @@ def test_kills_pauses_and_resizes_under_load_keep_the_promised_times():
     assert_chaos_keeps_its_promises("--faults 12 --only Kill,Pause,Resize --keys 100000 --rate 10000 -- --memory 512MiB")
 
 
+def test_cuts_outages_and_restarts_keep_the_promised_times():
+    assert_chaos_keeps_its_promises("--faults 13 --only Isolate,Outage,RollingRestart,CacheDamage,DiallingCut,Misconfigured,OldLog")
+
+
 @long
 @pytest.mark.parametrize("workers", [2, 3, 8])
 def test_the_whole_deck_on_etcd_and_a_bucket(workers):

@@ -34,6 +34,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
+- [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
@@ -145,6 +146,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
+- [Sound objects were called unreadable while new connections to the bucket stalled](stalled-connections-taken-for-damage.md)
 - [Stalled commits were not explained](stalled-commits-were-not-explained.md)
 - [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)
 - [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
