@@ -108,8 +108,12 @@ Two older mistakes were caught only by luck, and now have a client each. One tru
 whole (`trailing_replacement_swapped_in`). The other makes a table whose 60 rows have one key, so that some share a salt (`hot_key_shortlist_out_of_order`).
 
 **A sweep's step is bounded by processor time, and not by its waits.** With rows of 1.5 KB, a run for each, and a cache of 4 KiB, each page of a sweep read some hundred blocks
-again, at 25 ms each. Steps then took over 40 s, and 4 of 390 seeds ended with a new view refused for making no progress. Those seeds' caches and puts now grow with their rows.
+again, at 25 ms each. Steps then took over 40 s, and 4 of some 450 seeds ended with a new view refused for making no progress. Those seeds' caches and puts now grow with their rows.
 The engine is unchanged: a real worker that can't cache one block from each run of a backlog could refuse a view in the same way.
+
+**In the last whole run, all 53 mistakes were caught,** each by a seed of the suite, with the engine of `79cdcfa`. They were built together, each behind a switch
+in a copy of the function that its patch changes. Most fell to the first eight evolving seeds; the most elusive were `ingested_into_an_earlier_commit` (seed 157) and
+`index_fails_for_a_stall` (1000050).
 
 ## Ways that backfills have broken elsewhere
 
@@ -234,6 +238,18 @@ needless recoveries, when a worker's own lack of the bucket overlapped an outage
   more, and the coordinators then rightly ask for a rebuild (seed 3005032). Now the operator runs it whenever they would, within the same 15 s.
 
 Seeds 2001075 and 2001583 failed on a wrong check, which expected a trailing view to keep a result from before it was rebuilt. A second reader agreed with its replacement.
+
+**Since the ledger, quotas, shadows and the judging of health,** on a crowded machine. That is far short of 20,000 seeds.
+
+| run | failures |
+| --- | --- |
+| `600000..600200`, `1100000..1100400` and `3100000..3100279`, at `b9a03e0` | **1**, the check that was wrong about seed 600004 |
+| some 450 evolving seeds, as their clients were written | **8**: four views refused [after long sweeps](#relations-that-change-under-their-readers), and two for each of the last two [wrong checks](#checks-that-were-wrong) |
+| `5100000..5101109`, and the suite's own 990, at `10106d2` | none |
+| `700000..701058`, at `10106d2` | **1**, which is open |
+
+Seed 700916 has a needless takeover, and no wrong answer. A deposed leader's first try to stand by fails for an outage of the bucket. 5.5 s later,
+while the bucket is merely slow, the lead is claimed again, though the successor is committing. Why is not known.
 
 ## Direct tests of what seeds once found
 
