@@ -1,7 +1,7 @@
 # The five seconds: measure, keep a reserve, say no
 
 > Each rule says how it was built, or that it wasn't. [The promise still breaks](#what-admission-came-to) where the live load alone is too much, and
-> `tests/test_freshness.py` shows that as an expected failure. Three sections have measurements, of which [the last](#with-quotas-and-shadows) is the newest; the rest is argument, and says where it is weak.
+> `tests/test_freshness.py` shows that as an expected failure. Four sections have measurements, of which [the last](#rescans-and-cores) is the newest; the rest is argument, and says where it is weak.
 
 ## The problem
 
@@ -105,7 +105,49 @@ It was logged only in rounds C and D, where it didn't happen, and no view was st
 
 ## Rescans and cores
 
-Broadcast joins are now judged by the time that their rescans take, and epochs have their cores to themselves.
+Five things changed.
+
+1. **The planner takes a broadcast join only up to 16M scanned rows for each thread,** down from 32M. Beside a live load a rescan takes 5 to 8 ns a row, and not 1.5. This gained the most.
+2. **Broadcast joins are judged by the time that their rescans take** (`dataflow/host/rescan_times`): 200 ms for all of an epoch's together, twice in a row. By itself this was not enough, as a cluster near its capacity has no room to build the shadows.
+3. **The background is suspended while it keeps an epoch from a core** (`seamline/node/priority`). In some intakes the epoch's thread waited for up to 1 s, while `SCHED_IDLE` threads ran for 0.4 s. We take it that the kernel had left both workers' epochs on one core.
+4. **Large merges give way to epochs,** until they are behind by what 1 GiB of writes pays for (`store/state/fuel`). The one pair of runs with and without this showed no difference. But with a quarter of that allowance, a run went from 5.7 to 16.6 s once merges competed again.
+5. **A slow machine makes no ordinary view trail.** Views were stopped once they had taken 1.5 s and the wall clock showed 3 s, and their tables then counted as overwhelmed. A quota aims at those very 1.5 s, so a merge on the same core was enough.
+   That fits the staleness that rose beside nearly empty intakes. It is shown on the virtual clock only, as the runs that had it were not logged. In round E no view was stopped, although intakes took up to 4.2 s.
+
+The commands and the machine are as in the last section, with four to six clusters side by side. **Each figure is a run, and no command has had eight.** An asterisk marks one that was interrupted, after 200 to 350 s with its loading, and so was not checked.
+All others were exact, but for the one that a refusal ended. These runs had all five changes: G with more logging, H at `647154b`, and I at `e75b02f`. None refused a view.
+
+| most staleness, s | G | H | I | new views ready by the end |
+| --- | --: | --: | --: | --- |
+| `heavy-load-control --seconds 130` | | 4.44 | 3.53 | |
+| `heavy-load --views region_daily --copies 8 --private` | 3.85\*, 4.39\* | | 3.65\*, 3.72\* | 1, 1, 7 and 6 of 8 |
+| those views at `--rate 250000`, half of the capacity | 3.55\* | 4.13 | | 4 and 8 of 8 |
+| `load-steps --copies 2 --together` | **7.02**\*, 4.89\* | 4.31 | 3.71, 3.77, 3.66\* | all 16, but for one run with none |
+| `--copies 4 --private` | 3.41\* | 3.55\* | 3.75\* | 18, 30 and 28 of 32 |
+| `--copies 2 --private --scenario slow-store` | | 4.20 | 4.24\* | all 16 |
+| the standard run, with no flags, on 12 cores | | | 1.97 | all 8, in 9.8 s in all |
+
+In the run that missed, intakes took 1.8 to 2.3 s at 90% of the given capacity, and new views were stopped from ten seconds after the jump. The standard run's views took 7.5 s in round D, on another VM; the two were not run side by side.
+
+These came before. Round E had changes 2 and 5, and 4 with a quarter of its allowance. Round F had all of 2, 4 and 5. *Strict* stops the background in every intake, and calls a cluster full at 0.7.
+
+| most staleness, s | E | F | F, strict | F with change 1 | the same, strict |
+| --- | --: | --: | --: | --: | --: |
+| the control | 4.06\*; 3.90\* without change 4 | | | | |
+| `heavy-load` | **16.6**, 7 refused | **9.57**\*, 8 refused | **15.3**\*, 6 refused | 4.13\* | 3.78\* |
+| the same, with shadows that are never stopped | **9.95**\*, 3 refused | | | | |
+| half of the capacity | 3.96\* | | 4.72, **1 refused** (full at 0.7 only) | 3.76 | |
+| `load-steps` | **7.70**\* | **7.78**\* | | 4.82\* | 3.94\* |
+| `--copies 4 --private` | 4.42\* | | | | 3.54\* |
+| `slow-store` | **5.04**\* | | | 4.18\* | 4.57\* |
+| the standard run | 2.20, in 11.8 s | | | | |
+
+**What lost.** A limit of 0.7 refused a view at half of the capacity, and didn't save the heavy load. Shadows that are never stopped didn't either.
+
+**What is still wrong.** A table that outgrows its broadcast joins *under* a heavy load is in the position of rounds E and F: the shadows wait for room that only they could make. And in an overload, a quota keeps intakes at about 2 s,
+so their fixed cost is paid more often and the backlog drains more slowly than with longer ones. That is the price of keeping other tables fresh, and it was kept.
+
+**Floods that begin together** now share one intake: once all tables' writes have filled it, only a table with little in it takes more (`node/worker/turnstile`). With ten, no view trailed in two runs of two, but one reached 4.2 s.
 
 ## The bound
 
@@ -149,7 +191,7 @@ Bytes remain a bound on memory alone, and the inbox no longer grows.
 
 **4. Views share each limit of an epoch, so it holds for any number of them.** No view is stopped for its processor time in an epoch's first second, nor within its *slice*: half a second divided by the number of views, and its usual time, up to 16 ms.
 - What views take beyond 10 µs a change comes out of one second. It falls to a quarter of that once the flows have run for two seconds by the wall clock, not counting pauses of the process.
-- All that they take comes out of 3 s for each thread, which is twice what rule 2 aims at; or out of 1.5 s, for a bulk change. Once that has passed by the wall clock, half of it is enough.
+- All that they take comes out of 3 s for each thread, which is twice what rule 2 aims at; or out of 1.5 s, for a bulk change. Once the latter has passed by the wall clock, half of it is enough.
 - A flow's scans may wait 1.5 s for the bucket, with 200 ms at most for one request, so that an outage is nobody's fault. Lookups aren't counted: they grow with the changes, and so come under rule 2.
 - Edits share one second by the wall clock. Once it is spent, the workers vote to postpone the rest, and the next two commits take only cheap edits. Those that have waited longest take turns with the newest.
 - Pages of reads run on a pool of their own, and those of large or costly reads on another, at the lowest priority. Each has its own turns at the store. Only a first page and a read of a few keys stay where they are, for a few milliseconds.
@@ -173,10 +215,10 @@ staleness, around a set point of 4 s, and starts again from a sixteenth. Backpre
 
 **7. A view starts again when that is cheaper than going on.** This is built, and [shadows](shadows.md) has the rule. The leader builds the view again under no name, in three cases.
 - It trails, and a quarter more changes wait for it than its inputs now have rows; or its catching up has proved hopeless. Its own catching up stops, and it fails only if the shadow does too.
-- It has a broadcast join whose rescan would take over 250 ms, or whose small side has an eighth of the memory. This is judged **as the table grows,** while the view is still fresh.
+- It has a broadcast join whose rescans take, or would take, over 200 ms, or whose small side has an eighth of the memory. This is judged **as the table grows,** while the view is still fresh.
 - It reads a view that a user replaces. It is built on the replacement, and all are swapped in one commit.
 
-**8. Large merges are paced** (tried, [without a clear gain](#what-admission-came-to), and not kept). Fuel still says how much they may do at the epochs' priority, but they take at most an eighth of the threads' time for it. An arrangement with twice the fan-in in one tier is in *debt*: its merges are not paced, and load counts as 1.
+**8. Large merges are paced** (tried, [without a clear gain](#what-admission-came-to), and not kept; they now [give way to epochs](#rescans-and-cores) instead). Fuel still says how much they may do at the epochs' priority, but they take at most an eighth of the threads' time for it. An arrangement with twice the fan-in in one tier is in *debt*: its merges are not paced, and load counts as 1.
 So the argument in `store/state/fuel.rs` that merges keep up still holds, and no view enters a cluster that looks idle only because it has put its merges off. The evidence for this rule is thin: build it last, and keep it only if the control gains.
 
 **9. Partitions go only to a warm worker.** A worker is warm when a pass of prefetching takes under a second. Then the barriers pause merges, whose output would be cold, and it must be warm once more within 8 s; if not, merges go on for 16 s, and it starts over.

@@ -14,7 +14,7 @@ arrangements and its plan, and nothing else. So the view's id, name, columns, op
 | cause | when | the view meanwhile | if the shadow is refused |
 | --- | --- | --- | --- |
 | backlog | It trails, and a quarter more changes wait than its inputs have rows; or its catching up is hopeless. | takes no steps | It goes on, until twice as many wait. If it was hopeless, it fails. |
-| outgrown | A rescan of a broadcast join would take over 250 ms, or a small side an eighth of `--memory`. Not under `broadcast_joins = always`. The shadow's joins are partitioned. | stays in the epochs | It is tried again after 5 s, and then ever less often, down to every 300 s. |
+| outgrown | An epoch's rescans for broadcast joins have taken over 200 ms, twice in a row, and it has a real share of that; or one would take as long, or a small side an eighth of `--memory`. Not under `broadcast_joins = always`. The shadow's joins are partitioned. | stays in the epochs | It is tried again after 5 s, and then ever less often, down to every 300 s. |
 | replacement | It is fresh, and reads a view whose replacement is ready. The shadow reads that replacement, or other such shadows. | stays in the epochs | The replacement is refused, with the reader's name. |
 
 **What readers and subscribers see.** Two views of one query have the same rows at each epoch. So if both are in the epochs and have no errors, the view keeps its own rows, and nobody hears
@@ -37,6 +37,7 @@ them overran that very epoch, it would trail from the epoch before, and take the
 ## What is still wrong
 
 - Only the readers of a *replaced* view are built ahead. After a `TRUNCATE` or a bulk change, views on views start again one level at a time.
-- A rescan's time is estimated: 1.5 ns for a stored key in memory, and otherwise 25 ns or what the flow has taken for a row.
+- An outgrown view's shadow needs room as any new view does, so near its capacity a cluster may never be rid of the rescans.
+- Until it has happened, a rescan's time is estimated: 1.5 ns for a stored key in memory, and otherwise 25 ns or what the flow has taken for a row.
 - A shadow counts toward the ten minutes that a view may trail.
 - Scanning twice holds the packed blocks of a key's changes, if an operator looks that key up.
