@@ -107,6 +107,22 @@ def test_the_buffers_of_many_connections_stay_within_memory(cluster, way):
         time.sleep(8 if way == "pipelines" else 1)
 
 
+@pytest.mark.timed
+def test_a_pipeline_does_not_wait_for_the_turn_that_it_has_itself(cluster):
+    """An idle block fills the pool of large writes. The last insert goes outside it, and would be waited for 10 s."""
+    cluster.sql("CREATE TABLE t (note text)")
+    with cluster.connect() as idle, cluster.connect() as connection:
+        idle.execute("SET atomic_blocks = on; BEGIN")
+        idle.execute("INSERT INTO t SELECT repeat('x', 100000) FROM generate_series(1, 310)")
+        began = time.monotonic()
+        with connection.pipeline():
+            for width in [100_000] * 40 + [40_000_000]:
+                connection.execute(f"INSERT INTO t VALUES (repeat('x', {width}))")
+        assert time.monotonic() - began < 9
+        idle.execute("ROLLBACK")
+    assert cluster.value("SELECT count(*) FROM t") == 41
+
+
 @pytest.mark.parametrize(
     "query",
     [

@@ -259,8 +259,9 @@ impl<'a> Connection<'a> {
         if statement.is_blind_insert() {
             let rows = interrupt.guard(self.session.rows_of_insert(statement, parameters.clone()));
             let (put, claim) = self.wire.unless_closed(rows).await??;
-            self.gather(statement, parameters, put).await?;
-            if claim.holds_any() {
+            let mut claim = claim.holds_any().then_some(claim);
+            self.gather(statement, parameters, put, claim.as_mut()).await?;
+            if let Some(claim) = &mut claim {
                 self.settle_under(claim).await?;
             }
             return Ok(None);
@@ -306,7 +307,14 @@ impl<'a> Connection<'a> {
         }
     }
 
-    async fn gather(&mut self, insert: &Parsed, parameters: Vec<Parameter>, put: Put) -> Result<()> {
+    /// If the insert has a `claim`, any that must be written before it go under that: a second claim could wait for the first.
+    async fn gather(
+        &mut self,
+        insert: &Parsed,
+        parameters: Vec<Parameter>,
+        put: Put,
+        claim: Option<&mut Claim>,
+    ) -> Result<()> {
         let last = self.gathered.as_ref().and_then(|gathered| gathered.inserts.last());
         let bytes = put.rows.get_array_memory_size()
             + parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum::<usize>()
@@ -314,7 +322,7 @@ impl<'a> Connection<'a> {
         // Many pipelines at once write sooner, and leave most of the memory alone.
         let max_bytes = (memory::available() / 32).clamp(MIN_GATHERED_BYTES, MAX_GATHERED_BYTES);
         if self.gathered.as_ref().is_some_and(|g| !go_together(&g.puts[0], &put) || g.bytes + bytes > max_bytes) {
-            self.settle().await?;
+            self.settle_under(claim.unwrap_or(&mut Claim::default())).await?;
         }
         let answers_from = self.wire.output.len();
         self.complete(counted("INSERT", put.rows.num_rows() as u64));
@@ -332,20 +340,24 @@ impl<'a> Connection<'a> {
 
     /// Writes the gathered inserts, or takes back their answers.
     async fn settle(&mut self) -> Result<()> {
-        self.settle_under(Claim::default()).await
+        self.settle_under(&mut Claim::default()).await
     }
 
-    async fn settle_under(&mut self, mut claim: Claim) -> Result<()> {
+    async fn settle_under(&mut self, claim: &mut Claim) -> Result<()> {
         let Some(mut gathered) = self.gathered.take() else { return Ok(()) };
         let (answers, interrupt) = (self.wire.output.split_off(gathered.answers_from), self.interrupt());
         // A write that has been sent can't give way, so many small inserts wait their turn like one large one. A block does so
         // under its own claim.
-        if gathered.inserts.len() > 1 && !self.session.is_atomic() {
+        if self.session.is_atomic() {
+            *claim = Claim::default();
+        } else if gathered.inserts.len() > 1 {
             interrupt.guard(claim.grow_to(gathered.bytes)).await?;
         }
-        let mut written = self.session.write(gathered.to_write()?, claim, gathered.inserts.len(), &interrupt).await;
+        let mut written =
+            self.session.write(gathered.to_write()?, Claim::default(), gathered.inserts.len(), &interrupt).await;
         for _ in 0..MAX_REPLANS {
             if written.as_ref().is_err_and(|error| error.state == SqlState::CONFLICT) {
+                *claim = Claim::default();
                 written = self.write_anew(&mut gathered, &interrupt).await;
             }
         }
