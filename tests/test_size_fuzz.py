@@ -6,6 +6,7 @@ table through one way in. For 100 fresh seeds: `SIZE_FUZZ=100 pytest tests/test_
 
 import json
 import os
+import time
 from random import Random
 
 import psycopg
@@ -189,12 +190,15 @@ class Story:
                     self.views.append(name)
 
     def crowd(self):
+        print(queries := self.random.choices(QUERIES + [f"SELECT * FROM {view}" for view in self.views], k=size(self.random, 40)))
+        self.read_at_once(queries)
+
+    def read_at_once(self, queries):
         def read(query):
             with self.cluster.connect() as connection:
                 connection.execute("SET statement_timeout = '5s'")
                 accepted(outcome(connection, f"SELECT max(length(second::text)) FROM ({query}) q (first, second)"), UNANSWERED)
 
-        print(queries := self.random.choices(QUERIES + [f"SELECT * FROM {view}" for view in self.views], k=size(self.random, 40)))
         for reading in [in_background(read, query) for query in queries]:
             reading.result()
 
@@ -207,15 +211,11 @@ class Story:
             until(lambda: patiently(self.cluster.sql, query) == expected, "the table has all its rows")
 
 
-#: These take gigabytes of disk, so they run only when asked for.
-MARKS = {
-    3: known_issue("a string_agg over rows of 900 KB slows its table's source to a few rows a second", strict=False),
-    4: known_issue("a followed table of wide rows under many views comes close to the limit on memory, and has passed it", strict=False),
-    185518979: known_issue("fifty rows of 4 MiB among many narrow ones, under ten views, took a worker to 1.6 times", strict=False),
-}
+#: One for each way in. Most that go through Kafka or a followed table take gigabytes of disk, and these two don't.
+SEEDS = [0, 1, 2, 1138, 934]
 
 
-@pytest.mark.parametrize("seed", [pytest.param(it, marks=MARKS.get(it, ())) for it in seeds(os.environ.get("SIZE_FUZZ", "0..3"))])
+@pytest.mark.parametrize("seed", seeds(os.environ["SIZE_FUZZ"]) if "SIZE_FUZZ" in os.environ else SEEDS)
 def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tmp_path, seed):
     random, cluster = Random(seed), launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     columns = "id int PRIMARY KEY, key int, text text" + "".join(f", c{it} bigint" for it in range(size(random, 300) - 1))
@@ -234,3 +234,49 @@ def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tm
             print("restart")
             cluster.kill()
             cluster.start()
+
+
+# What other seeds have found, in small
+
+COLUMNS = "id int PRIMARY KEY, key int, text text"
+
+
+@known_issue("a string_agg over rows of 900 KB slows its table's source to a few rows a second", strict=False)
+def test_a_string_agg_over_wide_rows_leaves_their_source_twenty_rows_a_second(stack, launch, tmp_path):
+    """From the seed 3."""
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    door = Kafka(stack, cluster, COLUMNS, tmp_path)
+    door.put(range(5000), 5000, 400)
+    cluster.sql(*(f"CREATE MATERIALIZED VIEW v{it} AS {QUERIES[4]}" for it in range(3)))
+    until(lambda: cluster.value("SELECT count(*) FROM t") == 5000, "the narrow rows are in")
+    door.put(range(5000, 5040), 1000, 900_000)
+    began = time.monotonic()
+    until(lambda: cluster.value("SELECT count(*) FROM t") == 5040, "the wide rows are in")
+    assert time.monotonic() - began < 2
+
+
+@known_issue("a followed table of wide rows under many views comes close to the limit on memory, and has passed it", strict=False)
+def test_a_crowd_reads_wide_rows_while_views_of_their_one_group_are_built(stack, launch, tmp_path):
+    """From the seed 4."""
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    door = Followed(stack, cluster, COLUMNS, tmp_path)
+    story = Story(Random(4), cluster, door)
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        door.put(range(24), 1, 4 << 20)
+        story.widths = dict.fromkeys(range(24), 4 << 20)
+        story.check()
+        cluster.create_view("counted", QUERIES[7])
+        cluster.create_view("joined", QUERIES[4])
+        story.read_at_once(3 * QUERIES)
+        story.check()
+
+
+@known_issue("where many rows begin alike for megabytes, the bounds of their segments are as long, and stay in memory", strict=False)
+def test_many_wide_rows_that_differ_only_at_their_ends_stay_within_memory(launch):
+    """From the seed 185518979. It passes if they differ at their starts."""
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster.sql(f"CREATE TABLE t ({COLUMNS})", "CREATE MATERIALIZED VIEW v AS SELECT id, text FROM t ORDER BY text, id LIMIT 1")
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        for first in range(0, 30, 3):
+            cluster.sql(f"INSERT INTO t SELECT id, 0, repeat('x', 4000000) || id FROM generate_series({first}, {first + 2}) ids (id)")
+        assert cluster.sql("SET statement_timeout = '20s'", "SELECT id FROM v") == [(0,)]
