@@ -41,7 +41,7 @@ What no promise rules out is not held against the cluster:
 
 ## At c19730c
 
-A release build, on one machine. In four runs, with 127 faults and 510,115 calls, no row was broken but for times. No run at this commit exercised row 29. [The list](../docs/promises.md) has each row's counts.
+A release build, on one machine. In five runs, with 128 faults and 565,425 calls, no row was broken but for times. Each row was exercised. [The list](../docs/promises.md) has each row's counts.
 That is far short of the 2,000 faults that were the aim, most of the faults were brief, and no run had 8 workers.
 
 | seed | clients, workers, store | machine | faults | calls | rows broken | missed times |
@@ -50,6 +50,7 @@ That is far short of the 2,000 faults that were the aim, most of the faults were
 | 340 | stories, 2 workers, a small disk, brief | crowded | 37 | 172,320 | none | none |
 | 342 | towers, 2 workers, a small disk, 4 partitions, brief | quiet | 27 | 98,493 | none | none |
 | 344 | stories, 3 workers, a folder, brief | quiet | 25 | 84,430 | none | none |
+| 345 | stories, 3 workers, a bucket, timed | quiet | 1 | 55,310 | none | none |
 
 - A crowded machine had up to ten times as many busy threads as cores. The one time that was missed there was 10.4 s of staleness during a join.
 - Row 71's `DROP` got through all six full disks. A bucket that is full is tried only by reads.
