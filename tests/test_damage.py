@@ -549,10 +549,11 @@ def test_a_damaged_manifest_costs_no_more_than_what_it_lists(launch):
 
 
 @pytest.fixture
-def small_disk():
-    """A folder with room for 32 MiB."""
+def small_disk(request):
+    """A folder with room for 32 MiB, unless a test gives another size."""
     with tempfile.TemporaryDirectory(prefix="seamline-disk-") as folder:
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", folder]).returncode:
+        size = getattr(request, "param", "32m")
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", folder]).returncode:
             pytest.skip("mounting a file system takes root")
         yield Path(folder)
         subprocess.run(["umount", "--lazy", folder], check=True)
@@ -693,6 +694,16 @@ def test_any_number_of_drops_get_through_although_writers_wait_for_the_room(smal
             writer.result()
     assert_goes_through(30, cluster, "CREATE TABLE IF NOT EXISTS later (id int PRIMARY KEY)")
     assert_goes_through(30, cluster, "INSERT INTO later VALUES (1)")
+
+
+@pytest.mark.parametrize("small_disk", ["0"], indirect=True)
+def test_a_file_system_that_tells_no_size_is_not_taken_for_full(small_disk, launch):
+    """It has no limit, and reports no blocks at all, as many in user space do."""
+    cluster = launch(store=small_disk, workers=1)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    assert_goes_through(30, cluster, "INSERT INTO t SELECT generate_series(1, 100000) ON CONFLICT DO NOTHING")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id FROM t")
+    assert cluster.value("SELECT count(*) FROM v") == 100000
 
 
 def test_a_backup_to_a_full_disk_ends_with_an_error(small_disk, launch):

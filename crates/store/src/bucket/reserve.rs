@@ -25,10 +25,10 @@ const SLICE_BYTES: u64 = 128 << 10;
 const SLICE_EVERY: Duration = Duration::from_millis(250);
 
 impl Bucket {
-    /// The room that is left on its disk, if it is on one.
+    /// The room that is left on its disk, if it is on one. A file system that has no limit, or can't tell, reports no blocks at all.
     pub fn free_bytes(&self) -> Option<u64> {
         let disk = rustix::fs::statvfs(self.folder.as_deref()?).ok()?;
-        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+        (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     /// If it is on a disk: sets some room aside while that is nearly full, and says whether any is.
