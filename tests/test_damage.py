@@ -518,6 +518,34 @@ def test_a_spare_repairs_its_twin(launch, harm):
     until(lambda: catalog.is_file() and catalog.read_bytes() == content, "the catalog is whole again")
 
 
+def test_a_repair_spoils_no_sound_object(stack, launch):
+    """A proxy says that the vital objects are missing. It garbles the first read of each spare, and each that is of all of it."""
+    cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
+    twins = {path: path.replace("/spares/", "/objects/") for path in old if "/spares/" in path}
+    unread, garbled, stored = set(twins), set(), set()
+
+    def mislead(connection, data, _is_request):
+        method, path = data.decode("latin-1").split()[:2] if data.startswith((b"GET /", b"HEAD /", b"PUT /")) else ("", "")
+        is_whole = b"range:" not in data.lower()
+        if method == "PUT":
+            stored.add(path)
+        elif path in twins.values():
+            connection.client.sendall(b"HTTP/1.1 404 No\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            return True
+        elif method == "GET" and path in twins and (is_whole or path in unread):
+            garbled.add(twins[path]) if is_whole else unread.discard(path)
+            connection.client.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 7\r\nConnection: close\r\n\r\ngarbled")
+            return True
+
+    cluster.kill()
+    cluster.wipe_node_folders()
+    bucket.drops = mislead
+    cluster.start()
+    until(lambda: garbled, "a repair is tried")
+    patiently(cluster.pass_commits, 3)
+    assert not garbled & stored
+
+
 @known_issue("a cluster that has lost both copies of a manifest stops until one is put back")
 def test_the_loss_of_both_copies_of_a_manifest_stops_only_what_it_lists(launch):
     cluster = launch(workers=1)

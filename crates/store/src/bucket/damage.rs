@@ -14,13 +14,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResultPayload, RetryError};
+use object_store::{GetOptions, GetResultPayload, PutMode, RetryError};
 use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
 use super::hangs::is_hang;
-use super::hedge::{Attempt, Direction};
+use super::hedge::{Attempt, Direction, unhedged};
 use super::{Bucket, FORMAT, OBJECTS, PROBE, SPARES, unavailable};
 
 /// How many reads must be wrong in the same way. A small block can be garbled alike a few times by chance.
@@ -90,12 +90,7 @@ impl Bucket {
     /// The whole of an object, of which these `extents` are verified.
     pub(crate) async fn get_whole(&self, object: ObjectName, extents: &[Extent]) -> Result<Bytes> {
         let end = extents.iter().map(|it| range_of(it).end).max().unwrap_or(0);
-        let unsound = &|bytes: &[u8]| {
-            extents.iter().copied().find(|extent| {
-                let Range { start, end } = range_of(extent);
-                bytes.get(start as usize..end as usize).is_none_or(|it| crc32fast::hash(it) != extent.checksum)
-            })
-        };
+        let unsound = &|bytes: &[u8]| extents.iter().copied().find(|extent| !holds(bytes, extent));
         let get_from = |folder| async move {
             match self.download_object(folder, extents[0], (None, end), |bytes| unsound(bytes).is_none()).await {
                 Ok(bytes) => unsound(&bytes).map_or(Ok(bytes), |extent| Err(damaged(extent))),
@@ -126,18 +121,20 @@ impl Bucket {
         }
     }
 
-    /// Copies a spare over its object, in the background, if that can lose nothing: the object `is_missing`, or all of the spare
-    /// is the sound `extent`. If the object has just been collected, it will be again.
-    fn repair(&self, Extent { object, offset, len, checksum }: Extent, is_missing: bool) {
+    /// Copies a spare to its object, in the background. Only `extent` can be verified, so the copy replaces nothing unless that is all
+    /// of it: an object that `is_missing` may be so only for this node. If the object has just been collected, it will be again.
+    fn repair(&self, extent @ Extent { object, .. }: Extent, is_missing: bool) {
         if !self.repairs {
             return;
         }
         let bucket = self.clone();
         tokio::spawn(async move {
             let Ok(spare) = bucket.get_file(SPARES, &object.to_string()).await else { return };
-            if is_missing || (offset, len, checksum) == (0, spare.len() as u64, crc32fast::hash(&spare)) {
-                match bucket.put(object, spare).await {
-                    Ok(()) => tracing::info!("object {object} has been repaired from its spare"),
+            let is_whole = extent.len == spare.len() as u64;
+            if holds(&spare, &extent) && (is_whole || is_missing) {
+                let (path, mode) = (path(OBJECTS, object), if is_whole { PutMode::Overwrite } else { PutMode::Create });
+                match bucket.while_mounted(unhedged(bucket.objects.put_opts(&path, spare.into(), mode.into()))).await {
+                    Ok(_) => tracing::info!("object {object} has been repaired from its spare"),
                     Err(error) => tracing::warn!("object {object} can't be repaired: {error}"),
                 }
             }
@@ -273,6 +270,12 @@ fn is_refusal(error: &object_store::Error) -> bool {
         }
         None => matches!(error, object_store::Error::Generic { store: "LocalFileSystem", .. }),
     }
+}
+
+/// Whether `extent` is sound in these bytes of its whole object.
+fn holds(object: &[u8], extent: &Extent) -> bool {
+    let Range { start, end } = range_of(extent);
+    object.get(start as usize..end as usize).is_some_and(|it| crc32fast::hash(it) == extent.checksum)
 }
 
 fn range_of(extent: &Extent) -> Range<u64> {
