@@ -62,6 +62,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
+- [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
 - [A spare didn't repair its twin](a-spare-did-not-repair-its-twin.md)
@@ -107,11 +108,13 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Backfills on many threads took a worker past its memory](threads-added-up.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
 - [Broadcast joins and range joins held all the rows that a batch of keys matched](joins-held-all-matches.md)
+- [Broadcast joins' rescans took a busy cluster's reserve](rescans-took-the-reserve.md)
 - [Catching up on one large key took a worker past its memory](catching-up-on-a-large-key.md)
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
+- [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
@@ -124,6 +127,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Many readers made every view late, and slow ones stopped all backfills](readers-held-up-epochs.md)
 - [Many streams expanded their dictionaries at once](dictionaries-on-many-streams.md)
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
+- [Merges and backfills took the epochs' cores](background-work-shared-the-epochs-cores.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
 - [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
