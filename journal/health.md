@@ -17,6 +17,10 @@ worker that is late may only have more to do.
 A ping of the store is the one probe that needs no doubt, so that an idle scanner's loss is found too. A process that hardly runs has no request to doubt, so a member that
 keeps a commit waiting for a second is asked to wake from ten short sleeps. Schedulers favour a thread that has slept, so one that is only busy passes. From a fault to the next commit takes about 7 s.
 
+**A read that fails** may do so for its object alone, as when a proxy throttles some names. If it may be holding up a commit, the probe is therefore to read a byte of
+*that object*, and the witnesses read the same. One that nobody can read leaves nobody out. Only one object is looked into at a time, as in an outage each worker names another.
+The probe also passes once its object has been collected, which shows nothing. So a worker that has failed no other probe then stays out for 15 s, and twice as long each time, up to ten minutes.
+
 **Paths** have two ends, so there the blame goes to whom the failures have in common, [as before](recovery.md). But a check now sends 32 KiB each way, and is also
 made when a link between members falls silent, or when generations keep failing. A node swaps as much with its leader before it is admitted.
 
@@ -25,6 +29,7 @@ made when a link between members falls silent, or when generations keep failing.
 | option | why not |
 | --- | --- |
 | leave out whoever is last at a deadline | it can't tell skew from a fault, and the partitions that made one worker late then make the next one late. In an epoch all wait for the slowest, so nobody is last |
+| leave out a worker whose real requests keep failing while the others' succeed | the others read other objects. One that is bad for all would have each of its owners left out in turn |
 | all workers make all probes all the time | two requests of the store and one of etcd, each second and for each worker, and a fixed probe still misses a hung file or a limit on size |
 | a worker resigns by its own judgement | in an outage all would |
 | try a worker again in a generation | each try stalls commits for 6 s |
@@ -36,4 +41,4 @@ a commit it tries anyway, as the workers may all have moved.
 **A stall is explained** whether or not anybody is to blame (`control/leader/stall`): the leader knows which reports are missing, and has each worker's doubts.
 
 **Left out.** A worker that passes its probes in 2 s stays a member, even if its processor or its link is ten times slower than the others': it slows commits and
-doesn't stop them, and it can't be told from one that is busy. Nor is one left out that fails every generation for a reason of its own, outside these three services and its links. The stall then names it, and the reason.
+doesn't stop them, and it can't be told from one that is busy. Nor is one left out that fails every generation for a reason of its own, outside these three services and its links, or whose reads of an object fail only after its first byte. The stall then names it, and the reason.

@@ -84,6 +84,24 @@ def two_workers_behind_relays(launch):
     return cluster, relays
 
 
+def note_rows(with_rows, _connection, data, _is_request):
+    """Adds the path of a large object that is being stored to `with_rows`."""
+    if (put := re.match(rb"PUT (\S+) .*?content-length: (\d+)", data, re.I | re.S)) and int(put[2]) > 20_000:
+        with_rows.add(put[1])
+
+
+def throttle(paths, connection, data, _is_request):
+    if data.startswith(b"GET /") and data.split()[1] in paths:
+        connection.client.sendall(b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+        return True
+
+
+def lose_cache(node):
+    for file in Path(node.dir, "cache").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            os.truncate(file, 0)
+
+
 # Who is left out
 
 
@@ -251,29 +269,51 @@ def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("a worker that fails at its real work, and passes every probe, is never left out", strict=False)
+@known_issue("a worker that alone can't read some objects is left out so late that commits may not resume within ten seconds", strict=False)
 def test_a_worker_that_passes_its_probes_but_cannot_do_its_work_is_left_out(stack, launch):
     """A proxy throttles its reads of the objects that hold the table's rows, and none of its other requests."""
     bucket, with_rows = stack.enter_context(Bucket()), set()
     cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
-
-    def note_rows(_connection, data, _is_request):
-        if (put := re.match(rb"PUT (\S+) .*?content-length: (\d+)", data, re.I | re.S)) and int(put[2]) > 20_000:
-            with_rows.add(put[1])
-
-    def throttle(connection, data, _is_request):
-        if data.startswith(b"GET /") and data.split()[1] in with_rows:
-            connection.client.sendall(b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
-            return True
-
-    bucket.drops = note_rows
+    bucket.drops = lambda *request: note_rows(with_rows, *request)
     cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
     cluster.restart("worker-1", environment={"AWS_ENDPOINT": relay.endpoint})
-    relay.drops = throttle
-    for file in Path(cluster.node("worker-1").dir, "cache").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            os.truncate(file, 0)
+    relay.drops = lambda *request: throttle(with_rows, *request)
+    lose_cache(cluster.node("worker-1"))
     assert seconds_until(lambda: cluster.sql(upsert(3000)), RESUME_S) is not None, f"nothing commits: {cluster.states()}"
+
+
+def test_a_worker_that_alone_cannot_read_some_objects_says_so_and_is_back_once_it_can(stack, launch):
+    bucket, with_rows = stack.enter_context(Bucket()), set()
+    cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
+    bucket.drops = lambda *request: note_rows(with_rows, *request)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
+    cluster.restart("worker-1", environment={"AWS_ENDPOINT": relay.endpoint})
+    until(lambda: len(cluster.shares()) == 2, "both have partitions")
+    relay.drops = lambda *request: throttle(with_rows, *request)
+    lose_cache(cluster.node("worker-1"))
+    assert seconds_until(lambda: cluster.sql(upsert(3000, "'new'")), 60) is not None, f"nothing commits: {cluster.states()}"
+    assert any(re.search(r"worker-1 is left out: .*(503|serve object)", line) for line in cluster.logged("is left out"))
+    relay.drops = lambda *_: False
+    until(lambda: len(cluster.shares()) == 2, "it is back")
+    assert patiently(cluster.sql, "SELECT count(*) FROM t WHERE v = 'new'") == [(3000,)]
+
+
+@pytest.mark.timed
+def test_objects_that_are_throttled_for_all_leave_nobody_out(stack, launch):
+    """Commits wait for the objects that hold the table's rows. Any other owner would have to as well."""
+    bucket, with_rows, is_throttled = stack.enter_context(Bucket()), set(), threading.Event()
+    cluster = launch(**bucket.flags())
+    bucket.drops = lambda *request: note_rows(with_rows, *request) or is_throttled.is_set() and throttle(with_rows, *request)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(6000))
+    cluster.restart("worker-1")
+    until(lambda: len(cluster.shares()) == 3, "all have partitions")
+    is_throttled.set()
+    lose_cache(cluster.node("worker-1"))
+    writing = in_background(cluster.sql, upsert(6000))
+    time.sleep(12)
+    assert not cluster.logged("is left out")
+    is_throttled.clear()
+    writing.result()
 
 
 @pytest.mark.timed

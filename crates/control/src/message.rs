@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
-    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, Ownership, Partition, PeerAddress,
-    RelationId, Result, Upload,
+    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, ObjectName, Ownership, Partition,
+    PeerAddress, RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,8 @@ pub enum Probe {
     Disk,
     /// To wake from a few short sleeps, as a process does that gets any regular share of a processor.
     Wake,
+    /// To read one byte of this object, or be told that it is gone.
+    Read(ObjectName),
 }
 
 impl Probe {
@@ -108,6 +110,10 @@ impl Probe {
     const MAX_OBJECT_BYTES: usize = 32 << 20;
     pub(crate) const ONE_OF_EACH: [Self; 5] =
         [Self::Ping, Self::Object(Self::MIN_OBJECT_BYTES), Self::Log, Self::Disk, Self::Wake];
+
+    pub(crate) fn is_read(self) -> bool {
+        matches!(self, Self::Read(_))
+    }
 
     /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that doubts are shared.
     pub fn object(bytes: u64) -> Self {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A request is overdue once it has taken this long, and a failure is recent for as long.
-const OVERDUE: Duration = Duration::from_secs(1);
+pub(crate) const OVERDUE: Duration = Duration::from_secs(1);
 /// After so many failures of large requests, while a probe passes, their size may be to blame.
 const FAILURES_OF_A_SIZE: u32 = 2;
 /// The most attempts in one probe.

@@ -4,6 +4,7 @@
 //! a request has failed or is overdue. That opens an *inquiry*, in which it makes a [`Probe`], a real request of that kind
 //! and of a fixed size. If it fails, others make the same probe, as *witnesses*. A ping needs no doubt, and all make one each second.
 //! A process that hardly runs can't tell, so the leader doubts that of each member that keeps a commit waiting.
+//! If such a member's read has failed, the probe is to read that very object. So one that nobody can read is nobody's fault.
 //!
 //! Invariant: a worker is found *unfit* only if it has failed a probe for seconds on end, in the middle of which a witness
 //! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. An unfit worker then
@@ -30,6 +31,10 @@ const PROBE_SKEW: Duration = Duration::from_secs(1);
 /// How long an inquiry outlasts the last doubt. A worker may have given up the work at which it failed.
 const INQUIRY_OUTLASTS: Duration = Duration::from_secs(10);
 const WITNESSES: usize = 2;
+/// The bounds of how long a worker stays out after it has passed a [`Probe::Read`] that it owed. That doubles each time, since
+/// the probe also passes once its object has been collected, and the worker may then stall commits on the next.
+const MIN_BACKOFF: Duration = Duration::from_secs(15);
+const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
 /// What the leader knows of each worker's health.
 pub(crate) struct Health {
@@ -49,6 +54,8 @@ struct Record {
     patience: Duration,
     /// Until when it is left out, and why, for having been found unfit. That moves on while it owes a probe.
     unfit: Option<(Duration, String)>,
+    /// How long it stays out after passing, if it was last found unfit for nothing but a read. See [`MIN_BACKOFF`].
+    backoff: Duration,
     /// When each probe may next be asked for, which is never while it is under way.
     due: BTreeMap<Probe, Duration>,
 }
@@ -74,6 +81,11 @@ impl Inquiry {
     fn patience(&self, worker: LinkId) -> Duration {
         let others = self.passes.iter().filter(|(other, _)| **other != worker).map(|(_, (_, took))| *took);
         (others.max().unwrap_or_default() * MARGIN).clamp(MIN_PATIENCE, MAX_PATIENCE)
+    }
+
+    /// Whether the probe has been passed, and nobody is failing it.
+    fn is_settled(&self) -> bool {
+        self.failures.is_empty() && !self.passes.is_empty()
     }
 
     fn is_failed_by_all(&self, workers: &BTreeSet<LinkId>) -> bool {
@@ -123,9 +135,18 @@ impl Health {
         self.workers.entry(worker).and_modify(|record| (record.owed, record.unfit) = Default::default());
     }
 
-    pub(crate) fn doubted(&mut self, worker: LinkId, doubts: Vec<Doubt>, now: Duration) {
+    pub(crate) fn doubted(&mut self, worker: LinkId, mut doubts: Vec<Doubt>, now: Duration) {
+        doubts.retain(|doubt| self.is_worth_an_inquiry(worker, doubt.probe));
         doubts.iter().for_each(|doubt| self.inquiries.entry(doubt.probe).or_default().doubted_at = now);
         self.workers.entry(worker).and_modify(|record| record.doubts = doubts);
+    }
+
+    /// A failed read is looked into only if it may be holding up a commit, and for one object at a time: in an outage
+    /// each worker names another, and all would be witnesses for each.
+    fn is_worth_an_inquiry(&self, worker: LinkId, probe: Probe) -> bool {
+        let mut reads = self.inquiries.iter().filter(|(other, _)| other.is_read());
+        let has_its_turn = self.inquiries.contains_key(&probe) || reads.all(|(_, inquiry)| inquiry.is_settled());
+        !probe.is_read() || self.late.contains(&worker) && has_its_turn
     }
 
     pub(crate) fn note_late(&mut self, members: Vec<LinkId>, now: Duration) {
@@ -138,6 +159,7 @@ impl Health {
     /// Takes a probe's outcome: how long it took to pass, or why it has failed.
     pub(crate) fn probed(&mut self, worker: LinkId, probe: Probe, outcome: Result<Duration, String>, now: Duration) {
         let Some(record) = self.workers.get_mut(&worker) else { return };
+        record.due.retain(|_, due| now < *due);
         record.due.insert(probe, if outcome.is_ok() { now + PROBE_EVERY } else { now });
         match (outcome, record.owed.get_mut(&probe), self.inquiries.get_mut(&probe)) {
             (Ok(took), _, inquiry) => {
@@ -194,16 +216,23 @@ impl Health {
 
     /// Finds workers unfit by the word of the `fit` ones, and returns all that are unfit.
     pub(crate) fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<LinkId> {
+        let general = self.inquiries.iter().filter(|(probe, _)| !probe.is_read());
+        let failing_in_general = BTreeSet::from_iter(general.flat_map(|(_, it)| it.failures.keys().copied()));
         for (&probe, inquiry) in &mut self.inquiries {
             for (worker, why) in inquiry.judge(fit, now) {
                 let record = self.workers.get_mut(&worker).expect("a worker");
                 record.owed.insert(probe, Some(why.clone()));
                 (record.unfit, record.patience) = (Some((now, why)), inquiry.patience(worker));
+                // If it fails another probe too, that one will show when it is well.
+                let fails_only_reads =
+                    record.owed.keys().all(|it| it.is_read()) && !failing_in_general.contains(&worker);
+                let doubled = (record.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+                record.backoff = if fails_only_reads { doubled } else { Duration::ZERO };
             }
         }
         for record in self.workers.values_mut() {
             match &mut record.unfit {
-                Some((until, _)) if !record.owed.is_empty() => *until = now + GRACE,
+                Some((until, _)) if !record.owed.is_empty() => *until = now + GRACE.max(record.backoff),
                 unfit => drop(unfit.take_if(|(until, _)| now >= *until)),
             }
         }

@@ -1,9 +1,15 @@
+use seamline_core::ObjectName;
+
 use super::membership::starts;
 use super::*;
 use crate::message::Doubt;
 
 const NEVER: u64 = 1_000_000;
 const OBJECT: Probe = Probe::ONE_OF_EACH[1];
+
+fn read(sequence: u64) -> Probe {
+    Probe::Read(ObjectName { generation: Generation(1), writer: 0, sequence })
+}
 
 fn of_three() -> Story {
     let mut story = Story::running(true);
@@ -24,6 +30,11 @@ impl Story {
             self.say(name, ToLeader::Doubts(Vec::new()));
         }
         self
+    }
+
+    /// No epoch ends from now on, and a commit is overdue.
+    fn hang(&mut self) -> &mut Self {
+        self.stall(|event| RAN(event) || UPLOADS(event)).wait(2_000)
     }
 
     /// A node's state and error in `seamline.nodes`.
@@ -50,6 +61,70 @@ fn a_worker_that_alone_fails_at_real_work_is_left_out_until_it_passes_the_same()
         assert_eq!(starts(story.wait(6_000)), "aaccbb");
         assert!(story.left_out.is_empty());
     }
+}
+
+#[test]
+fn a_worker_that_alone_cannot_read_an_object_is_left_out_and_for_longer_each_time() {
+    let mut story = of_three();
+    for (object, backoff) in [(1, 15_000), (2, 30_000), (3, 60_000)] {
+        story.probe_takes = |name, probe, _| if name == "c" && matches!(probe, Probe::Read(_)) { NEVER } else { 10 };
+        assert_eq!(starts(story.hang().doubt(&["c"], read(object), 6_000)), "aaabbb");
+        assert_eq!(starts(story.resume().wait(120_000)), "");
+        assert_eq!(story.row("c"), format!("unreachable: {:?} hangs", read(object)));
+        story.probe_takes = |_, _, _| 10;
+        assert_eq!(starts(story.wait(backoff - 1_000)), "");
+        assert_eq!(starts(story.wait(5_000)), "aaccbb");
+    }
+}
+
+#[test]
+fn a_worker_that_has_lost_the_whole_store_is_back_as_soon_whichever_probe_showed_that_first() {
+    for (first, second) in [(read(1), OBJECT), (OBJECT, read(1))] {
+        let mut story = of_three();
+        story.hang().probe_takes = |name, probe, _| if name == "c" && probe != Probe::Wake { NEVER } else { 10 };
+        assert_eq!(starts(story.doubt(&["c"], first, 1_000).doubt(&["c"], second, 8_000)), "aaabbb");
+        story.resume().probe_takes = |_, _, _| 10;
+        assert_eq!(starts(story.wait(6_000)), "aaccbb");
+    }
+}
+
+#[test]
+fn an_object_that_is_unreadable_or_slow_for_all_is_nobodys_fault() {
+    let objects: [fn(&str, Probe, Duration) -> u64; 4] = [
+        |_, probe, _| if probe == read(1) { NEVER } else { 10 },
+        |_, probe, _| if probe == read(1) { 5_000 } else { 10 },
+        |name, probe, _| if probe == read(1) { [1_900, 4_500][usize::from(name == "c")] } else { 10 },
+        |_, probe, now| if probe == read(1) && now.as_secs() % 14 < 9 { NEVER } else { 10 },
+    ];
+    for object in objects {
+        let mut story = of_three();
+        story.hang().probe_takes = object;
+        for owner in ["c", "b", "a"] {
+            assert_eq!(starts(story.doubt(&[owner], read(1), 120_000)), "");
+        }
+    }
+}
+
+#[test]
+fn a_failed_read_costs_no_recovery_if_it_holds_up_no_commit_or_soon_succeeds() {
+    let mut story = of_three();
+    story.probe_takes = |name, probe, _| if (name, probe) == ("c", read(1)) { NEVER } else { 10 };
+    assert_eq!(starts(story.doubt(&["c"], read(1), 60_000)), "");
+    story.hang().doubt(&["c"], read(1), 2_500).probe_takes = |_, _, _| 10;
+    assert_eq!(starts(story.wait(60_000)), "");
+}
+
+#[test]
+fn failed_reads_are_looked_into_one_object_at_a_time() {
+    let mut story = of_three();
+    story.hang().probe_takes = |name, probe, _| match probe {
+        _ if probe == read(0) => 10,
+        _ if probe == read(1) => [10, NEVER][usize::from(name == "c")],
+        Probe::Read(_) => panic!("{probe:?} is out of turn"),
+        _ => 10,
+    };
+    (0..8).for_each(|object| _ = story.doubt(&["c"], read(object), 500));
+    assert_eq!(starts(story.wait(2_500)), "aaabbb", "and the first that fails is followed up");
 }
 
 #[test]

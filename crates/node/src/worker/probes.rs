@@ -25,6 +25,7 @@ impl Shared {
             store.disk_symptom().map(|it| doubt(Probe::Disk, it)),
             store.bucket().symptom().map(|it| doubt(Probe::object(it.bytes), it)),
             self.environment.log.symptom().map(|it| doubt(Probe::Log, it)),
+            store.bucket().failed_read().map(|(object, why)| Doubt { probe: Probe::Read(object), why }),
         ];
         leader.post(&ToLeader::Doubts(doubts.into_iter().flatten().collect()));
         leader.post(&ToLeader::Trouble(store.bucket().trouble()));
@@ -41,6 +42,7 @@ impl Shared {
                 let object = ObjectName::of_probe(self.me.addresses.peer.incarnation.0 ^ bytes as u64);
                 store.bucket().round_trip(object, bytes, patience).await
             }
+            Probe::Read(object) => store.bucket().probe_read(object, patience).await,
             Probe::Log => self.environment.log.probe(patience).await,
             Probe::Disk => store.probe_disk(patience).await,
             Probe::Wake => wake_often(began + patience).await,

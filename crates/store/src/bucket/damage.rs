@@ -188,7 +188,7 @@ impl Bucket {
                 Ok(all.into())
             }
         };
-        self.hedged(Direction::Download, bytes, get).await
+        self.hedged(Direction::Download, bytes, get).await.inspect_err(|error| self.note_failed_read(path, error))
     }
 
     async fn get_from(&self, folder: &str, extent: Extent) -> Result<Bytes> {
@@ -262,7 +262,7 @@ impl Bucket {
 }
 
 /// Whether the store has answered that it won't do this, rather than that it is busy or out of reach.
-fn is_refusal(error: &object_store::Error) -> bool {
+pub(super) fn is_refusal(error: &object_store::Error) -> bool {
     let causes = || std::iter::successors(Some(error as &dyn StdError), |error| (*error).source());
     match causes().find_map(|cause| cause.downcast_ref::<RetryError>()) {
         Some(error) => {

@@ -75,6 +75,8 @@ pub struct Bucket {
     /// If it is across a network: the same store, through a new connection for each request.
     unpooled: Option<Arc<dyn ObjectStore>>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
+    /// The last read of an object that was throttled or broken off: when, of which, and the error.
+    last_failed_read: Arc<Mutex<Option<(Instant, ObjectName, String)>>>,
     watch: Arc<Watch>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
@@ -101,6 +103,7 @@ impl Bucket {
             unpooled: None,
             objects,
             last_failure: Arc::default(),
+            last_failed_read: Arc::default(),
             watch: Arc::default(),
             cluster: Arc::default(),
             location: Arc::default(),

@@ -8,15 +8,42 @@ use futures::{FutureExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use seamline_core::{Error, ObjectName, Result};
+use tokio::time::Instant;
 
+use super::damage::is_refusal;
 use super::hedge::SMALL_BYTES;
 use super::{Bucket, OBJECTS, PROBE, unavailable};
-use crate::watch::{Symptom, any_attempt};
+use crate::watch::{OVERDUE, Symptom, any_attempt};
 
 impl Bucket {
     /// How its real requests fare, if badly.
     pub fn symptom(&self) -> Option<Symptom> {
         self.watch.symptom("the store")
+    }
+
+    /// The object of a read that has just been throttled or broken off, and the error.
+    pub fn failed_read(&self) -> Option<(ObjectName, String)> {
+        let (at, object, why) = self.last_failed_read.lock().clone()?;
+        (at.elapsed() < OVERDUE).then_some((object, why))
+    }
+
+    /// A missing object or a refusal isn't noted, as that ends in a verdict of [damage](super::damage).
+    pub(super) fn note_failed_read(&self, path: &Path, error: &object_store::Error) {
+        let name = path.as_ref().strip_prefix(OBJECTS).and_then(|rest| rest.strip_prefix('/'));
+        if let Some(object) = name.and_then(|name| name.parse().ok())
+            && !matches!(error, object_store::Error::NotFound { .. })
+            && !is_refusal(error)
+        {
+            *self.last_failed_read.lock() = Some((Instant::now(), object, unavailable(error).message));
+        }
+    }
+
+    /// Fails unless it gets the first byte of `object` within `patience`, or is told that the object is gone.
+    pub async fn probe_read(&self, object: ObjectName, patience: Duration) -> Result<()> {
+        let path = Path::from_iter([OBJECTS, &object.to_string()]);
+        let get = |attempt| self.client_for(attempt).get_range(&path, 0..1).map_ok(drop).map(answered);
+        let silence = || unavailable(format!("it doesn't serve object {object}"));
+        any_attempt(patience, false, get).await.map_err(|error| self.noted(error.map_or_else(silence, unavailable)))
     }
 
     /// Fails unless the store answers the cheapest of requests within `patience`.
