@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
+- [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
 - [Twenty short statements made the catalog too large to start from](catalog-without-a-bound.md)
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)

@@ -306,21 +306,35 @@ async fn an_empty_log_is_not_started_over_a_bucket_in_use() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn workers_take_partitions_over_with_warm_caches_and_take_writes_while_they_wait() {
+async fn workers_take_partitions_over_with_warm_caches() {
     let (mut rig, a, b) = Rig::start().await;
     futures::future::try_join_all((0..100).map(|n| a.write(Write::Put(row(n))))).await.unwrap();
-    let is_read_at_once = async |count| {
+    let is_read_at_once = async || {
         let began = tokio::time::Instant::now();
-        assert_eq!(rows(&a).await.len(), count);
+        assert_eq!(rows(&a).await.len(), 100);
         began.elapsed().is_zero()
     };
+
+    rig.bucket = rig.bucket.clone().slowed();
+    let c = rig.worker("c");
+    c.serving().await;
+    assert!(is_read_at_once().await);
+    b.drain().await;
+    assert!(is_read_at_once().await);
+}
+
+/// The write commits after the worker's last fetch, so a read of that one row may have to wait for the bucket.
+#[tokio::test(start_paused = true)]
+async fn a_worker_takes_writes_while_it_waits_for_its_partitions() {
+    let (mut rig, a, b) = Rig::start().await;
+    futures::future::try_join_all((0..100).map(|n| a.write(Write::Put(row(n))))).await.unwrap();
 
     rig.bucket = rig.bucket.clone().slowed();
     let c = rig.worker("c");
     sleep(Duration::from_millis(150)).await;
     assert_eq!((c.write(Write::Put(row(100))).await, c.is_serving()), (Ok(1), false));
     c.serving().await;
-    assert!(is_read_at_once(101).await);
+    assert_eq!(rows(&a).await.len(), 101);
     b.drain().await;
-    assert!(is_read_at_once(101).await);
+    assert_eq!(rows(&a).await.len(), 101);
 }
