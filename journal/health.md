@@ -31,6 +31,7 @@ made when a link between members falls silent, or when generations keep failing.
 | leave out whoever is last at a deadline | it can't tell skew from a fault, and the partitions that made one worker late then make the next one late. In an epoch all wait for the slowest, so nobody is last |
 | leave out a worker whose real requests keep failing while the others' succeed | the others read other objects. One that is bad for all would have each of its owners left out in turn |
 | all workers make all probes all the time | two requests of the store and one of etcd, each second and for each worker, and a fixed probe still misses a hung file or a limit on size |
+| a probe of 1 MiB while large uploads are overdue | tried. It restored freshness when one worker had 200 kB/s to the bucket. But a probe shares its link with the real uploads, and the witnesses' links may be idle. With 800 kB/s for each of three workers, one row of 13 MB had a sound worker left out, and its write failed; without the change it commits. Uploads would have to pause for the probe. Links between peers are shared in the same way, and nothing has been tried for them |
 | a worker resigns by its own judgement | in an outage all would |
 | try a worker again in a generation | each try stalls commits for 6 s |
 | bypass a disk that hangs | a thread may already be stuck in `open`, and the worker would then read everything from the store, unnoticed |
