@@ -1,7 +1,7 @@
 # The five seconds: measure, keep a reserve, say no
 
 > Each rule says how it was built, or that it wasn't. [The promise still breaks](#what-admission-came-to) where the live load alone is too much, and
-> `tests/test_freshness.py` shows that as an expected failure. Four sections have measurements, of which [the last](#rescans-and-cores) is the newest; the rest is argument, and says where it is weak.
+> `tests/test_freshness.py` shows that as an expected failure. Five sections have measurements, of which [the last](#runs-to-their-end) is the newest; the rest is argument, and says where it is weak.
 
 ## The problem
 
@@ -148,6 +148,40 @@ These came before. Round E had changes 2 and 5, and 4 with a quarter of its allo
 so their fixed cost is paid more often and the backlog drains more slowly than with longer ones. That is the price of keeping other tables fresh, and it was kept.
 
 **Floods that begin together** now share one intake: once all tables' writes have filled it, only a table with little in it takes more (`node/worker/turnstile`). With ten, no view trailed in two runs of two, but one reached 4.2 s.
+
+## Runs to their end
+
+Most runs above were cut short. These, of `f13f1ff`, were not interrupted, and took 254 to 594 s with their loading. Each is `seamline bench --workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --capacity 500000`
+with a fresh seed, on four cores of a 32-core EPYC VM, with its data in memory. Up to five clusters ran side by side. The last four began as others ended, so their loading fell into the others' runs. At least 27 GB of memory stayed free.
+**No command has had more than two runs,** and half of the capacity had none.
+
+| | seed | most staleness, s | p99, s | new views | check |
+| --- | --: | --: | --: | --- | --- |
+| `heavy-load-control --seconds 130` | 1911838862 | 3.64 | 3.32 | | exact |
+| `heavy-load --views region_daily --copies 8 --private` | 628923023 | **8.79** | **7.73** | 5 ready, **3 refused** | exact |
+| | 4164872741 | 3.89 | 3.46 | all 8, in 454 s in all | exact |
+| `load-steps --copies 2 --together` | 2651562386 | 3.54 | 3.20 | all 16 | exact |
+| | 502231567 | 3.40 | 3.19 | all 16 | exact |
+| `--copies 4 --private` | 3024637268 | **11.86** | **11.01** | 28 of 32 ready; **the next was refused,** which ended the run | not checked |
+| | 1743781968 | 3.91 | 3.52 | all 32, in 246 s in all | exact |
+| `--copies 2 --private --scenario slow-store` | 3016608197 | 4.38 | 3.86 | all 16, in 143 s in all | exact |
+| | 3267346896 | 4.14 | 3.72 | all 16, in 106 s in all | exact |
+
+**So two runs of nine missed the five seconds, and both were over them after more than six minutes, later than any of the runs above was interrupted.** `--copies 4 --private` first went over after 370 s of load, and was still over 41 s later, when it ended. Its refusal said that live changes took 96% of the time.
+`heavy-load` was last over after 465 s, and its last refusal said 88%. In both, then, admission said no, but the views that it had already let in didn't stay fresh. Neither was traced, so the cause is not known, nor whether the other clusters had a part.
+The runs that were cut short probably make the promise look better than it is.
+
+As always, the figures leave out the start of `heavy-load`, its control and `load-steps`, where the benchmark saturates the cluster for 10 s to measure its capacity, and staleness goes over 5 s.
+
+Then these ran one at a time on the same VM, on all 32 cores, with no other flags and their data in memory. All were exact, and had all 8 views ready.
+
+| | commit | seeds | views ready in all, s | most staleness, s | most memory of a worker, MiB |
+| --- | --- | --- | --: | --: | --: |
+| the standard run | `f13f1ff` | 1215104316, 2132504837, 3849761987 | 8.07, 6.67, 8.57 | 1.72, 1.45, 1.30 | 2,303, 2,288, 2,303 |
+| the same | `ea64f08` | 3103072387 | 6.07 | 1.28 | 2,326 |
+| `--scenario small-memory` | `f13f1ff` | 1456490290 | 17.87 | 2.93 | 844 |
+
+The median is a third above the one run of `ea64f08`. Other runs of that commit have taken 5.9 to 8.5 s, so this shows neither that the views have become slower nor that they haven't.
 
 ## The bound
 
