@@ -1,5 +1,6 @@
 """An S3 bucket in SeaweedFS, behind a relay that can hold requests back; and the etcd that goes with it."""
 
+import collections
 import contextlib
 import os
 import random
@@ -15,14 +16,23 @@ from .relay import Relay
 from .waiting import until
 
 
+#: The UDP twins of the ports that were last handed out. Holding them keeps any test from choosing one again before its server listens.
+CLAIMS = collections.deque(maxlen=20)
+
+
 def free_ports(count):
     """Ports of this test process's own, below the range from which any outgoing connection could take them first."""
     first = 5000 + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
     free = []
     for port in random.SystemRandom().sample(range(first, first + 100), 100):
+        claim = socket.socket(type=socket.SOCK_DGRAM)
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            claim.bind(("127.0.0.1", port))
+            CLAIMS.append(claim)
             free.append(port)
-    return free[:count]
+        if len(free) == count:
+            return free
+    raise AssertionError(f"fewer than {count} ports are free from {first} on")
 
 
 @contextlib.contextmanager
