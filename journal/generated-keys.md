@@ -6,7 +6,7 @@ whether it is free. So a put marks its generated rows. The epoch applies it afte
 
 | option | why not |
 | --- | --- |
-| Look the numbers up at the statement's snapshot, and no more | It misses whatever commits later, and the earlier rows of the same block. It stays as the way to make refusals rare. |
+| Look the numbers up at the statement's snapshot, and no more | It misses whatever commits later. It stays as the way to make refusals rare. |
 | Make each such put an `ON CONFLICT` edit | An edit goes to every worker, takes a round of its own, and has a smaller limit than a `COPY`. |
 | Fail with `23505`, as PostgreSQL does | The client didn't choose the key, and another number serves it as well. |
 | Have explicit keys advance the counter | Streams write keys without asking the leader, and one high key would use the column up. |

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness import Upstream, known_issue, patiently, refused, until
+from harness import Upstream, patiently, refused, until
 from harness.kafka import Mock
 from test_cdc import agree, await_error, leftovers, mirror
 
@@ -57,7 +57,6 @@ def test_a_copy_leaves_the_slot_of_a_running_original_alone_even_if_it_is_adopte
     agree(cluster, upstream, "SELECT * FROM t")
 
 
-@known_issue("a copy shows its followed tables as running, until its first commits have detached them", strict=False)
 def test_a_copy_never_says_that_it_follows_the_originals_upstream(launch, upstream, tmp_path):
     """Its barriers are slow, which draws out those commits."""
     original = launch(workers=1)
@@ -65,6 +64,9 @@ def test_a_copy_never_says_that_it_follows_the_originals_upstream(launch, upstre
     original.kill()
     copy = launch(workers=1, store=shutil.copytree(original.folder / "store", tmp_path / "store"), barrier_interval="1s")
     assert patiently(copy.value, "SELECT state FROM seamline.sources") == "stopped"
+    with refused("55000", "is a copy"):
+        copy.sql("SELECT * FROM t")
+    original.start()
 
 
 def test_a_copy_leaves_the_slot_of_an_original_that_is_down_alone(cluster, copy_of, upstream):

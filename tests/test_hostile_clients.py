@@ -15,7 +15,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Stream, in_background, known_issue, outcome, patiently, refused, until
+from harness import Stream, in_background, outcome, patiently, refused, until
 from harness.bucket import Bucket
 from harness.memory import peak_of, resident_mib, within_memory
 from test_hostile_reads import QUADRATIC, await_idle
@@ -349,23 +349,33 @@ def test_a_row_that_a_search_had_no_time_to_test_is_not_overlooked(launch):
     assert cluster.value("SELECT count(*) FROM t") == 400000
 
 
+# The parser takes twice as long for each `position(` in another.
+BACKTRACKING = "position(" * 40 + "'a'" + ", 'b')" * 40
+# Each token adds to the parser's budget. This one's lasts for about 40 s.
+SLOW_TO_PARSE = f"SELECT {BACKTRACKING}" + ";" * 200_000
+
+
 def test_parsing_stops_at_a_timeout(cluster):
-    """The parser takes twice as long for each `position(` in another."""
-    query = "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40
-    in_background(cluster.sql, "SET statement_timeout = '1s'", query).exception(15)
-    await_idle(cluster)
+    running = in_background(cluster.sql, "SET statement_timeout = '1s'", SLOW_TO_PARSE)
+    assert isinstance(running.exception(15), psycopg.errors.QueryCanceled)
+    in_background(await_idle, cluster).result(20)
 
 
-@known_issue("some short texts take exponential time to parse, unless a timeout or a cancel stops them")
 def test_a_short_text_is_parsed_soon(cluster):
     with cluster.connect() as connection:
-        connection.execute("SET statement_timeout = '1s'")
-        assert outcome(connection, "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40).sqlstate != "57014"
+        connection.execute("SET statement_timeout = '30s'")
+        for statement in ["SELECT {}", "CREATE TABLE t (n int DEFAULT {})", "CREATE VIEW v AS SELECT {}"]:
+            assert outcome(connection, statement.format(BACKTRACKING)).sqlstate == "54001"
+
+
+def test_the_parser_may_go_back_over_a_long_subquery_for_each_join_around_it(cluster):
+    joins = "".join(f" JOIN (SELECT 1) t{n} ON true)" for n in range(40))
+    assert cluster.value(f"SELECT n FROM {'(' * 40}(SELECT 7 n WHERE 1 IN ({listed('{}', 1000)})) t{joins}") == 7
 
 
 @pytest.mark.parametrize("way", ["cancel", "prepared", "hang up", "http"])
 def test_parsing_stops_when_its_client_gives_up(cluster, way):
-    query = "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40
+    query = SLOW_TO_PARSE
     session = cluster.clients.enter_context(contextlib.closing(cluster.connect()))
     if way == "http":
         body, headers = json.dumps({"sql": query}).encode(), {"content-type": "application/json"}
@@ -379,7 +389,7 @@ def test_parsing_stops_when_its_client_gives_up(cluster, way):
         running = in_background(lambda: session.execute(query, prepare=way == "prepared"))
         until(lambda: session.cancel() or running.done(), "the statement is cancelled")
         assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
-    await_idle(cluster)
+    in_background(await_idle, cluster).result(20)
 
 
 @pytest.mark.parametrize("idle_timeout", ["1s", "0"])

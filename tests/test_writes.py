@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import in_background, known_issue, outcome, until
+from harness import in_background, outcome, until
 from test_hostile_clients import bare_socket, message
 
 
@@ -64,11 +64,26 @@ def test_serial_numbers_give_way_to_keys_that_have_yet_to_commit(cluster, hand_w
     assert [row.id for row in cluster.sql("SELECT id FROM t WHERE what = 'serial' ORDER BY 1")] == [1, *returned]
 
 
-@known_issue("a serial number doesn't skip the keys that earlier statements of its block have written, so the block gets 40001")
 def test_a_serial_number_skips_the_keys_of_its_own_block(cluster):
     cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, what text)")
     cluster.sql("BEGIN", "INSERT INTO t SELECT generate_series(1, 5), 'hand'", "INSERT INTO t (what) VALUES ('serial')", "COMMIT")
     assert cluster.value("SELECT id FROM t WHERE what = 'serial'") == 6
+
+
+def test_a_serial_number_skips_its_blocks_keys_however_they_were_written(cluster):
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, what text)")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN")
+        with connection.cursor().copy("COPY t (id) FROM STDIN") as copy:
+            copy.write("".join(f"{key}\n" for key in [*range(3000, 10, -1), 2147483647, -2147483648]))
+        connection.execute("INSERT INTO t VALUES (4), (2), (3), (3), (7) RETURNING id")
+        # The second of these is numbered before the first has been handed to the block.
+        connection.execute("INSERT INTO t VALUES (1), (9); INSERT INTO t (what) VALUES ('serial')")
+        with connection.cursor().copy("COPY t (what) FROM STDIN") as copy:
+            copy.write("serial\n" * 2)
+        connection.execute("INSERT INTO t (what) VALUES ('serial'), ('serial') RETURNING id")
+        connection.execute("COMMIT")
+    assert [row.id for row in cluster.sql("SELECT id FROM t WHERE what = 'serial' ORDER BY 1")] == [5, 6, 8, 10, 3001]
 
 
 def test_numbered_rows_that_are_spilled_give_way_too(launch):

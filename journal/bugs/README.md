@@ -22,6 +22,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
+- [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
@@ -52,6 +53,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
 - [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
+- [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
@@ -151,6 +153,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
+- [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
 - [Sound objects were called unreadable while new connections to the bucket stalled](stalled-connections-taken-for-damage.md)
 - [Stalled commits were not explained](stalled-commits-were-not-explained.md)
 - [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)

@@ -27,6 +27,7 @@ use seamline_core::{Catalog, Result, SqlState};
 
 pub use self::options::Defined;
 use self::options::Options;
+pub use self::ownership::awaits_detaching;
 pub use self::postgres::renew;
 pub use self::supervisor::run;
 pub use self::vault::Vault;

@@ -8,6 +8,15 @@ use seamline_core::inlet::Inlet;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, Result};
 
+use crate::Vault;
+
+/// Whether `catalog` has another cluster's source that is yet to be detached. Not if the store can't say.
+pub async fn awaits_detaching(catalog: &Catalog, vault: &Vault) -> bool {
+    let sources = catalog.iter().filter_map(|(_, table)| table.source.as_deref());
+    let attached = Vec::from_iter(sources.filter(|source| source.state.failure().is_none()));
+    !attached.is_empty() && vault.known_owner().await.is_ok_and(|owner| attached.iter().any(|it| it.owner != owner))
+}
+
 /// Detaches the tables that aren't this `owner`'s, and forgets others' slots once no table could be adopted with them.
 pub async fn disown_others(inlet: &dyn Inlet, catalog: &Catalog, owner: &str) -> Result<()> {
     let sources = catalog.iter().filter_map(|(id, table)| Some((id, table.source.as_deref()?)));

@@ -11,6 +11,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use parking_lot::Mutex;
 use seamline_core::source::Secret;
 use seamline_core::{Result, SqlState};
 use seamline_store::Bucket;
@@ -30,6 +31,8 @@ pub struct Vault {
     /// The first encrypts, and any may decrypt.
     keys: Arc<[LessSafeKey]>,
     store: Option<Bucket>,
+    /// What [`Self::owner`] last gave, here or in a clone.
+    last_owner: Arc<Mutex<Option<String>>>,
 }
 
 /// The catalog's form of settings that hold no password, and so needn't depend on a key.
@@ -45,7 +48,7 @@ impl Vault {
             let key = extracted.expand(&[b"the settings of sources"], &AES_256_GCM).expect("a key is short enough");
             LessSafeKey::new(key.into())
         });
-        Self { keys: keys.collect(), store: None }
+        Self { keys: keys.collect(), ..Self::default() }
     }
 
     /// For the cluster whose committed data is in `store`.
@@ -59,10 +62,15 @@ impl Vault {
 
     /// What this cluster's sources have as their owner.
     pub(crate) async fn owner(&self) -> Result<String> {
-        match &self.store {
-            Some(store) => store.fingerprint().await,
-            None => Ok(String::new()),
-        }
+        let Some(store) = &self.store else { return Ok(String::new()) };
+        store.fingerprint().await.inspect(|owner| *self.last_owner.lock() = Some(owner.clone()))
+    }
+
+    /// The same without asking the store, if this worker ever has.
+    pub(crate) async fn known_owner(&self) -> Result<String> {
+        let known = self.last_owner.lock().clone();
+        // Boxed, or each SQL connection would keep room for a request to the store.
+        if let Some(owner) = known { Ok(owner) } else { Box::pin(self.owner()).await }
     }
 
     /// Fails if the settings have a password, and there is no key.

@@ -1,11 +1,12 @@
 //! What a worker's doors share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use seamline_connectors::Vault;
 use seamline_core::cluster::Cluster;
 use seamline_sql::Serials;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use crate::login::Gate;
 use crate::progress::Progress;
@@ -20,6 +21,8 @@ pub struct Gateway {
     pub(crate) sessions: Arc<Registry>,
     pub(crate) serials: Arc<Serials>,
     pub(crate) vault: Vault,
+    /// When statements stop waiting for another cluster's sources to be detached. The first that might wait sets it.
+    pub(crate) detaching_deadline: Arc<OnceLock<Instant>>,
     pub(crate) memory_bytes: u64,
 }
 
@@ -38,6 +41,7 @@ impl Gateway {
         let (gate, progress) = (Gate::new(cluster.clone(), admin_password), Arc::default());
         let sessions = Arc::new(Registry::default());
         cluster.publish_sessions(sessions.clone());
-        Arc::new(Self { gate, progress, sessions, serials: Arc::default(), cluster, queries, vault, memory_bytes })
+        let (serials, detaching_deadline) = Default::default();
+        Arc::new(Self { gate, progress, sessions, serials, cluster, queries, vault, detaching_deadline, memory_bytes })
     }
 }

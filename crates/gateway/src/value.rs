@@ -70,16 +70,17 @@ pub fn read(ty: Type, format: Format, zone: Zone, values: &[Option<&[u8]>]) -> L
     ty.accept(&array).map_err(|error| (at_fault(), error))
 }
 
-/// Appends the value at `row`, which is not NULL. `scratch` saves an allocation for each value.
-fn write(
-    ty: Type,
-    format: Format,
-    zone: Zone,
-    array: &dyn Array,
-    row: usize,
-    scratch: &mut String,
-    out: &mut BytesMut,
-) {
+/// One value of a column.
+#[derive(Clone, Copy)]
+pub struct Value<'a> {
+    pub ty: Type,
+    pub array: &'a dyn Array,
+    pub row: usize,
+}
+
+/// Appends a value that is not NULL. `scratch` saves an allocation for each value.
+fn write(value: Value, format: Format, zone: Zone, scratch: &mut String, out: &mut BytesMut) {
+    let Value { ty, array, row } = value;
     scratch.clear();
     match (format, ty) {
         (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
@@ -103,7 +104,7 @@ fn write(
         (_, Type::Boolean) => out.put_u8(array.as_boolean().value(row).into()),
         (_, Type::Jsonb) => {
             out.put_u8(JSONB_VERSION);
-            write(ty, Format::Text, zone, array, row, scratch, out);
+            write(value, Format::Text, zone, scratch, out);
         }
         (_, Type::Array(element) | Type::Vector(element)) => {
             let values = Lists::new(ty, &array.slice(row, 1)).expect("a stored array").values;
@@ -113,7 +114,9 @@ fn write(
                 .into_iter()
                 .chain(bounds.into_iter().filter(|_| !values.is_empty()))
                 .for_each(|word| out.put_u32(word));
-            (0..values.len()).for_each(|index| write_sized(element.ty(), format, zone, &values, index, scratch, out));
+            for row in 0..values.len() {
+                write_sized(Value { ty: element.ty(), array: &values, row }, format, zone, scratch, out);
+            }
         }
         (_, Type::Oid(_)) => out.put_u32(array.as_primitive::<Int64Type>().value(row) as u32),
         (_, Type::Bytea | Type::Uuid) => out.put_slice(array.as_binary::<i32>().value(row)),
@@ -129,20 +132,12 @@ fn write(
     }
 }
 
-/// Appends the length of the value at `row` and the value, or -1 for NULL.
-pub fn write_sized(
-    ty: Type,
-    format: Format,
-    zone: Zone,
-    array: &dyn Array,
-    row: usize,
-    scratch: &mut String,
-    out: &mut BytesMut,
-) {
-    if array.is_null(row) {
+/// Appends the length of a value and the value, or -1 for NULL.
+pub fn write_sized(value: Value, format: Format, zone: Zone, scratch: &mut String, out: &mut BytesMut) {
+    if value.array.is_null(value.row) {
         out.put_i32(-1);
     } else {
-        put_with_length(out, 0, |out| write(ty, format, zone, array, row, scratch, out));
+        put_with_length(out, 0, |out| write(value, format, zone, scratch, out));
     }
 }
 

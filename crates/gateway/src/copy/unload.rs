@@ -5,7 +5,7 @@ use bytes::{BufMut, BytesMut};
 use seamline_sql::{CopyFormat, CopyStyle, Field, Zone};
 
 use super::records::{END_MARKER, SIGNATURE};
-use crate::value::{self, Format};
+use crate::value::{self, Format, Value};
 
 /// Writes the records of one `COPY`.
 pub struct Unloader {
@@ -42,7 +42,8 @@ impl Unloader {
         if self.style.format == CopyFormat::Binary {
             out.put_i16(self.fields.len() as i16);
             for (field, values) in self.fields.iter().zip(batch.columns()) {
-                value::write_sized(field.ty, Format::Binary, self.zone, values, row, &mut self.scratch, out);
+                let value = Value { ty: field.ty, array: values, row };
+                value::write_sized(value, Format::Binary, self.zone, &mut self.scratch, out);
             }
             return;
         }

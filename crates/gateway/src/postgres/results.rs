@@ -9,7 +9,7 @@ use seamline_sql::{CopyStyle, Effort, Field, Zone};
 use super::wire::{FULL_BYTES, Failure, Wire};
 use crate::copy::{Unloader, format_of};
 use crate::session::{Interrupt, Rows};
-use crate::value::{self, Format, put_with_length};
+use crate::value::{self, Format, Value, put_with_length};
 
 pub fn describe(fields: &[Field], formats: &[Format]) -> RowDescription {
     let describe = |(Field { name, ty }, &format): (&Field, &Format)| {
@@ -118,7 +118,13 @@ impl Printer for DataRows {
         put_with_length(out, 4, |out| {
             out.put_i16(self.fields.len() as i16);
             for ((field, &format), column) in self.fields.iter().zip(&self.formats).zip(batch.columns()) {
-                value::write_sized(field.ty, format, self.zone, column, row, &mut self.scratch, out);
+                value::write_sized(
+                    Value { ty: field.ty, array: column, row },
+                    format,
+                    self.zone,
+                    &mut self.scratch,
+                    out,
+                );
             }
         });
     }

@@ -13,7 +13,7 @@ use seamline_control::{catalog_size, try_out};
 use seamline_core::cluster::{Command, Read};
 use seamline_core::write::{Action, Edit, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState};
-use seamline_sql::{Claim, Parsed, Statement};
+use seamline_sql::{Claim, Parsed, Serials, Statement};
 
 use super::{Interrupt, Session};
 use crate::guard::compute;
@@ -31,6 +31,8 @@ pub struct Held {
     bytes: usize,
     claim: Claim,
     draft: Option<Draft>,
+    /// What numbers its rows, once it has any.
+    serials: Option<Arc<Serials>>,
 }
 
 /// What the first `changes` of a block make of the committed catalog `base`.
@@ -146,6 +148,15 @@ impl Held {
 }
 
 impl Session {
+    /// What numbers the rows of the next write.
+    pub(super) fn serials(&mut self) -> Arc<Serials> {
+        let workers = self.serials.clone();
+        if !self.is_atomic() {
+            return workers;
+        }
+        self.transaction().held.serials.get_or_insert_with(|| Arc::new(workers.for_transaction())).clone()
+    }
+
     /// Holds a write, and returns how many rows it will write. An edit's count is as of now, and binds it: the client
     /// may act on that, so the `COMMIT` fails if it has become another.
     pub(super) async fn hold(&mut self, mut write: Write) -> Result<u64> {

@@ -17,7 +17,7 @@ mod subscribe;
 mod trailing;
 mod transaction;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use arrow::array::ArrayRef;
@@ -90,6 +90,7 @@ pub struct Session {
     progress: Arc<Progress>,
     serials: Arc<Serials>,
     vault: Vault,
+    detaching_deadline: Arc<OnceLock<tokio::time::Instant>>,
     login: Login,
     pub registration: Registration,
     notices: mpsc::UnboundedSender<Notice>,
@@ -116,6 +117,7 @@ impl Session {
             progress: gateway.progress.clone(),
             serials: gateway.serials.clone(),
             vault: gateway.vault.clone(),
+            detaching_deadline: gateway.detaching_deadline.clone(),
             login,
             registration,
             notices,
@@ -249,16 +251,15 @@ impl Session {
                 self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?);
             }
             Statement::Mutation(mutation) => {
-                let (write, claim) = interrupt
-                    .guard(self.evaluate(mutation.into_write(self.cluster.clone(), snapshot, self.serials.clone())))
-                    .await?;
+                let computing = mutation.into_write(self.cluster.clone(), snapshot, self.serials());
+                let (write, claim) = interrupt.guard(self.evaluate(computing)).await?;
                 let rows = self.write(write, claim, 1, interrupt).await?;
                 return Ok(Response::Done(counted(tag, rows)));
             }
             Statement::Returning(returning) => {
                 let fields = returning.fields.clone();
                 check_fields(described, &fields)?;
-                let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials.clone());
+                let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials());
                 let (write, claim, rows) = interrupt.guard(self.evaluate(computing)).await?;
                 let rows = Rows::of_write(fields, rows, !self.is_atomic())?;
                 return self.write(write, claim, 1, interrupt).await.map(|_| Response::Rows(rows));
@@ -361,8 +362,8 @@ impl Session {
         self.admit(parsed)?;
         if let (Planned { statement: Statement::Mutation(insert), .. }, snapshot) =
             self.plan(parsed, parameters).await?
-            && let (Write::Put(put), claim) =
-                self.evaluate(insert.into_write(self.cluster.clone(), snapshot, self.serials.clone())).await?
+            && let computing = insert.into_write(self.cluster.clone(), snapshot, self.serials())
+            && let (Write::Put(put), claim) = self.evaluate(computing).await?
         {
             return Ok((put, claim));
         }
@@ -372,7 +373,7 @@ impl Session {
     /// The write of a `COPY`'s rows, with numbers in its serial columns.
     pub async fn with_serials(&mut self, put: Put) -> Result<Write> {
         let (mut write, snapshot) = (Write::Put(put), self.snapshot().await?);
-        self.serials.assign(&mut write, &*self.cluster, &*snapshot).await.map(|()| write)
+        self.serials().assign(&mut write, &*self.cluster, &*snapshot).await.map(|()| write)
     }
 
     /// Applies the write of one or more `statements`, and returns how many rows it wrote.

@@ -3,19 +3,25 @@
 //! * With `allow_stale_reads`, a query of that view alone runs at the last commit that had it whole.
 //! * A transaction that has already read its epoch can't move on, so it computes the view's query at that epoch.
 //! * Any other statement waits for a commit that has the view whole, and runs at that.
+//!
+//! A copy of a cluster trails in another way: its first commits detach the original's sources. A statement that would show
+//! or adopt them waits for those.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use seamline_connectors::awaits_detaching;
 use seamline_core::Result;
 use seamline_core::cluster::Snapshot;
 use seamline_sql::{Context, Parsed, Statement, Statistics};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Parameter, Planned, Session};
 
 /// How long to wait for news of a commit before asking the log, as a worker that is cut off hears none.
 const QUIET: Duration = Duration::from_secs(1);
+/// How long a worker's statements wait for sources to be detached, once in its life. Commits may have stopped.
+const MAX_DETACHING: Duration = Duration::from_secs(20);
 
 impl Session {
     /// Plans a statement. Returns it with a snapshot at which all that it reads can be read.
@@ -38,6 +44,15 @@ impl Session {
             let mut planned = self.in_context(catalog.clone(), &*snapshot, planning(None)).await?;
             self.login.require(&catalog, planned.statement.role(self.login.name()))?;
             self.transaction().held.admit_planned(&planned.statement)?;
+            if planned.statement.concerns_detached_sources()
+                && !self.has_read_its_epoch()
+                && let deadline = *self.detaching_deadline.get_or_init(|| Instant::now() + MAX_DETACHING)
+                && Instant::now() < deadline
+                && timeout_at(deadline, awaits_detaching(&catalog, &self.vault)).await == Ok(true)
+            {
+                self.move_on_from(snapshot).await;
+                continue;
+            }
             if let Some(statistics) = planned.statement.statistics(&*snapshot).await {
                 planned = self.in_context(catalog.clone(), &*snapshot, planning(Some(statistics))).await?;
             }
@@ -59,7 +74,7 @@ impl Session {
             {
                 return Ok((self.in_context(catalog.clone(), &*whole, planning(None)).await?, whole));
             }
-            if self.transaction().pin.as_ref().is_some_and(|pin| pin.is_used) {
+            if self.has_read_its_epoch() {
                 if matches!(planned.statement, Statement::Verify(_)) {
                     return Ok((planned, snapshot));
                 }
@@ -70,10 +85,19 @@ impl Session {
             if !std::mem::replace(&mut has_told, true) {
                 self.notice(notice("waiting for it to catch up"));
             }
-            let epoch = snapshot.epoch();
-            drop(snapshot);
-            (self.transaction().pin, self.recent) = (None, None);
-            let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
+            self.move_on_from(snapshot).await;
         }
+    }
+
+    fn has_read_its_epoch(&mut self) -> bool {
+        self.transaction().pin.as_ref().is_some_and(|pin| pin.is_used)
+    }
+
+    /// Lets go of a commit, and waits a while for a later one.
+    async fn move_on_from(&mut self, snapshot: Arc<dyn Snapshot>) {
+        let epoch = snapshot.epoch();
+        drop(snapshot);
+        (self.transaction().pin, self.recent) = (None, None);
+        let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
     }
 }

@@ -1,7 +1,8 @@
 //! PostgreSQL's dialect, with checkpoints.
 //!
 //! `sqlparser` backtracks, so some short texts take it exponential time. It consults its dialect at every expression, query
-//! and table, and each answer here is a [`checkpoint`]. So parsing can be cancelled as any other work can.
+//! and table, and each answer here is a [`checkpoint`]. So parsing can be cancelled as any other work can, and has a
+//! [`budget`] in proportion to its text.
 
 use std::any::TypeId;
 
@@ -10,11 +11,23 @@ use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
-use seamline_core::cancel::checkpoint;
+use seamline_core::cancel::{Cancel, checkpoint};
+
+use crate::error::too_complex;
 
 pub const MAX_RECURSION: usize = 200;
 /// The units of work that the parser is taken to do between two questions to its dialect.
 const WORK_PER_QUESTION: usize = 16;
+/// The questions that the parser may ask for each token. One pass takes a few, and a subquery is passed over once more for
+/// each join in parentheses that begins with it, of which there can't be [`MAX_RECURSION`].
+const QUESTIONS_PER_TOKEN: usize = 1024;
+/// A shorter text has the budget of one with this many tokens, as work is counted only roughly.
+const MIN_TOKENS: usize = 256;
+
+/// What stops the parsing of so many tokens with `54001`, once it has gone back over them too often.
+pub fn budget(token_count: usize) -> Cancel {
+    Cancel::after(token_count.max(MIN_TOKENS) * QUESTIONS_PER_TOKEN * WORK_PER_QUESTION, too_complex)
+}
 
 /// A parser of these tokens.
 pub fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {

@@ -21,6 +21,7 @@ use datafusion::sql::sqlparser::ast::{self, ColumnOption, Ident, ObjectName, Tab
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use seamline_core::cancel::Cancel;
 use seamline_core::catalog::Noun;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
@@ -217,11 +218,13 @@ pub fn is_reserved(ident: &Ident) -> bool {
 struct Reader<'a> {
     parser: Parser<'a>,
     text: &'a str,
+    budget: Cancel,
 }
 
 impl<'a> Reader<'a> {
     fn new(text: &'a str) -> Result<Self> {
-        Ok(Self { parser: dialect::parser(tokens::tokenize(text)?), text })
+        let tokens = tokens::tokenize(text)?;
+        Ok(Self { budget: dialect::budget(tokens.len()), parser: dialect::parser(tokens), text })
     }
 
     fn statement(&mut self) -> Result<(&'static str, Syntax)> {
@@ -457,10 +460,10 @@ impl<'a> Reader<'a> {
 
     /// Has `sqlparser` read something.
     fn with<T>(&mut self, parse: impl FnOnce(&mut Parser<'a>) -> Result<T, ParserError>) -> Result<T> {
-        match parse(&mut self.parser) {
+        match self.budget.call(|| parse(&mut self.parser))? {
             Ok(parsed) => Ok(parsed),
             Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
-            Err(error) => Err(match blame::blamed_token(&error, self.text) {
+            Err(error) => Err(match self.budget.call(|| blame::blamed_token(&error, self.text))? {
                 Some((found, at)) => self.syntax_error(&found, at),
                 None => self.unexpected(),
             }),

@@ -20,6 +20,7 @@ use self::explain::Explain;
 use self::returning::Returning;
 use self::verify::Verification;
 use self::write::{Change, CopyIn, CopyStyle, Mutation};
+use crate::introspect::system::SystemView;
 use crate::read::{Field, Query};
 use crate::rel::{Rel, Source};
 
@@ -86,19 +87,30 @@ pub enum Statement {
 impl Statement {
     /// The tables and views whose stored rows it reads at its snapshot.
     pub fn relations(&self) -> BTreeSet<RelationId> {
+        let relation = |source: &Source| if let Source::Relation(id, _) = source { Some(*id) } else { None };
+        self.scanned().into_iter().filter_map(relation).collect()
+    }
+
+    /// Whether it shows or adopts the sources that belong to another cluster.
+    pub fn concerns_detached_sources(&self) -> bool {
+        matches!(self, Self::Command(Command::AdoptSources))
+            || self.scanned().iter().any(|source| matches!(source, Source::System(SystemView::Sources)))
+    }
+
+    fn scanned(&self) -> Vec<&Source> {
         let query = match self {
             Self::Query(query)
             | Self::CreateTableAs(_, query)
             | Self::Mutation(Mutation(Change::Insert(_, query, _))) => query,
             Self::Returning(returning) if let Change::Insert(_, query, _) = &returning.mutation.0 => query,
             Self::Verify(verification) => &verification.differences,
-            Self::CopyOut(rows, _) | Self::Declare { rows, .. } => return rows.relations(),
-            _ => return BTreeSet::new(),
+            Self::CopyOut(rows, _) | Self::Declare { rows, .. } => return rows.scanned(),
+            _ => return Vec::new(),
         };
-        let (mut found, mut open) = (BTreeSet::new(), vec![&query.rel]);
+        let (mut found, mut open) = (Vec::new(), vec![&query.rel]);
         while let Some(rel) = open.pop() {
-            if let Rel::Scan(Source::Relation(id, _), _) = rel {
-                found.insert(*id);
+            if let Rel::Scan(source, _) = rel {
+                found.push(source);
             }
             open.extend(rel.inputs());
         }

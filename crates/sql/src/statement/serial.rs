@@ -5,10 +5,10 @@
 //! workers' blocks interleave and a restart leaves a gap.
 //!
 //! Inserting a key that exists replaces its row, which a generated number must never do. So in a primary key, the numbers
-//! that committed rows or the statement's own have are skipped. For rows that come later, the write says which of its keys
-//! are [generated](Put::generated), and does nothing unless they are free when it takes effect.
+//! that committed rows, the statement's own or its transaction's have are skipped. For rows that come later, the write says
+//! which of its keys are [generated](Put::generated), and does nothing unless they are free when it takes effect.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,6 +33,8 @@ use crate::value::Type;
 const BLOCK: i64 = 1000;
 /// The most numbers that one read looks for. Each takes a bit of memory.
 const MAX_WINDOW: usize = 1 << 24;
+/// The most runs of keys that a transaction remembers for a column, in about 2 MiB. Other keys are left to its commit to find.
+const MAX_RUNS: usize = 1 << 16;
 
 /// The `DEFAULT` that marks a column as serial. It is what PostgreSQL shows, by which tools recognize one.
 pub fn serial_default(table: &str, column: &str) -> String {
@@ -43,9 +45,18 @@ pub fn is_serial(column: &Column) -> bool {
     column.default.as_ref().is_some_and(|default| default.starts_with("nextval("))
 }
 
-/// The unused numbers that one worker has reserved, by table.
+/// What hands out numbers on one worker.
 #[derive(Default)]
-pub struct Serials(Mutex<HashMap<RelationId, Block>>);
+pub struct Serials {
+    /// The unused numbers that the worker has reserved, by table.
+    reserved: Arc<Mutex<HashMap<RelationId, Block>>>,
+    /// The keys that a transaction has given by hand, by table and column. No snapshot has them yet.
+    uncommitted: Option<Mutex<HashMap<(RelationId, usize), Runs>>>,
+}
+
+/// A set of numbers, as the first and the last of each of its runs. No two runs touch.
+#[derive(Default)]
+struct Runs(BTreeMap<i64, i64>);
 
 struct Block {
     /// How often the counter had been restarted when they were reserved.
@@ -61,9 +72,15 @@ struct Numbered<'a> {
     is_key: bool,
     /// The values that the write gives it.
     given: &'a Int64Array,
+    uncommitted: Option<&'a Mutex<HashMap<(RelationId, usize), Runs>>>,
 }
 
 impl Serials {
+    /// The same numbers for one transaction, which holds its writes back. They skip the keys of all its earlier writes.
+    pub fn for_transaction(&self) -> Self {
+        Self { reserved: self.reserved.clone(), uncommitted: Some(Mutex::default()) }
+    }
+
     /// Puts new numbers in place of the NULLs in the serial columns of an `INSERT` or a `COPY`.
     pub async fn assign(&self, write: &mut Write, cluster: &dyn Cluster, snapshot: &dyn Snapshot) -> Result<()> {
         let table = write.table();
@@ -77,12 +94,21 @@ impl Serials {
             return Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped"));
         };
         for (index, column) in relation.columns.iter().enumerate().take(rows.num_columns()) {
-            if rows.column(index).null_count() == 0 || !is_serial(column) {
+            if !is_serial(column) {
                 continue;
             }
-            let (wide, is_key) = (cast(rows.column(index), &DataType::Int64)?, relation.key().contains(&index));
+            let is_key = relation.key().contains(&index);
+            let uncommitted = self.uncommitted.as_ref().filter(|_| is_key);
+            let widened = || cast(rows.column(index), &DataType::Int64);
+            if let Some(keys) = uncommitted {
+                keys.lock().entry((table, index)).or_default().extend(widened()?.as_primitive());
+            }
+            if rows.column(index).null_count() == 0 {
+                continue;
+            }
+            let wide = widened()?;
             let given = wide.as_primitive::<Int64Type>();
-            let numbered = Numbered { snapshot, table, column: index, is_key, given };
+            let numbered = Numbered { snapshot, table, column: index, is_key, given, uncommitted };
             let mut numbers = self.numbers_for(&numbered, cluster).await?.into_iter();
             binding.add(Premise::Restarts(table, numbered.restarts()));
             if let Some(generated) = generated.as_mut().filter(|_| is_key) {
@@ -120,7 +146,8 @@ impl Serials {
     async fn take(&self, column: &Numbered<'_>, wanted: Range<i64>, cluster: &dyn Cluster) -> Result<Range<i64>> {
         let (table, restarts, count) = (column.table, column.restarts(), wanted.end - wanted.start);
         loop {
-            if let Some(Block { numbers, .. }) = self.0.lock().get_mut(&table).filter(|it| it.restarts == restarts)
+            if let Some(Block { numbers, .. }) =
+                self.reserved.lock().get_mut(&table).filter(|it| it.restarts == restarts)
                 && let start = numbers.start.max(wanted.start)
                 && count <= numbers.end - start
             {
@@ -134,7 +161,7 @@ impl Serials {
                 from.next.max(wanted.start).checked_add(count.max(BLOCK)).ok_or_else(|| Type::BigInt.overflow())?;
             match cluster.command(Command::AdvanceSerial { table, from, to }).await {
                 Ok(_) => {
-                    let mut blocks = self.0.lock();
+                    let mut blocks = self.reserved.lock();
                     let rest = blocks.get(&table).filter(|it| (it.restarts, it.numbers.end) == (restarts, from.next));
                     let start = rest.map_or(from.next, |rest| rest.numbers.start);
                     blocks.insert(table, Block { restarts, numbers: start..to });
@@ -170,7 +197,7 @@ impl Numbered<'_> {
         Ok(free)
     }
 
-    /// For each of `numbers`, whether neither a committed row nor one of the write's own has it.
+    /// For each of `numbers`, whether no row has it that is committed, or is the write's or its transaction's.
     async fn which_are_free(&self, numbers: Range<i64>) -> Result<BooleanBuffer> {
         let columns = self.snapshot.catalog().get(self.table).expect("found there").columns.iter().zip(0..);
         let row = Vec::from_iter(columns.map(|(column, id): (_, Id)| Var { id, ty: Type::of(column) }));
@@ -186,6 +213,11 @@ impl Numbered<'_> {
             Read { relation: self.table, selection: Scalar::selection(tests, &row)?, columns: vec![self.column] };
         let mut is_free = BooleanBufferBuilder::new(count);
         is_free.append_n(count, true);
+        if let Some(keys) = self.uncommitted {
+            let keys = keys.lock();
+            let used = keys[&(self.table, self.column)].among(numbers.clone());
+            used.for_each(|number| is_free.set_bit((number - numbers.start) as usize, false));
+        }
         let mut strike = |used: &Int64Array| {
             let used = used.iter().flatten().filter(|number| numbers.contains(number));
             used.for_each(|number| is_free.set_bit((number - numbers.start) as usize, false));
@@ -196,6 +228,35 @@ impl Numbered<'_> {
             strike(cast(batch.column(0), &DataType::Int64)?.as_primitive());
         }
         Ok(is_free.finish())
+    }
+}
+
+impl Runs {
+    /// Adds `numbers`, until there are [`MAX_RUNS`].
+    fn extend(&mut self, numbers: &Int64Array) {
+        let mut numbers = numbers.iter().flatten().peekable();
+        while self.0.len() < MAX_RUNS
+            && let Some(mut first) = numbers.next()
+        {
+            let mut last = first;
+            while let Some(next) = numbers.next_if(|&next| last.checked_add(1) == Some(next)) {
+                last = next;
+            }
+            while let Some((&start, &end)) = self.0.range(..=last.saturating_add(1)).next_back()
+                && end >= first.saturating_sub(1)
+            {
+                self.0.remove(&start);
+                (first, last) = (first.min(start), last.max(end));
+            }
+            self.0.insert(first, last);
+        }
+    }
+
+    /// Those of `numbers` that it has.
+    fn among(&self, numbers: Range<i64>) -> impl Iterator<Item = i64> {
+        let Range { start, end } = numbers;
+        let runs = self.0.range(..end).rev().take_while(move |(_, last)| **last >= start);
+        runs.flat_map(move |(&first, &last)| first.max(start)..=last.min(end - 1))
     }
 }
 
