@@ -627,7 +627,7 @@ def test_a_large_transaction_and_a_second_copy_need_no_room_in_a_workers_folder(
             upstream.sql(change)
             agree(cluster, upstream, "SELECT count(*), sum(n), min(length(note)) FROM t")
             fill(small_disk)
-    until(lambda: not list(cluster.folder.glob(f"**/*-{2**32 - 2}-*")), "nothing is left of them")
+    until(lambda: not any(f"-{2**32 - 2}-" in file.name for file in cluster.files()), "nothing is left of them")
 
 
 def test_a_drop_gets_through_on_a_full_store_and_makes_room(small_disk, launch, postgres):

@@ -149,9 +149,9 @@ def blob(random, number):
 def stored_bytes(cluster):
     cluster.sql("FLUSH")
     total = 0
-    for path in (cluster.folder / "store").rglob("*"):
+    for path in cluster.files("store"):
         with contextlib.suppress(FileNotFoundError):
-            total += path.stat().st_size if path.is_file() else 0
+            total += path.stat().st_size
     return total
 
 

@@ -420,7 +420,7 @@ def test_the_first_user_closes_an_open_cluster_for_good(launch, monkeypatch):
         with refused("22023", "needs an admin"):
             cluster.sql(statement)
     assert cluster.sql("SELECT * FROM seamline.users") == [("seamline", "admin")]
-    assert not any(b"sesame" in path.read_bytes() for path in cluster.folder.rglob("*.log"))
+    assert not cluster.logged("sesame")
 
 
 def test_flight_takes_only_tls_and_a_writer(locked, keys):

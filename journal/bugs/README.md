@@ -171,6 +171,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
 - [Twenty short statements made the catalog too large to start from](catalog-without-a-bound.md)
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
+- [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
 - [Views that began to trail at different epochs made the commit record too large for the log](commit-record-outgrew-the-log.md)

@@ -145,10 +145,12 @@ class Cluster:
             pids |= {node.pid for node in self.listed()}
         return pids
 
+    def files(self, under=""):
+        """Unlike `rglob`, this doesn't mind a folder of the store that is removed meanwhile."""
+        return [Path(folder, name) for folder, _, names in os.walk(self.folder / under) for name in names]
+
     def _logs(self):
-        # Unlike `rglob`, this doesn't mind a folder of the store that is removed meanwhile.
-        files = (Path(folder, name) for folder, _, names in os.walk(self.folder) for name in names)
-        return sorted(file for file in files if file.suffix == ".log")
+        return sorted(file for file in self.files() if file.suffix == ".log")
 
     def logged(self, text):
         return [line for log in self._logs() for line in log.read_text().splitlines() if text in line]
