@@ -1,5 +1,7 @@
 # Bugs found by testing under faults
 
+These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tests named here have gone, with the mechanisms that they tested.
+
 ## A replaced home blames its producer for a gap
 
 - **Symptom.** A producer that resumed from its last acknowledged offset got `22023 a gap`, which tells it not to retry.
@@ -72,7 +74,7 @@
   damaged runs aside. Workers tell the leader of their last failure in the store, for `seamline.nodes` and for the message of a
   write that gives up. A missing object is blamed on the store only if the epoch being read is still the latest, as a worker
   that was cut off may find that its epoch has been collected.
-- **Not fixed.** A plain `INSERT` or a stream's batch is applied by all its keys' owners without a vote, so it can't fail
+- **Not fixed then** ([it is now](../docs/operations.md#damage)). A plain `INSERT` or a stream's batch is applied by all its keys' owners without a vote, so it can't fail
   alone. If it needs damaged rows the generation ends, each time that it is sent. A vote would cost every epoch one more exchange.
 
 ## One worker without the store stalls all commits
@@ -150,7 +152,7 @@
 - **Cause.** Each generation has a new governor, which began with the full share and no memory of slow commits, just when one
   cache is empty and the producers are behind. This was reasoned from the code and borne out by the fix, not profiled.
 - **Fix.** A generation that starts amid backfills gives them a sixteenth at first, and commits as if the last commit had taken 2 s.
-  Both wear off by the usual rules. Test: `after_a_join_backfills_start_small_and_commits_come_sooner`.
+  Both wear off by the usual rules. Test: `after_a_join_backfills_start_small`.
 
 ## Workers are left out, and taken back, on stale news of the store
 
@@ -709,4 +711,5 @@
 ## Open
 
 - Simulation seed 2000045 saw a needless recovery at `00dbe26`. It passes at later commits, where it draws another history, and was never traced.
-- No seed in the suite catches the planted mistakes `trailing_replacement_swapped_in` and `hot_key_shortlist_out_of_order`; the other 39 were caught at `e6607a3`.
+
+The other open bugs are in the [README](../README.md#known-issues), and in [docs/limits.md](../docs/limits.md#seen-and-without-a-test).

@@ -128,5 +128,5 @@ Lines are without tests. The leader's part is the cadence, the governor and admi
 | lines: the leader's, the workers' | 728, 757 | 373, 959 | 395, 1075 |
 | the ETA's constants and lines | 1, not apart | 3, 61 | 4, 79 |
 
-So the leader's part has halved, the workers' has grown by two fifths, and the whole has 30 constants where it had 47, in about as many lines. This round added to it and deleted nothing but the backlog's allowance.
+So the leader's part has halved, the workers' has grown by two fifths, and the whole has 30 constants where it had 47, in about as many lines. These changes added to it and deleted nothing but the backlog's allowance.
 Of the leader's ten constants, three space the barriers, two are the governor's gain and floor, two say whether the epochs have room for another view, and three when to give up on a view or try it again.

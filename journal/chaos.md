@@ -59,7 +59,7 @@ Someone else who had not read the engine ran `seamline chaos --faults N` with fr
 **Promise 21 broke once,** for 24 batches of one producer. A brief cut had a worker left out for 15 s, which outlasted the cut.
 A join then ended all streams, and the producer connected again to that worker. It held the stream for its 6 s of waiting, while the
 others went on committing. Nothing was lost or wrong. A worker that is left out now passes streams on, as a scanner does.
-Test: `a_worker_that_is_left_out_passes_streams_on`. With that fix (`4a8f077`) the same seed ran 201 faults with no violation,
+Test: `a_worker_that_is_left_out_passes_streams_and_writes_on`. With that fix (`4a8f077`) the same seed ran 201 faults with no violation,
 and the simulation's seeds 100000..120000 passed.
 
 Some commits earlier, they tried by script what the checker leaves out: cancelling a `CREATE` or letting it time out, `ALTER`,
@@ -115,7 +115,7 @@ bucket. Two kinds were the system's, though no numbered promise covers them:
 - **[Two coordinators took turns](bugs.md#two-coordinators-took-turns),** twice, for 15 and 16 s. After the fix, seed 4279630554 ran again with no
   violation. Under the same cuts commits now came in between, but the coordinator that was cut off still took the lead once from the sound one.
 - **A cut between the only two workers** held up all streams until it healed, 12 s later, on `d2961d1` and on `ebd734c`. The first time, the leader
-  kept trying both; the second, it left one out after 10 s, and took it back at once. This is **not fixed**. Among four workers, on real machines, one was left out after 7.7 s.
+  kept trying both; the second, it left one out after 10 s, and took it back at once. This was [fixed later](bugs/a-worker-that-was-left-out-held-streams.md). Among four workers, on real machines, one was left out after 7.7 s.
 
 ## A fifth checker, after trailing views, planned joins and the paged store
 

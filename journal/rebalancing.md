@@ -24,7 +24,7 @@ A draining worker stays until a commit names its successors, since reads go to t
 
 ## Caches are warmed first
 
-**Problem.** A join cost up to 8 s of staleness, though nothing had failed. On this machine, with the store in memory, it cost only
+**Problem.** A join cost up to 8 s of staleness, though nothing had failed. On one machine, with the store in memory, it cost only
 2.4 s at 100M rows. With `--slow-store` it showed: the first epochs' lookups touch nearly every block of the partitions that have
 moved, about 1.4 GiB for a worker that joins, and all views wait for that.
 

@@ -8,5 +8,4 @@
 - **Also checked.** Errors in the join's condition, between two joins, and in outer joins and `EXISTS`, broadcast or not.
   `tests/test_lifecycles.py` has these shapes.
 - **Cost.** None.
-- **Tests.** `test_a_view_with_a_broadcast_join_stops_failing_once_the_bad_row_is_gone`, which also covers
-  `test_a_view_is_readable_again_once_its_bad_row_is_gone`.
+- **Tests.** `test_a_view_with_a_broadcast_join_stops_failing_once_the_bad_row_is_gone`.

@@ -19,4 +19,4 @@
   | indexes, cursors, schemas, `DROP`, `EXPLAIN` | | all their options |
 
 - **Cost.** Those refusals, and the catalog's format.
-- **Tests.** `test_writes.py`: `what_is_not_built_is_refused_as_such`, `no_clause_is_dropped`, `a_primary_key_keeps_its_name`.
+- **Tests.** `test_writes.py`: `test_what_is_not_built_is_refused_as_such`, `test_no_clause_is_dropped`, `test_a_primary_key_keeps_its_name`.

@@ -5,4 +5,4 @@
 - **Fix.** The catalog keeps the text as it was written, as it does for views.
 - **Also checked.** `ADD COLUMN` had it too. `COPY t (columns) TO` printed its names likewise, and could read another column; it now quotes them itself.
 - **Cost.** None.
-- **Tests.** `test_writes.py`: `a_default_keeps_its_quotes`, `copy_reads_the_columns_that_it_names`.
+- **Tests.** `test_writes.py`: `test_a_default_keeps_its_quotes`, `test_copy_reads_the_columns_that_it_names`.

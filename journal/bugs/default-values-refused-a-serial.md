@@ -5,4 +5,4 @@
 - **Fix.** It is taken as it is, like the word `DEFAULT`.
 - **Also checked.** `DEFAULT` in `VALUES`, and columns that are left out, were sound.
 - **Cost.** None.
-- **Tests.** `test_writes.py`: `default_values_numbers_a_first_column`.
+- **Tests.** `test_writes.py`: `test_default_values_numbers_a_first_column`.

@@ -7,4 +7,4 @@
   terminated while its write waited got `57P01`: both now get `40003`. `CREATE` of a view or a source drops what it made before it fails. `CREATE TABLE ... AS`
   and `COPY` end with their commit. The earlier statements of a string stay in effect, as its error says.
 - **Cost.** `statement_timeout` doesn't bound the sending of a committed write's rows.
-- **Tests.** `test_writes.py`: `a_write_with_returning_that_fails_has_written_nothing`, `a_session_that_is_terminated_during_its_write_...`.
+- **Tests.** `test_writes.py`: `test_a_write_with_returning_that_fails_has_written_nothing`, `test_a_session_that_is_terminated_during_its_write_is_not_told_that_nothing_happened`.

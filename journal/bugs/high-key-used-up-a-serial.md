@@ -5,4 +5,4 @@
 - **Fix.** It reads which numbers are in use, in growing windows, and reserves just as far as it needs free ones.
 - **Also checked.** A long run of imported keys, with gaps, takes one more reservation.
 - **Cost.** Up to 2 MiB for a statement that skips keys.
-- **Tests.** `test_writes.py`: `one_high_key_doesnt_use_up_a_serial_column`.
+- **Tests.** `test_writes.py`: `test_one_high_key_doesnt_use_up_a_serial_column`.

@@ -6,4 +6,4 @@
 - **Also checked.** Stored definitions and the search for a syntax error's place are under the same budget. Some thirty ordinary forms, each nested 45 deep,
   stay within it, with a syntax error inside or without. A long text has a long budget: 200,000 tokens last 40 s on a debug build, unless they are stopped.
 - **Cost.** `54001` for such texts.
-- **Tests.** `test_hostile_clients.py`: `a_short_text_is_parsed_soon`, `the_parser_may_go_back_over_a_long_subquery_for_each_join_around_it`.
+- **Tests.** `test_hostile_clients.py`: `test_a_short_text_is_parsed_soon`, `test_the_parser_may_go_back_over_a_long_subquery_for_each_join_around_it`.

@@ -6,4 +6,4 @@
 - **Also checked.** Other workers' reservations; a block that was numbered before the restart (`40001`); a restart of the cluster.
   An `INSERT` that a restart overtakes while it reserves numbers is planned again.
 - **Cost.** The catalog's format.
-- **Tests.** `test_writes.py`: `truncate_restarts_identity_or_is_refused`, `inserters_on_all_workers_are_never_refused_...`.
+- **Tests.** `test_writes.py`: `test_truncate_restarts_identity_or_is_refused`, `test_inserters_on_all_workers_are_never_refused_and_share_no_number`.

@@ -14,7 +14,6 @@
 - **Why that stays.** Two clients that were told one epoch with different columns resume with the very same statement, and one of them must be refused. So the only cures are to end
   the subscriber with the old columns, or never to tell both kinds one epoch. As the old one may lag and be told any epoch later, that means giving up a share of the commits for every subscriber
   of the view. Either takes more from clients than a `72000` does.
-- **Tests.** `test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_told`, which also covers
-  `test_a_subscriber_that_resumes_after_a_replacement_has_the_columns_that_it_had`;
+- **Tests.** `test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_told`;
   `test_a_subscriber_stays_when_a_column_goes_that_it_never_had`;
   `test_a_subscriber_with_old_columns_that_outlasts_a_leader_does_not_resume_with_others`.

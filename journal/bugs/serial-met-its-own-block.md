@@ -6,4 +6,4 @@
 - **Also checked.** `COPY`, `RETURNING`, and inserts that are still gathered with later ones. Keys that a savepoint has undone are still skipped, which leaves a gap.
   Beyond 65,536 runs in a column, further keys aren't noted, and a collision with one gives `40001` as before.
 - **Cost.** Up to about 2 MiB for each such column in a block.
-- **Tests.** `test_writes.py`: `a_serial_number_skips_the_keys_of_its_own_block`, `a_serial_number_skips_its_blocks_keys_however_they_were_written`.
+- **Tests.** `test_writes.py`: `test_a_serial_number_skips_the_keys_of_its_own_block`, `test_a_serial_number_skips_its_blocks_keys_however_they_were_written`.

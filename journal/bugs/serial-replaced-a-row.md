@@ -7,4 +7,4 @@
   the clause decides, as in PostgreSQL. Streams get no numbers. A key given by hand *later* replaces its row, by design.
 - **Cost.** Two more rounds in an epoch that has such puts. A block or a `COPY` that loses the race gets `40001`. A pipeline that mixes numbered
   and other inserts takes a commit at each switch. Puts and frames have new fields.
-- **Tests.** `test_writes.py`: `a_serial_number_never_replaces_a_row`, `serial_numbers_give_way_to_keys_that_have_yet_to_commit`.
+- **Tests.** `test_writes.py`: `test_a_serial_number_never_replaces_a_row`, `test_serial_numbers_give_way_to_keys_that_have_yet_to_commit`.

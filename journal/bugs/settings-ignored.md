@@ -22,5 +22,5 @@
 
 - **Cost.** Those refusals. A connection that starts with another zone, order of dates or encoding is refused: psql in a terminal that isn't
   UTF-8 needs `PGCLIENTENCODING=UTF8`.
-- **Tests.** `test_writes.py`: `a_time_zone_that_is_asked_for_...`, `a_zone_or_an_encoding_that_a_client_starts_with_...`,
-  `a_block_that_is_left_idle_...`, `what_is_not_built_is_refused_as_such`.
+- **Tests.** `test_writes.py`: `test_a_time_zone_that_is_asked_for_in_the_options_is_honoured_or_refused`, `test_a_zone_or_an_encoding_that_a_client_starts_with_is_honoured_or_refused`,
+  `test_a_block_that_is_left_idle_ends_at_its_timeout`, `test_what_is_not_built_is_refused_as_such`.
