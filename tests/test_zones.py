@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import outcome
+from harness import known_issue, outcome, refused, until
 from harness.oracle import assert_same
 
 #: Around both changes of the clocks in New York and on Lord Howe Island, before there were zones, and after their rules end.
@@ -149,6 +149,34 @@ def test_show_create_gives_the_same_view_in_any_zone(cluster, sessions, noun):
             assert_same(outcome(other, "SELECT * FROM v"), before, shown)
             other.execute(f"DROP {noun} v")
         assert outcome(in_utc, f"CREATE {noun} v WITH (timezone = 'Mars/Olympus') AS SELECT 1").sqlstate == "22023"
+
+
+def kept_by_a_retention(session, table):
+    """Writes the time as the session's clocks show it and as UTC's do, beside an old one. Returns the rows that outlast that."""
+    session.execute(f"INSERT INTO {table} VALUES (1, now()), (2, now() AT TIME ZONE 'UTC'), (3, now() - interval '3 days')")
+    ids = lambda: {id for (id,) in session.execute(f"SELECT id FROM {table}")}  # noqa: E731
+    until(lambda: 3 not in ids(), "the old row is gone")
+    session.execute("FLUSH")
+    return ids()
+
+
+@pytest.mark.parametrize("zone", ["Pacific/Pago_Pago", "GMT-14:00"])
+def test_a_retention_keeps_what_is_recent_in_its_authors_zone_or_in_utc(cluster, sessions, zone):
+    ours, _ = sessions
+    retention = "(retention = '10 minutes', retention_column = 'at')"
+    ours.execute(f"CREATE TABLE u (id int, at timestamp) WITH {retention}")
+    ours.execute(f"CREATE TABLE days (id int, at date); ALTER TABLE days SET {retention}")
+    shown = cluster.value("SHOW CREATE TABLE u")
+    cluster.sql(shown.replace("TABLE u", "TABLE again"))
+    assert [kept_by_a_retention(ours, table) for table in ["u", "days", "again"]] == [{1, 2}] * 3
+    with refused("22023"):
+        cluster.sql(shown.replace("TABLE u", "TABLE elsewhere").replace(zone, "Mars/Olympus"))
+
+
+@known_issue("a retention that was set in UTC takes the timestamps of a session further west for older than they are")
+def test_a_retention_keeps_what_is_recent_in_its_writers_zone(cluster, sessions):
+    cluster.sql("CREATE TABLE u (id int, at timestamp) WITH (retention = '10 minutes', retention_column = 'at')")
+    assert kept_by_a_retention(sessions[0], "u") == {1, 2}
 
 
 def test_what_is_not_built_for_a_zone_is_refused_with_its_cure(sessions):

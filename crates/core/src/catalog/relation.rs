@@ -59,7 +59,9 @@ pub struct Expiry {
     /// The index of the column with each row's time. A row that has NULL there is kept.
     pub column: usize,
     /// For how long after that time a row is kept, as an SQL interval.
-    pub after: String,
+    pub after: Box<str>,
+    /// A time zone, other than UTC, that the column's times may be in if their type has none.
+    pub zone: Option<Box<str>>,
 }
 
 /// Where a relation's rows come from.

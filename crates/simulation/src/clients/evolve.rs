@@ -173,7 +173,11 @@ impl Session {
         if table.expiry.is_some() && dice::chance(0.8) {
             return self.purge(id).await;
         }
-        let expiry = dice::chance(0.8).then(|| Expiry { column: 1, after: format!("{} s", dice::within(1..1_000)) });
+        let expiry = dice::chance(0.8).then(|| Expiry {
+            column: 1,
+            after: format!("{} s", dice::within(1..1_000)).into(),
+            zone: None,
+        });
         let is_it = |it: &_| matches!(it, Definition::SetExpiry(_, to) if *to == expiry);
         self.define(Command::SetExpiry(id, expiry.clone()), is_it).await.map(drop)
     }

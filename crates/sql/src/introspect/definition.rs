@@ -8,6 +8,7 @@ use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
 use seamline_core::catalog::{Expiry, Kind, Reference, Relation, Sql};
 
 use crate::parse::{quote, quote_qualified, quote_relation, quote_string};
+use crate::value::Type;
 
 /// The names of some of a relation's columns, as a list.
 pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) -> String {
@@ -60,9 +61,12 @@ fn alias(sql: &Sql, own: &Reference) -> String {
     with_suffix(&own.name, &suffix.expect("endless numbers"))
 }
 
-/// The statement that would create it again, but for any secrets. It names a view's time zone, unless both that and the
-/// session that asks are in UTC.
+/// The statement that would create it again, but for any secrets. It names the time zone of a view or a retention, unless both
+/// that and the session that asks are in UTC.
 pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> String {
+    let zone_option = |name: &str, zone: Option<&str>| {
+        zone.or((!is_in_utc).then_some("UTC")).map(|zone| format!("{name} = {}", quote_string(zone)))
+    };
     // An index is in the schema of what it is on.
     let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
     let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());
@@ -83,8 +87,8 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     }
     let Kind::Table { key } = &relation.kind else {
         let sql = relation.sql().expect("a view");
-        let zone = sql.zone.as_deref().or((!is_in_utc).then_some("UTC"));
-        let with = zone.map(|zone| format!(" WITH (timezone = {})", quote_string(zone))).unwrap_or_default();
+        let with =
+            zone_option("timezone", sql.zone.as_deref()).map(|zone| format!(" WITH ({zone})")).unwrap_or_default();
         return format!("{start} ({}){with} AS\n{}", columns(relation, relation.visible()), query(sql, catalog));
     };
     let lines = relation.visible().into_iter().map(|index| {
@@ -99,8 +103,11 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     });
     let name = relation.key_name.as_ref().map(|name| format!("CONSTRAINT {} ", quote(name))).unwrap_or_default();
     let key = (!key.is_empty()).then(|| format!("{name}PRIMARY KEY ({})", columns(relation, key.iter().copied())));
-    let expiry = relation.expiry.iter().map(|Expiry { column, after }| {
-        format!("retention = '{after}', retention_column = '{}'", relation.columns[*column].name.replace('\'', "''"))
+    let expiry = relation.expiry.iter().map(|Expiry { column, after, zone }| {
+        let column = &relation.columns[*column];
+        let zone = zone_option("retention_timezone", zone.as_deref()).filter(|_| !Type::of(column).has_zone());
+        let zone = zone.map(|zone| format!(", {zone}")).unwrap_or_default();
+        format!("retention = '{after}', retention_column = '{}'{zone}", column.name.replace('\'', "''"))
     });
     let options = Vec::from_iter(relation.source.iter().map(|source| source.to_string()).chain(expiry)).join(", ");
     let source = if options.is_empty() { options } else { format!(" WITH ({options})") };

@@ -65,7 +65,7 @@ impl Binder<'_> {
     }
 
     /// The part of a cast that depends on the zone. What is left of it doesn't.
-    pub(super) fn toward(&self, value: Scalar, to: Type) -> Scalar {
+    pub(in crate::bind) fn toward(&self, value: Scalar, to: Type) -> Scalar {
         let is_local = |ty: Type| matches!(ty.element().unwrap_or(ty), Type::Date | Type::Timestamp);
         let is_text = |ty: Type| ty.element().unwrap_or(ty).is_text();
         match (value.ty, to) {

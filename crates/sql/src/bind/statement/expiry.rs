@@ -1,4 +1,7 @@
 //! A table's retention: its options, and the test for the rows that it no longer keeps.
+//!
+//! A `timestamp` or a `date` doesn't say which zone it is in. `now()` gives it the session's, and streams mostly have UTC. So a
+//! retention has the zone of the session that set it, and a row expires only once it has by the clocks of both.
 
 use std::time::SystemTime;
 
@@ -7,14 +10,15 @@ use seamline_core::expr::Selection;
 use seamline_core::source::Secret;
 use seamline_core::{Catalog, Epoch, Result, SqlState};
 
-use crate::bind::{Binder, Context};
+use crate::bind::{Binder, Context, Zones};
 use crate::error::refuse;
 use crate::scalar::Scalar;
 use crate::value::Type;
+use crate::value::zone::Zone;
 
 /// The rows of a table with a retention that have expired at `now`.
 pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
-    let Expiry { column, after } = table.expiry.as_ref().expect("a table with a retention");
+    let Expiry { column, after, zone } = table.expiry.as_ref().expect("a table with a retention");
     let catalog = Catalog::default();
     let context = Context {
         catalog: &catalog,
@@ -27,14 +31,24 @@ pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
     };
     let mut binder = Binder::new(&context, "", Vec::new(), false);
     let row = Vec::from_iter(table.columns.iter().map(|column| binder.ids.var(Type::of(column))));
+    let ty = row[*column].ty;
+    let instant = binder.substitute("now() - a", vec![Scalar::literal(Type::Interval, after)])?;
+    // The zone's clocks may be about to go back, by two hours at most, and then give earlier times to later rows.
+    let later = binder.substitute("a + interval '2 hours'", vec![instant.clone()])?;
+    binder.zones = Zones::all(zone.as_deref().map(String::from));
+    let clocks = vec![binder.toward(instant.clone(), ty), binder.toward(later, ty), instant];
     // A date expires with the end of its day. In the column's own type, the bound lets a scan skip blocks.
-    let cutoff = binder.substitute("now() - a", vec![Scalar::literal(Type::Interval, after)])?.cast(row[*column].ty);
+    let cutoff = binder.substitute("least(a, b - interval '2 hours', c)", clocks)?.cast(ty);
     let cutoff = Scalar::of_value(cutoff.ty, &cutoff.constant()?);
     Scalar::selection(vec![binder.substitute("a < b", vec![row[*column].into(), cutoff])?], &row)
 }
 
-/// Takes the options of a retention out of those of a table, if there are any.
-pub(in crate::bind) fn take_expiry(table: &Relation, options: &mut Vec<(String, Secret)>) -> Result<Option<Expiry>> {
+/// Takes the options of a retention out of those of a table, if there are any. `zones` are the session's.
+pub(in crate::bind) fn take_expiry(
+    table: &Relation,
+    options: &mut Vec<(String, Secret)>,
+    zones: &Zones,
+) -> Result<Option<Expiry>> {
     let mut take = |name: &str| options.extract_if(.., |option| option.0 == name).last().map(|(_, value)| value.0);
     let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
     let (after, name) = match (take("retention"), take("retention_column")) {
@@ -42,6 +56,8 @@ pub(in crate::bind) fn take_expiry(table: &Relation, options: &mut Vec<(String, 
         (Some(after), Some(name)) => (after, name),
         _ => return Err(invalid("the options retention and retention_column go together".into())),
     };
+    let zone = take("retention_timezone").or_else(|| zones.operations.clone());
+    zone.as_deref().map(Zone::of_session).transpose()?;
     // Its log may omit an updated row's large values, which are then taken from the row that has been deleted here.
     let is_postgres =
         |(name, value): &(String, Secret)| name == "connector" && value.0.eq_ignore_ascii_case("postgres");
@@ -51,12 +67,15 @@ pub(in crate::bind) fn take_expiry(table: &Relation, options: &mut Vec<(String, 
     )])?;
     let column = table.position(&name);
     let column = column.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))?;
-    if !matches!(Type::of(&table.columns[column]), Type::Date | Type::Timestamp | Type::TimestampTz) {
+    let ty = Type::of(&table.columns[column]);
+    if !matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz) {
         return Err(invalid(format!("the retention_column \"{name}\" must be a date or a timestamp")));
     }
     let parsed = Type::Interval.parse([Some(after.as_str())]).map_err(|(_, error)| error)?;
     let after = Type::Interval.to_text(&parsed, 0).filter(|text| !text.contains('-'));
-    let expiry = Expiry { column, after: after.ok_or_else(|| invalid("a retention can't be negative".into()))? };
+    let after = after.ok_or_else(|| invalid("a retention can't be negative".into()))?;
+    let zone = zone.filter(|zone| zone != "UTC" && !ty.has_zone());
+    let expiry = Expiry { column, after: after.into(), zone: zone.map(Box::from) };
     expired_rows(&Relation { expiry: Some(expiry.clone()), ..table.clone() }, SystemTime::UNIX_EPOCH)?;
     Ok(Some(expiry))
 }
