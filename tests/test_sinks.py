@@ -320,6 +320,22 @@ def test_a_receiver_that_is_restored_from_a_backup_catches_up(small, receiver):
         await_equal(small, receiver, "report", "t")
 
 
+@known_issue("after a recovery, a sink that was down is shown as running until it has failed again", strict=False)
+def test_a_sink_that_is_down_stays_so_through_a_recovery(small, receiver):
+    """Its receiver has gone silent meanwhile, so that the next attempt takes long to fail."""
+    with Relay(receiver.port) as relay:
+        url = receiver.url.replace(f"127.0.0.1:{receiver.port}", relay.address)
+        small.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t", url=url))
+        await_equal(small, receiver, "report", "t")
+        receiver.sql("ALTER TABLE report ADD CONSTRAINT is_one CHECK (id = 1)")
+        small.sql("INSERT INTO t VALUES (2)")
+        await_down(small, "is_one")
+        relay.drops = lambda *_: True
+        small.kill()
+        small.start()
+        assert patiently(small.value, "SELECT state FROM seamline.sinks") == "down"
+
+
 def test_a_sink_whose_commit_is_never_answered_resumes_or_says_that_it_is_down(small, receiver):
     """The connection goes silent, as behind a proxy that hangs, while new ones work. The sink resumes."""
     with Relay(receiver.port) as relay:
