@@ -6,4 +6,4 @@
 - **Also checked.** `ALTER TABLE ... SET`, and zones east of UTC. `SHOW CREATE` names the zone, as `retention_timezone`. The bound allows for clocks that are about to go back.
   A writer further west than that zone still loses rows early: nothing stored tells its times from older ones.
 - **Cost.** Rows with times of the more easterly of the two zones stay longer by their difference. The catalog's format changes.
-- **Tests.** `test_zones.py`: `a_retention_keeps_what_is_recent_in_its_authors_zone_or_in_utc`.
+- **Tests.** `test_zones.py`: `test_a_retention_keeps_what_is_recent_in_its_authors_zone_or_in_utc`.
