@@ -226,6 +226,9 @@ def test_a_filter_crosses_an_equality_only_between_values_of_its_type(items):
         "SELECT by ~ 'o' || '!', s.end ~ 'o' || '!' FROM (SELECT name AS by, name AS end FROM items) s",
         'SELECT extract("year" FROM day) FROM items',
         "SELECT has_table_privilege(424242, 'SELECT') IS NULL",
+        "SELECT repeat('x', 70)::varchar IN ('y'::name, repeat('x', 70)::varchar), repeat('x', 63)::name IN (repeat('x', 70), 'y')",
+        """SELECT greatest('{b}'::"char"[], '{ab}'::text[]), coalesce(NULL::text[], '{b}'::"char"[])""",
+        "SELECT day::timestamp AT TIME ZONE ':Japan' FROM items",
     ],
 )
 def test_small_differences(items, query):

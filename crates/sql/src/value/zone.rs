@@ -66,11 +66,19 @@ impl Zone {
         } else if OTHER_ABBREVIATIONS.split(' ').any(is_named) {
             Err(unsupported(format!("the time zone \"{name}\" (name one as Area/City)")))
         } else {
-            Ok(TZ_VARIANTS.iter().find(|zone| is_named(zone.name())).map(|&zone| Self::Named(zone)))
+            Ok(Self::of_iana_name(name))
         }
     }
 
+    fn of_iana_name(name: &str) -> Option<Self> {
+        TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name)).copied().map(Self::Named)
+    }
+
+    /// As [`Self::of_word`], but an IANA name may follow a colon, as in the variable `TZ`.
     pub(crate) fn named(name: &str) -> Result<Self> {
+        if let Some(zone) = name.strip_prefix(':').and_then(Self::of_iana_name) {
+            return Ok(zone);
+        }
         Self::of_word(name)?.ok_or_else(|| match name.contains(|c: char| c.is_ascii_digit()) {
             true => unsupported(format!("the POSIX time zone \"{name}\" (name one as Area/City)")),
             false => SqlState::INVALID_ARGUMENT.error(format!("time zone \"{name}\" not recognized")),
@@ -84,9 +92,8 @@ impl Zone {
             let (sign, hours, minutes) = (rest.sign(), rest.number()?, rest.eat(":").then(|| rest.number())??);
             (rest.0.is_empty() && hours < 24 && minutes < 60).then(|| -sign * (hours * HOUR + minutes * MINUTE))
         };
-        let named = || TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name)).copied();
         let zone =
-            if name == "UTC" { Some(Self::UTC) } else { fixed().map(Self::Fixed).or_else(|| named().map(Self::Named)) };
+            if name == "UTC" { Some(Self::UTC) } else { fixed().map(Self::Fixed).or_else(|| Self::of_iana_name(name)) };
         zone.ok_or_else(|| SqlState::INVALID_ARGUMENT.error(format!("time zone \"{name}\" not recognized")))
     }
 

@@ -154,7 +154,9 @@ pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &
                 let mismatch =
                     || TYPE_MISMATCH.error(format!("{construct} types {} and {} cannot be matched", names.0, names.1));
                 let is_char = [ty, scalar.ty].map(|ty| ty.element().unwrap_or(ty) == Type::Char);
-                let is_mixed = is_char[0] != is_char[1];
+                // Arrays are all of one category, and `text[]` is the only one to which `"char"[]` converts unasked.
+                let is_mixed =
+                    is_char[0] != is_char[1] && ![ty.element(), scalar.ty.element()].contains(&Some(Type::Text));
                 common = Some(wider(ty, scalar.ty).filter(|_| !is_mixed).ok_or_else(mismatch)?);
             }
         }

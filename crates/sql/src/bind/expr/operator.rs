@@ -196,8 +196,9 @@ impl Binder<'_> {
             && ty.element().is_none()
         {
             let untyped = value.ty().is_none().then_some(&mut value);
-            let may_change =
-                |own: Type| ty.is_float() || ty == Type::TimestampTz || (own, ty) == (Type::BigInt, Type::OID);
+            let may_change = |own: Type| {
+                ty.is_float() || matches!(ty, Type::TimestampTz | Type::Name) || (own, ty) == (Type::BigInt, Type::OID)
+            };
             for item in constants.into_iter().chain(untyped).filter(|item| item.ty().is_none_or(may_change)) {
                 *item = self.convert(item.clone(), ty.unbounded())?.into();
             }
