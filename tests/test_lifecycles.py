@@ -343,7 +343,9 @@ class Life:
     def subscribe(self):
         """One comes, or one leaves until the next checkpoint."""
         if self.subscribers and self.random.random() < 0.4:
-            return self.random.choice(self.subscribers).leave
+            # One that has no connection may be about to make its first, in this very step.
+            leaving = self.random.choice(self.subscribers)
+            return leaving.leave if leaving.connection else lambda: None
         view = self.pick([it for it in self.views() if self.is_ready(it)])
         self.subscribers.append(subscriber := Subscriber(self.cluster, view.name))
         self.note(f"-- SUBSCRIBE {view.name}")
