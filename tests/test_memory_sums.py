@@ -1,6 +1,9 @@
 """Many things that are each within their own limit stay within `--memory` together."""
 
+import contextlib
+import os
 import time
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
@@ -9,7 +12,7 @@ from confluent_kafka import Producer
 from harness import Stream, in_background, patiently, until
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
-from harness.memory import resident_mib, within_memory
+from harness.memory import peak_of, resident_mib, within_memory
 from test_memory import MEMORY_MIB, load
 
 #: A cluster as users have it, but for its size.
@@ -91,6 +94,18 @@ def test_a_coordinator_stays_small_although_commits_are_frequent(launch):
     cluster = launch(commit_every=1)
     time.sleep(8)
     assert resident_mib(cluster.leader()) < 50
+
+
+def test_a_coordinator_that_lacks_cores_starts_no_crowd_of_threads(launch):
+    """On one core, a thread that has deleted a file is slow to go idle, and the next deletion would start another."""
+    cluster = launch(commit_every=1)
+    threads = Path(f"/proc/{cluster.leader().pid}/task")
+    for thread in threads.iterdir():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), [min(os.sched_getaffinity(0))])
+    with peak_of(lambda: len(os.listdir(threads))) as peak:
+        time.sleep(10)
+    assert peak[0] < 150
 
 
 def test_dictionaries_on_many_streams_stay_within_memory(launch):

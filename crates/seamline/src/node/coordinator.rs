@@ -22,9 +22,9 @@ pub struct Options {
 
 pub fn run(Options { workers, identity, cadence }: Options) -> Result<()> {
     process::prepare();
-    // It holds little, but may have hundreds of threads that wait for files.
+    // It holds little, but may have dozens of threads that wait for files.
     process::forgo_huge_pages();
-    let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(1)?);
+    let (peers, clients) = (Pool::Coordination.start(2)?, Pool::Clients.start(1)?);
     let Footing { doors: [_, _, http], peer_address, bucket, environment, .. } =
         identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;
     let settings = cadence.settings(workers, bucket.is_remote());

@@ -29,6 +29,9 @@ const BURST_BYTES: u64 = 192 << 20;
 /// The threads that wait for files on behalf of a pool that reads the store, beyond one for each thread of the pool. Each has
 /// a heap of its own, whose freed buffers only it can reuse, so a thread for each read would cost 2 MiB a read.
 const SPARE_READ_THREADS: usize = 3;
+/// The most threads that wait for files on behalf of a coordinator. That is more than it deletes at once, so the log doesn't wait for
+/// deletions. Without a bound, a crowded machine gets hundreds, as a thread that has yet to go idle counts as busy.
+const COORDINATOR_FILE_THREADS: usize = 96;
 /// The least `--memory` at which transparent huge pages are used. They round each thread's heap up, by some 100 MiB in all,
 /// which on a smaller worker is most of what the cache could have.
 const MIN_BYTES_FOR_HUGE_PAGES: u64 = 1 << 30;
@@ -42,6 +45,8 @@ static SHORTAGES: AtomicU64 = AtomicU64::new(0);
 pub enum Pool {
     /// Heartbeats, barriers and bytes between nodes, which nothing else may hold up.
     Peers,
+    /// The same in a coordinator, and all that it asks of the store and the log.
+    Coordination,
     /// Sessions and streams.
     Clients,
     /// Connectors.
@@ -70,7 +75,9 @@ impl Pool {
             match self {
                 Self::Background | Self::LongReads | Self::LongPages => Rank::Background,
                 Self::Foreground | Self::Storing => Rank::Urgent,
-                Self::Peers | Self::Clients | Self::Sources | Self::Queries | Self::Pages => Rank::Usual,
+                Self::Peers | Self::Coordination | Self::Clients | Self::Sources | Self::Queries | Self::Pages => {
+                    Rank::Usual
+                }
             },
         )
     }
@@ -86,6 +93,8 @@ impl Pool {
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
         if matches!(self, Self::Foreground | Self::Background | Self::Pages | Self::LongPages) {
             builder.max_blocking_threads(threads + SPARE_READ_THREADS);
+        } else if self == Self::Coordination {
+            builder.max_blocking_threads(COORDINATOR_FILE_THREADS);
         }
         builder.on_thread_start(move || priority::enter(rank)).on_thread_stop(priority::leave);
         builder.on_thread_park(trim_heap);
@@ -95,6 +104,7 @@ impl Pool {
     fn name(self) -> &'static str {
         match self {
             Self::Peers => "peers",
+            Self::Coordination => "coordination",
             Self::Clients => "clients",
             Self::Sources => "sources",
             Self::Queries => "queries",
