@@ -14,6 +14,8 @@ use crate::workload::View;
 const ROUNDS: usize = 5;
 /// For the jam to build up, and after a pause, for any late scan to show.
 const SETTLING: Duration = Duration::from_secs(3);
+/// How soon after a jam a scan that only the jam held back moves again.
+const RELEASED_WITHIN: Duration = Duration::from_secs(5);
 /// How soon a pause or a drop must have stopped the scan, and have been answered.
 const STOPS_WITHIN: Duration = Duration::from_secs(2);
 const SAMPLE_EVERY: Duration = Duration::from_millis(20);
@@ -23,34 +25,53 @@ type Delays = [Duration; 2];
 
 /// Times both, over and over. The cluster has caught up afterwards.
 pub(super) async fn brake(run: &Run, view: &View, rate: u64) -> Result<()> {
-    let rounds = async {
-        sleep(SETTLING).await;
-        let (mut all, name) = (Vec::new(), &view.name);
-        for _ in 0..ROUNDS {
-            run.cluster.query(&format!("SET background_ddl = true; {}", view.sql)).await?;
-            let set_limit = |limit| format!("ALTER MATERIALIZED VIEW {name} SET backfill_rate_limit = {limit}");
-            let pause = interrupt(run, name, &set_limit("0")).await?;
-            run.cluster.query(&set_limit("DEFAULT")).await?;
-            let drop = interrupt(run, name, &format!("DROP MATERIALIZED VIEW {name}")).await?;
-            let delays = [pause, drop].concat();
-            let [paused, pause, dropped, drop] = [0, 1, 2, 3].map(|at| seconds(delays[at]));
-            println!("pause: scans stop after {paused} s, answered after {pause} s; drop: {dropped} s and {drop} s");
-            all.push(delays);
-        }
-        let [paused, pause, dropped, drop] =
-            [0, 1, 2, 3].map(|at| seconds(all.iter().map(|delays| delays[at]).max().unwrap_or_default()));
-        println!("pause_max_s={paused} pause_answer_max_s={pause} drop_max_s={dropped} drop_answer_max_s={drop}");
-        let slowest = all.iter().flatten().copied().max().unwrap_or_default();
-        ensure!(slowest <= STOPS_WITHIN, "a pause or a drop took {slowest:.2?} to stop its scan, or to be answered");
-        anyhow::Ok(())
-    };
     run.load.set_rate(0);
-    tokio::select! {
-        () = saturate(run, Duration::MAX) => {}
-        outcome = rounds => outcome?,
+    let (mut all, name) = (Vec::new(), &view.name);
+    let set_limit = |limit| format!("ALTER MATERIALIZED VIEW {name} SET backfill_rate_limit = {limit}");
+    for _ in 0..ROUNDS {
+        let pause = in_a_jam(run, async {
+            run.cluster.query(&format!("SET background_ddl = true; {}", view.sql)).await?;
+            interrupt(run, name, &set_limit("0")).await
+        });
+        let pause = pause.await?;
+        check_stays_paused(run, name).await?;
+        let drop = in_a_jam(run, async {
+            run.cluster.query(&set_limit("DEFAULT")).await?;
+            interrupt(run, name, &format!("DROP MATERIALIZED VIEW {name}")).await
+        });
+        let delays = [pause, drop.await?].concat();
+        let [paused, pause, dropped, drop] = [0, 1, 2, 3].map(|at| seconds(delays[at]));
+        println!("pause: scans stop after {paused} s, answered after {pause} s; drop: {dropped} s and {drop} s");
+        all.push(delays);
     }
+    let [paused, pause, dropped, drop] =
+        [0, 1, 2, 3].map(|at| seconds(all.iter().map(|delays| delays[at]).max().unwrap_or_default()));
+    println!("pause_max_s={paused} pause_answer_max_s={pause} drop_max_s={dropped} drop_answer_max_s={drop}");
+    let slowest = all.iter().flatten().copied().max().unwrap_or_default();
+    ensure!(slowest <= STOPS_WITHIN, "a pause or a drop took {slowest:.2?} to stop its scan, or to be answered");
     run.load.set_rate(rate);
     run.catch_up().await
+}
+
+/// Saturates the cluster, and does `work` once the jam has built up.
+async fn in_a_jam<T>(run: &Run, work: impl Future<Output = T>) -> T {
+    let work = async {
+        sleep(SETTLING).await;
+        work.await
+    };
+    tokio::select! {
+        () = saturate(run, Duration::MAX) => unreachable!("it has no end"),
+        outcome = work => outcome,
+    }
+}
+
+/// A jam can hold a scan back by itself. So a pause has shown its effect only if the scan stands still without one.
+async fn check_stays_paused(run: &Run, name: &str) -> Result<()> {
+    let before = scanned(run, name).await?;
+    run.catch_up().await?;
+    sleep(RELEASED_WITHIN).await;
+    ensure!(scanned(run, name).await? == before, "{name} is paused, but its scan went on after the jam");
+    Ok(())
 }
 
 /// Sends `sql` once the view's scan is seen to move, or to be held back by the jam, and goes on watching that.
