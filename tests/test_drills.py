@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from harness import Upstream
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 
@@ -27,6 +28,14 @@ def test_kills_pauses_and_resizes_under_load_keep_the_promised_times():
 
 def test_cuts_outages_and_restarts_keep_the_promised_times():
     assert_chaos_keeps_its_promises("--faults 13 --only Isolate,Outage,RollingRestart,CacheDamage,DiallingCut,Misconfigured,OldLog")
+
+
+@long
+def test_sources_and_a_sink_keep_the_promised_times():
+    """It deals every fault but those that only impair a node or a link."""
+    only = "Kill,Pause,Resize,Isolate,Outage,RollingRestart,CacheDamage,DiallingCut,Misconfigured,OldLog"
+    with Upstream() as upstream:
+        assert_chaos_keeps_its_promises(f"--faults 30 --only {only} --sources {upstream.url}")
 
 
 @long

@@ -361,9 +361,10 @@ def test_parsing_stops_at_a_timeout(cluster):
     in_background(await_idle, cluster).result(20)
 
 
+@pytest.mark.timed
 def test_a_short_text_is_parsed_soon(cluster):
     with cluster.connect() as connection:
-        connection.execute("SET statement_timeout = '30s'")
+        connection.execute("SET statement_timeout = '1s'")
         for statement in ["SELECT {}", "CREATE TABLE t (n int DEFAULT {})", "CREATE VIEW v AS SELECT {}"]:
             assert outcome(connection, statement.format(BACKTRACKING)).sqlstate == "54001"
 

@@ -324,6 +324,21 @@ mod tests {
         }
     }
 
+    /// A known issue. Stopping it by the wall clock also stopped the views of the test above.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "held for 6000 ms")]
+    async fn a_view_that_turns_costly_in_a_flood_holds_a_crowded_machine_for_three_seconds_at_most() {
+        let millis = endless(&budget(1, 4_000_000), 1, 4_000_000, 2, Overrun::BulkChange).await;
+        assert!(millis < 3100, "held for {millis} ms");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_readers_of_a_bulk_change_get_less_on_a_crowded_machine() {
+        let mut bulk = budget(1, 4_000_000);
+        bulk.workload.bulk_readers = [RelationId(0)].into();
+        assert!(endless(&bulk, 1, 4_000_000, 2, Overrun::BulkChange).await < 1600);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn the_readers_of_a_bulk_change_get_less_after_long_puts() {
         let mut bulk = budget(1, 4_000_000);
