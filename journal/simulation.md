@@ -248,8 +248,11 @@ Seeds 2001075 and 2001583 failed on a wrong check, which expected a trailing vie
 | `5100000..5101109`, and the suite's own 990, at `10106d2` | none |
 | `700000..701058`, at `10106d2` | **1**, which is open |
 
-Seed 700916 has a needless takeover, and no wrong answer. A deposed leader's first try to stand by fails for an outage of the bucket. 5.5 s later,
-while the bucket is merely slow, the lead is claimed again, though the successor is committing. Why is not known.
+### A needless takeover
+
+Seed 700916 had one at `10106d2`, and no wrong answer; it now draws another history. A leader tells a standby nothing until that has stored its proof. The deposed
+leader was still without the bucket, so it had only the log to go by. A slow bucket then kept the log still for 3 s, just as its own came back, and its claim was quicker than its admission.
+`test_a_standby_that_gets_the_store_back_leaves_the_leader_alone` shows the same on a real cluster, as a known issue. A standby could leave uncounted the time in which its own store fails it; that has not been tried.
 
 ## Direct tests of what seeds once found
 

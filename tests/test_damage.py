@@ -263,6 +263,25 @@ def test_an_object_whose_reads_hang_stops_only_what_needs_it(stack, launch):
     assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
 
 
+@known_issue("an object whose reads hang only after their first bytes is taken for a narrow link, and stops all commits")
+def test_an_object_whose_reads_hang_halfway_stops_only_what_needs_it(stack, launch):
+    cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
+    has_hung = threading.Event()
+
+    def pass_only_first_bytes(connection, data, is_request):
+        if is_request:
+            connection.is_old = data.startswith(b"GET /") and data.split()[1].decode() in old
+        elif connection.is_old and len(data) > 1000:
+            connection.client.sendall(data[:1000])
+            has_hung.set()
+            return True
+
+    bucket.drops = pass_only_first_bytes
+    in_background(cluster.sql, "INSERT INTO secrets VALUES (7, '')")
+    assert has_hung.wait(PATIENCE_S)
+    assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
+
+
 def test_a_file_whose_reads_hang_fails_its_statements_and_serves_again_once_it_is_put_back(launch):
     """It is a FIFO, whose `open` blocks for good."""
     cluster, hidden = launch(workers=1), {}

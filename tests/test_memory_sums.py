@@ -9,10 +9,11 @@ import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
 
-from harness import Stream, in_background, patiently, until
+from harness import Stream, in_background, known_issue, patiently, until
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
 from harness.memory import peak_of, resident_mib, within_memory
+from test_drills import long
 from test_memory import MEMORY_MIB, load
 
 #: A cluster as users have it, but for its size.
@@ -201,3 +202,20 @@ def test_many_kafka_tables_stay_within_memory(launch):
         for [table] in cluster.sql("SELECT table_name FROM seamline.sources"):
             until(lambda: cluster.value(f"SELECT count(*) FROM {table}") == 8000, "all have arrived")
         assert cluster.value("SELECT count(*) FROM seamline.sources") >= 16
+
+
+@long
+@known_issue("a crowd of large writes and reads takes a worker a few percent past its memory, for under a second", strict=False)
+def test_a_crowd_of_large_writes_and_reads_never_passes_the_memory(launch):
+    """It allows nothing beyond `--memory`. Each write has 38 MB, and each read makes a value of 61 MB."""
+    cluster = launch(**SMALL | {"memory": "768MiB", "threads": 2})
+    cluster.sql("CREATE TABLE t (tag int, n bigint, word text, PRIMARY KEY (tag, n))")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT tag, count(*) AS n, count(DISTINCT word) AS words FROM t GROUP BY tag")
+    writes = [f"INSERT INTO t SELECT {tag}, n, repeat(md5(n::text), 40) FROM generate_series(1, 30000) n" for tag in range(6)]
+    reads = 3 * ["SELECT length(string_agg(repeat(md5(n::text), 40), '')) FROM generate_series(1, 48000) n"]
+    for _ in range(30):
+        with peak_of(lambda: resident_mib(cluster.workers[0])) as peak:
+            for running in [in_background(run_or_be_refused, cluster, statement) for statement in writes + reads]:
+                running.result()
+        assert peak[0] <= 768
+        cluster.sql("TRUNCATE t")

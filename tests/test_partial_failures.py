@@ -18,7 +18,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import RESUME_S, Cluster, Stream, in_background, known_issue, patiently, seconds_until, until
+from harness import PATIENCE_S, RESUME_S, Cluster, Stream, in_background, known_issue, patiently, seconds_until, until
 from harness.bucket import Bucket, etcd
 from harness.cluster import BINARY, with_flags
 from harness.loads import hashed
@@ -268,21 +268,8 @@ def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
     assert took is not None, f"nothing commits: {cluster.states()}"
 
 
-@pytest.mark.timed
-@known_issue("a worker that alone can't read some objects is left out so late that commits may not resume within ten seconds", strict=False)
-def test_a_worker_that_passes_its_probes_but_cannot_do_its_work_is_left_out(stack, launch):
-    """A proxy throttles its reads of the objects that hold the table's rows, and none of its other requests."""
-    bucket, with_rows = stack.enter_context(Bucket()), set()
-    cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
-    bucket.drops = lambda *request: note_rows(with_rows, *request)
-    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
-    cluster.restart("worker-1", environment={"AWS_ENDPOINT": relay.endpoint})
-    relay.drops = lambda *request: throttle(with_rows, *request)
-    lose_cache(cluster.node("worker-1"))
-    assert seconds_until(lambda: cluster.sql(upsert(3000)), RESUME_S) is not None, f"nothing commits: {cluster.states()}"
-
-
-def test_a_worker_that_alone_cannot_read_some_objects_says_so_and_is_back_once_it_can(stack, launch):
+def with_one_workers_reads_throttled(stack, launch):
+    """A cluster, and the proxy that throttles worker-1's reads of the objects with the table's rows, and none of its other requests."""
     bucket, with_rows = stack.enter_context(Bucket()), set()
     cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
     bucket.drops = lambda *request: note_rows(with_rows, *request)
@@ -291,6 +278,18 @@ def test_a_worker_that_alone_cannot_read_some_objects_says_so_and_is_back_once_i
     until(lambda: len(cluster.shares()) == 2, "both have partitions")
     relay.drops = lambda *request: throttle(with_rows, *request)
     lose_cache(cluster.node("worker-1"))
+    return cluster, relay
+
+
+@pytest.mark.timed
+@known_issue("a worker that alone can't read some objects is left out so late that commits may not resume within ten seconds", strict=False)
+def test_a_worker_that_passes_its_probes_but_cannot_do_its_work_is_left_out(stack, launch):
+    cluster, _ = with_one_workers_reads_throttled(stack, launch)
+    assert seconds_until(lambda: cluster.sql(upsert(3000)), RESUME_S) is not None, f"nothing commits: {cluster.states()}"
+
+
+def test_a_worker_that_alone_cannot_read_some_objects_says_so_and_is_back_once_it_can(stack, launch):
+    cluster, relay = with_one_workers_reads_throttled(stack, launch)
     assert seconds_until(lambda: cluster.sql(upsert(3000, "'new'")), 60) is not None, f"nothing commits: {cluster.states()}"
     assert any(re.search(r"worker-1 is left out: .*(503|serve object)", line) for line in cluster.logged("is left out"))
     relay.drops = lambda *_: False
@@ -381,6 +380,23 @@ def test_a_standby_that_reaches_no_node_leaves_the_leader_alone(launch):
     producer = Producer(cluster, "p", 0)
     time.sleep(30)
     assert len(cluster.logged("leading, from")) == 1 and producer.longest_wait() <= 5
+
+
+@known_issue("a standby that has been without the store deposes a sound leader, if commits pause for 3 s as the store comes back", strict=False)
+def test_a_standby_that_gets_the_store_back_leaves_the_leader_alone(stack, launch):
+    """It is admitted only once it has stored its proof, and hears nothing from the leader until then."""
+    bucket = stack.enter_context(Bucket())
+    cluster, relay = launch(**bucket.flags(), workers=1), stack.enter_context(Relay(bucket.port))
+    is_asked, is_back = threading.Event(), threading.Event()
+    flags = {"name": "coordinator-1", "dir": cluster.folder / "standby", "port": 0}
+    relay.delay = lambda method, _: (method == "PUT" or is_asked.is_set()) and (is_asked.set() or is_back.wait())
+    with cluster.commits_held():
+        cluster.spawn_node(with_flags(cluster.node("coordinator-0").argv, flags), "standby", {"AWS_ENDPOINT": relay.endpoint})
+        assert is_asked.wait(PATIENCE_S)
+        time.sleep(5)
+        is_back.set()
+        time.sleep(3)
+        assert len(cluster.logged("leading, from")) == 1
 
 
 @pytest.mark.timed

@@ -280,3 +280,20 @@ def test_many_wide_rows_that_differ_only_at_their_ends_stay_within_memory(launch
         for first in range(0, 30, 3):
             cluster.sql(f"INSERT INTO t SELECT id, 0, repeat('x', 4000000) || id FROM generate_series({first}, {first + 2}) ids (id)")
         assert cluster.sql("SET statement_timeout = '20s'", "SELECT id FROM v") == [(0,)]
+
+
+@known_issue("while rows of a fourteenth of the memory are written and merged, a scan is refused, or the worker takes too much", strict=False)
+def test_a_scan_finds_room_while_very_large_rows_are_merged(launch):
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+
+    def write():
+        with cluster.connect() as connection:
+            for id in range(12):
+                connection.execute("INSERT INTO t VALUES (%s, %s)", (id, os.urandom((MEMORY_MIB << 20) // 28).hex()))
+
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        writing = in_background(write)
+        while not writing.done():
+            cluster.sql("SELECT max(md5(text)) FROM t")
+        writing.result()
