@@ -167,11 +167,13 @@ class Run:
         self.states[table.name] = self.states[table.name][-1:]
 
     def check_rejects_exist(self, table):
-        """Each reject must be about a value that upstream still has, in a column that has had an odd value or another type."""
-        rejects = self.cluster.sql(f"SELECT key, column_name, row_count FROM {table.name}_rejected")
+        """Each reject must be about a value that upstream still has, in a column that has had an odd value or another type. For a
+        large value that the log omits, that column is in the row's key."""
+        rejects = self.cluster.sql(f"SELECT key, column_name, reason, row_count FROM {table.name}_rejected")
         assert rejects, f"{table.name} is unreadable for a rejected value, but lists none"
-        for key, column, count in rejects:
-            assert column in table.odd_columns | table.retyped_columns, (table.name, key, column)
+        for key, column, reason, count in rejects:
+            causes = set(table.key) if reason.startswith("the log omits it") else {column}
+            assert causes & (table.odd_columns | table.retyped_columns), (table.name, key, column, reason)
             pairs = ", ".join(f"'{it}', concat({it})" for it in table.key)
             query = f"SELECT count({column}) FROM {table.name} WHERE jsonb_build_object({pairs}) = %s"
             assert self.theirs.execute(query, [key]).fetchone()[0] >= count, (table.name, key, column)
