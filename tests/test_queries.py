@@ -289,7 +289,7 @@ NO_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = -o.id)"
 ONE_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = o.id)"
 
 
-UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, beside random() or late in a long chain.")
+UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, beside random() or after some twenty others.")
 
 
 @pytest.mark.parametrize(
@@ -299,10 +299,11 @@ UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row c
         f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > 9 THEN b.id > {FAILING} END",
         f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > b.id + 9 THEN b.id > {FAILING} END",
         f"SELECT coalesce({', '.join([NO_ROW] * 4)}, {ONE_ROW}, {FAILING}) FROM items o",
-        pytest.param(f"SELECT coalesce({', '.join([NO_ROW] * 3)}, {ONE_ROW[:-1]} LIMIT 1), {FAILING}) FROM items o", marks=UNGUARDED),
+        f"SELECT coalesce({', '.join([NO_ROW] * 3)}, {ONE_ROW[:-1]} LIMIT 1), {FAILING}) FROM items o",
+        pytest.param(f"SELECT coalesce({', '.join([NO_ROW] * 24)}, {ONE_ROW}, {FAILING}) FROM items o", marks=UNGUARDED),
         "SELECT CASE WHEN id > 9 THEN day > now() - interval '9999999 days' END FROM items",
     ],
-    ids=["beside random()", "across an outer join", "on both sides of one", "after five that guard each other", "after four with a LIMIT", "the time in a view"],
+    ids=["beside random()", "across an outer join", "on both sides of one", "after five that guard each other", "after four with a LIMIT", "after 25", "the time in a view"],
 )
 def test_a_guard_holds_wherever_it_stands(items, query):
     items.same_as_read_and_view(query, may_refuse=True)
@@ -338,3 +339,37 @@ def test_each_of_a_long_chain_of_subqueries_is_reached_by_its_own_rows(items):
     """The one for each row would fail for the rows before it."""
     chain = (f"(SELECT 12 / (i.id / {id}) FROM items i WHERE i.id = o.id AND i.id <= {id})" for id in [1, 2, 3, 4])
     items.same_as_read_and_view(f"SELECT coalesce({', '.join([NO_ROW] * 3 + [*chain])}, {ONE_ROW}, {FAILING}) FROM items o")
+
+
+@pytest.mark.parametrize(
+    "late",
+    [
+        "SELECT 12 / i.id FROM items i WHERE i.id <= o.id ORDER BY 12 / i.id LIMIT 1",
+        "SELECT 12 / row_number() OVER (ORDER BY 12 / i.id) FROM items i WHERE i.id = o.id",
+        "SELECT max(12 / n) FROM unnest(ARRAY[12 / o.id, 1]) n",
+        "SELECT length(string_agg(name, '' ORDER BY 12 / i.id)) FROM items i WHERE i.id = o.id",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY 12 / i.id) FROM items i WHERE i.id <= o.id",
+    ],
+    ids=["LIMIT", "window", "unnest", "aggregate in order", "percentile"],
+)
+def test_any_subquery_late_in_a_chain_guards_the_next(items, late):
+    items.same_as_read_and_view(f"SELECT coalesce({', '.join([NO_ROW] * 3)}, ({late}), {FAILING}) FROM items o")
+
+
+@pytest.mark.parametrize("rows", ["i.id <> o.id", "i.id / 9 = o.id / 9", "12 / i.id > 0"])
+@pytest.mark.parametrize("parity", [0, 1])
+def test_a_guard_late_in_a_chain_sees_ties_broken_as_the_query_does(items, rows, parity):
+    """Whether the LIMIT gives NULL depends on the row that it picks. If the guard saw another, the last one would be missing."""
+    tied = f"(SELECT nullif(12 / i.id % 4 / 2, {parity}) FROM items i WHERE {rows} LIMIT 1)"
+    items.same_as_read_and_view(f"SELECT coalesce({', '.join([NO_ROW] * 3)}, {tied}, {ONE_ROW}) IS NULL FROM items o")
+
+
+@pytest.mark.parametrize("join", ["LEFT", "RIGHT", "FULL"])
+def test_pairs_guard_a_subquery_though_the_joins_only_key_has_another(items, join):
+    for key in [
+        "a.id = (SELECT max(id) FROM items i WHERE i.id = b.id)",
+        "a.id + (SELECT min(id) FROM items) - 1 = b.id",
+        "a.id = CASE WHEN b.id > 1 THEN (SELECT max(id + 0 / (id - 1)) FROM items i WHERE i.id = b.id) END",
+    ]:
+        on = f"{key} AND CASE WHEN a.id > b.id THEN b.id IN (SELECT code::int FROM items) ELSE b.id < 3 END"
+        items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")

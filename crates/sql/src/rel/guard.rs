@@ -106,26 +106,26 @@ impl Rel {
         self.inputs().into_iter().any(Self::can_fail) || !matches!(self, Self::Values(..)) && is_own()
     }
 
-    /// A query that never fails, and has the same rows wherever this one doesn't. There is none if those may depend on ties,
-    /// which the two could break differently.
+    /// Makes it a query that never fails, and has the same rows wherever it didn't. It keeps its ids, and so breaks
+    /// [ties](super::ties) as any other copy does.
     #[recursive]
-    pub fn ignoring_errors(mut self) -> Option<Self> {
-        for input in self.inputs_mut() {
-            *input = std::mem::replace(input, Self::unit()).ignoring_errors()?;
-        }
-        match &mut self {
+    pub fn ignore_errors(&mut self) {
+        self.inputs_mut().into_iter().for_each(Self::ignore_errors);
+        match self {
             Self::Filter(_, tests) | Self::Join { tests, .. } => tests.iter_mut().for_each(Scalar::ignore_errors),
-            Self::Project(_, columns) => columns.iter_mut().for_each(|column| column.1.ignore_errors()),
-            Self::Aggregate { keys, aggregates, .. }
-                if aggregates.iter().all(|(_, call)| call.order.is_empty() && !call.function.is_ordered()) =>
-            {
+            Self::Project(_, columns) | Self::Unnest(_, _, columns) => {
+                columns.iter_mut().for_each(|column| column.1.ignore_errors())
+            }
+            Self::Aggregate { keys, aggregates, .. } => {
                 let operands = aggregates.iter_mut().flat_map(|(_, call)| call.operands());
                 keys.iter_mut().map(|key| &mut key.1).chain(operands).for_each(Scalar::ignore_errors);
             }
+            Self::Window(_, windows) => {
+                windows.iter_mut().flat_map(|(_, call)| call.operands()).for_each(Scalar::ignore_errors)
+            }
+            Self::Sort { order, .. } => order.iter_mut().for_each(|sort| sort.key.ignore_errors()),
             Self::Values(..) | Self::Scan(..) | Self::Union(..) => {}
-            Self::Aggregate { .. } | Self::Window(..) | Self::Sort { .. } | Self::Unnest(..) => return None,
         }
-        Some(self)
     }
 
     /// If it reads only the clock, its columns at a time that is not far off.

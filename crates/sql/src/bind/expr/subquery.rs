@@ -56,10 +56,11 @@ impl Subquery {
 
     /// One that never fails, and gives a row the same result unless this one fails for it. A guard may as well read that, as
     /// a row that reaches a failure fails the query whatever later guards say.
-    fn stand_in(&self) -> Option<Self> {
-        let mut tests = self.tests.clone();
-        tests.iter_mut().for_each(Scalar::ignore_errors);
-        Some(Self { rel: self.rel.clone().ignoring_errors()?, kind: self.kind, tests, is_paired: None })
+    fn stand_in(&self) -> Self {
+        let mut copy = Self { is_paired: None, ..self.clone() };
+        copy.rel.ignore_errors();
+        copy.tests.iter_mut().for_each(Scalar::ignore_errors);
+        copy
     }
 
     /// With this `rel` in place of its own, which these tests match to the outer rows.
@@ -427,7 +428,7 @@ impl Binder<'_> {
             let reads = subquery.rel.free().into_iter().chain(guard.iter().flat_map(Scalar::columns));
             let (outer, depth) = with_those_read(&rel, &earlier, reads.collect());
             let needs_stand_in = guard.is_some() && depth + 1 >= MAX_GUARD_DEPTH && has_stand_ins;
-            let stand_in = needs_stand_in.then(|| subquery.stand_in()).flatten();
+            let stand_in = needs_stand_in.then(|| subquery.stand_in());
             let own = match guard {
                 Some(guard) => self.decorrelate_guarded(&mut subquery, &outer, guard)?,
                 None => self.decorrelate(std::mem::replace(&mut subquery.rel, Rel::unit()), &outer)?,
@@ -513,6 +514,36 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// If the keys of an outer join all have subqueries, and others need guards by pairs, joins the former to their sides.
+    /// [`Self::guard_by_pairs`] can then find the pairs by those keys.
+    fn attach_keys(&mut self, sides: &mut [Rel; 2], of_side: &mut [Vec<Subquery>; 2], tests: &[Scalar]) -> Result<()> {
+        let own = &sides[0].ids() | &sides[1].ids();
+        let keys = Vec::from_iter(tests.iter().cloned().flat_map(Scalar::conjuncts).filter(Scalar::may_be_key));
+        let of_keys = BTreeSet::from_iter(self.needed(&own, &keys).iter().flat_map(Subquery::ids));
+        let is_of_key = |subquery: &Subquery| subquery.ids().is_subset(&of_keys);
+        let scalars = &Vec::from_iter(tests);
+        let uses = || Uses { scalars, conjunction: None, unknown: BTreeSet::new() };
+        let (mut is_useful, mut is_safe) = (false, true);
+        for (side, subqueries) in of_side.iter().enumerate() {
+            let other =
+                BTreeSet::from_iter(of_side[1 - side].iter().flat_map(Subquery::ids).chain(sides[1 - side].ids()));
+            for (index, subquery) in subqueries.iter().enumerate() {
+                let guard = uses().guard(subqueries, index, &BTreeSet::new());
+                let is_by_pairs = guard.is_some_and(|guard| !guard.columns().is_disjoint(&other));
+                is_useful |= is_by_pairs;
+                is_safe &= !(is_by_pairs && is_of_key(subquery) || subquery.rel.is_volatile());
+            }
+        }
+        if !is_useful || !is_safe || keys.iter().any(|key| key.columns().is_disjoint(&of_keys)) {
+            return Ok(());
+        }
+        for (side, subqueries) in sides.iter_mut().zip(of_side) {
+            let early = subqueries.extract_if(.., |subquery| is_of_key(subquery)).collect();
+            *side = self.join_subqueries(side.clone(), early, uses())?;
+        }
+        Ok(())
+    }
+
     /// Guards those `subqueries` of one side of an outer join whose guards read the other, by whether a row has a partner
     /// with which it reaches them. Returns that side with the columns that say so. `of_subqueries` has those of both sides.
     fn guard_by_pairs(
@@ -554,7 +585,6 @@ impl Binder<'_> {
             let [left, right] = sides;
             return self.filter(left.join(kind, right, Vec::new()), Scalar::test(Function::And, tests));
         }
-        let of_subqueries = BTreeSet::from_iter(needed.iter().flat_map(Subquery::ids));
         let (mut present, mut of_side) = (own, [Vec::new(), Vec::new()]);
         for subquery in needed {
             let reads = subquery.reads();
@@ -564,6 +594,8 @@ impl Binder<'_> {
             present[side].extend(subquery.ids());
             of_side[side].push(subquery);
         }
+        self.attach_keys(&mut sides, &mut of_side, &tests)?;
+        let of_subqueries = BTreeSet::from_iter(of_side.iter().flatten().flat_map(Subquery::ids));
         let scalars = &Vec::from_iter(&tests);
         let mut marked = [None, None];
         for (side, subqueries) in of_side.iter_mut().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
