@@ -12,7 +12,7 @@ So the sink's record in the receiver has a checksum beside its position: the sum
   nearly every epoch.
 - **If an audit fails,** all rows are sent again. If that of a whole copy fails, nothing commits and the sink is `down`.
 
-What another client writes to a large table stays until the next audit. Only the receiver's own rights can prevent that.
+What another client writes to a large table stays until the next audit, which [the receiver's statistics bring forward](bugs/others-writes-waited-for-an-audit.md). Only the receiver's own rights can prevent that.
 
 | option | why it lost |
 | --- | --- |

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -432,15 +433,58 @@ def test_no_transaction_commits_whose_rows_the_receiver_has_changed(small, recei
     await_running(small)
 
 
-@known_issue("another client's write to a receiving table that is slow to scan stays until the next audit", strict=False)
-def test_another_clients_write_is_undone_with_the_next_epoch(small, receiver):
-    receiver.sql("CREATE TABLE report (id int PRIMARY KEY)")
-    small.sql("CREATE TABLE t (id int)", "INSERT INTO t SELECT generate_series(1, 200000)", sink(receiver, "report", "t"))
-    until(lambda: receiver.sql("SELECT id FROM report WHERE id = 1"), "the rows have arrived")
-    receiver.sql("INSERT INTO report VALUES (-1)")
-    small.sql("INSERT INTO t VALUES (0)")
-    until(lambda: receiver.sql("SELECT id FROM report WHERE id = 0"), "the next epoch has arrived")
+@pytest.fixture
+def slow_to_scan(small, receiver):
+    """A sink whose audits take three seconds, and so are a minute apart. Each takes a number from the sequence `audits`,
+    as the planner evaluates the constant part of an expression with statistics."""
+    receiver.sql(
+        "CREATE TABLE report (id int PRIMARY KEY, note text); CREATE SEQUENCE audits",
+        """CREATE FUNCTION dawdle() RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_query() LIKE '%hashtextextended(ROW(%' THEN PERFORM nextval('public.audits'), pg_sleep(3); END IF;
+            RETURN true; END $$""",
+        "CREATE STATISTICS slow ON (dawdle() AND id > 0) FROM report",
+    )
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t"))
+    until(lambda: receiver.sql("SELECT id FROM report"), "the rows have arrived")
+    assert receiver.sql("SELECT is_called FROM audits") == [(True,)]
+
+
+def pass_row(small, receiver, id):
+    small.sql(f"INSERT INTO t VALUES ({id})")
+    until(lambda: receiver.sql(f"SELECT id FROM report WHERE id = {id}"), "the next epoch has arrived")
+
+
+def write_and_report(receiver, statement):
+    receiver.sql(statement, "SELECT pg_stat_force_next_flush()")
+
+
+def test_another_clients_write_is_undone_once_the_receiver_has_counted_it(small, receiver, slow_to_scan):
+    """The first row may be in a transaction that had already begun."""
+    write_and_report(receiver, "INSERT INTO report VALUES (-1)")
+    for id in [2, 3]:
+        pass_row(small, receiver, id)
     assert not receiver.sql("SELECT id FROM report WHERE id = -1")
+
+
+def test_harmless_writes_do_not_have_every_epoch_audited(small, receiver, slow_to_scan):
+    """The sink's own bring no audit forward, and those to a column of the receiver's only one."""
+    began, audits = time.monotonic(), lambda: receiver.sql("SELECT last_value FROM audits")[0][0]
+    for id in range(2, 6):
+        pass_row(small, receiver, id)
+    assert audits() <= 1 + (time.monotonic() - began) // 50
+    for id in range(6, 10):
+        write_and_report(receiver, f"UPDATE report SET note = '{id}' WHERE id = 1")
+        pass_row(small, receiver, id)
+    assert audits() <= 2 + 2 * ((time.monotonic() - began) // 50)
+
+
+@known_issue("another client's write to a sink's large table stays until the receiver's statistics show it, or the next audit", strict=False)
+def test_another_clients_write_is_undone_with_the_next_epoch(small, receiver, slow_to_scan):
+    """A connection reports its writes only while it is outside a transaction."""
+    with receiver.connect() as other:
+        other.execute("BEGIN; INSERT INTO report VALUES (-1); COMMIT; BEGIN")
+        pass_row(small, receiver, 2)
+        assert not receiver.sql("SELECT id FROM report WHERE id = -1")
 
 
 def test_only_changes_are_written_whatever_else_the_triggers_do(small, receiver):

@@ -5,8 +5,10 @@
 //! Triggers, types and other writers can each make it otherwise. So the rows that were written, and their number, are
 //! compared with those that were meant. If they differ, an *audit* decides: it compares the checksum of the whole table with
 //! the one in the record. Audits also find what has happened between transactions. One is made on every new connection, which
-//! any change of the table's definition brings about, and from then on as often as is cheap.
+//! any change of the table's definition brings about, when the receiver's statistics show writes that weren't the sink's, and
+//! otherwise as often as is cheap.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -51,6 +53,11 @@ pub struct Receiver<'a> {
     definition: Vec<String>,
     types: Vec<Type>,
     next_audit: Instant,
+    /// What [`Statements::all_writes`] returns if nobody else has written since the last transaction began.
+    expected_writes: Option<i128>,
+    /// Whether others' writes were harmless at the last audit, as to a column of the receiver's own. Then more of them don't
+    /// bring the next one forward, or else every epoch could cost a scan.
+    are_others_harmless: bool,
     /// Whether changes have been found not to lead to the right rows, so that all must be sent.
     needs_all: bool,
     has_committed: bool,
@@ -77,6 +84,8 @@ impl<'a> Receiver<'a> {
             definition,
             types,
             next_audit: Instant::now(),
+            expected_writes: None,
+            are_others_harmless: false,
             needs_all: false,
             has_committed: false,
         })
@@ -93,12 +102,23 @@ impl<'a> Receiver<'a> {
         if *definition != self.definition {
             return Err(DOWN.error(format!("{} has been altered, and is checked again", self.link.settings.table)));
         }
+        let have_others_written = self.have_others_written().await?;
         let (Ok(position), Ok(checksum)) = (record[0].parse(), record[1].parse()) else { return Ok(None) };
-        if !self.needs_all && Instant::now() >= self.next_audit && !self.audit(checksum).await? {
-            self.needs_all = true;
-            (self.link.report)(&self.mismatch());
+        let is_due = Instant::now() >= self.next_audit || have_others_written && !self.are_others_harmless;
+        if !self.needs_all && is_due {
+            self.needs_all = !self.audit(checksum).await?;
+            self.are_others_harmless = have_others_written && !self.needs_all;
+            if self.needs_all {
+                (self.link.report)(&self.mismatch());
+            }
         }
         Ok((!self.needs_all).then_some(Record { position, checksum }))
+    }
+
+    /// Whether the receiver has counted more writes to the table than the sink's own, since this was last asked.
+    async fn have_others_written(&mut self) -> Result<bool> {
+        let found = self.link.query(&self.statements.all_writes).await?.concat().pop().and_then(|it| it.parse().ok());
+        Ok(replace(&mut self.expected_writes, found).is_some_and(|expected| found != Some(expected)))
     }
 
     /// Applies the `columns` of the changes that lead from a record, or else from nothing, `to` a position. Returns whether
@@ -126,7 +146,9 @@ impl<'a> Receiver<'a> {
         let Statements { clear, delete, insert, writes, .. } = &self.statements;
         let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
         if from.is_none() {
-            self.link.query(&format!("{clear} {insert} {deferred}")).await?;
+            let [before, _, after] =
+                self.link.numbers(&format!("{writes}; {clear} {insert} {deferred} {writes}")).await?;
+            self.expected_writes = self.expected_writes.map(|count| count + after - before);
             if !self.audit(checksum).await? {
                 let table = &self.link.settings.table;
                 return Err(DOWN.error(format!(
@@ -137,6 +159,7 @@ impl<'a> Receiver<'a> {
             let delete = if sent.has_deletions { delete } else { "SELECT 0;" };
             let [before, deleted, inserted, after] =
                 self.link.numbers(&format!("{writes}; {delete} {insert} {deferred} {writes}")).await?;
+            self.expected_writes = self.expected_writes.map(|count| count + after - before);
             if (inserted - deleted, after - before) != (change, rows) && !self.audit(checksum).await? {
                 return self.start_over(&self.mismatch()).await;
             }

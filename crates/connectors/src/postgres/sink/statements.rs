@@ -42,6 +42,9 @@ pub struct Statements {
     pub checksum: String,
     /// Returns a count that rises by one with each row that the transaction writes to the table, by way of triggers too.
     pub writes: String,
+    /// The same of all transactions, as far as their connections have reported them. Before PostgreSQL 15 even this
+    /// connection's own may be missing for a while, so there it returns no row.
+    pub all_writes: String,
 }
 
 impl Statements {
@@ -71,6 +74,9 @@ impl Statements {
             ),
         };
         let misfits = Vec::from_iter(conversions.iter().filter_map(|conversion| misfit(sink, conversion)));
+        let count = |prefix| ["inserted", "updated", "deleted"].map(|how| format!("{prefix}_{how}(oid)")).join(" + ");
+        let (own, reported) = (count("pg_stat_get_xact_tuples"), count("pg_stat_get_tuples"));
+        let parts = with_descendants(table);
         Self {
             set_up: format!(
                 "CREATE TEMPORARY TABLE seamline_changes (weight bigint, record text) ON COMMIT DELETE ROWS;
@@ -101,10 +107,9 @@ impl Statements {
                 FROM pg_temp.seamline_net n, pg_catalog.generate_series(1, n.weight)"
             )),
             checksum: on_trusted_path(table, &format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
-            writes: format!(
-                "SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
-                    + pg_stat_get_xact_tuples_deleted(oid)) FROM {} parts",
-                with_descendants(table)
+            writes: format!("SELECT sum({own}) FROM {parts} parts"),
+            all_writes: format!(
+                "SELECT sum({own} + {reported}) FROM {parts} parts HAVING current_setting('server_version_num')::int >= 150000"
             ),
         }
     }
