@@ -16,6 +16,8 @@ from test_subscribe import Subscriber
 #: Too large and too random to be stored inline, so the log omits it from an update that keeps it.
 TOASTED = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 300) i)"
 UNLOGGED = "ALTER TABLE low SET UNLOGGED; {}; ALTER TABLE low SET LOGGED".format
+ATTACH_HIGH = "CREATE TABLE high (id int PRIMARY KEY); INSERT INTO high VALUES (200); ALTER TABLE t ATTACH PARTITION high DEFAULT"
+CREATE_HIGH = "CREATE TABLE high PARTITION OF t DEFAULT"
 
 
 @pytest.fixture
@@ -331,15 +333,39 @@ def test_a_partition_with_a_toast_table_is_vacuumed_without_a_second_copy(cluste
     "load, unload",
     [
         pytest.param(UNLOGGED("INSERT INTO t VALUES (2)"), "TRUNCATE t", id="unlogged"),
-        pytest.param(
-            "CREATE TABLE high (id int PRIMARY KEY); INSERT INTO high VALUES (200); ALTER TABLE t ATTACH PARTITION high DEFAULT",
-            "DROP TABLE high",
-            id="attached",
-            marks=known_issue("a partition that comes and goes between two checks is missing from the epochs in between", strict=False),
-        ),
+        pytest.param(ATTACH_HIGH, "DROP TABLE high", id="attached"),
+        pytest.param(f"{CREATE_HIGH}; INSERT INTO t VALUES (200)", "ALTER TABLE t DETACH PARTITION high", id="created"),
     ],
 )
 def test_no_epoch_of_a_backlog_lacks_rows_that_were_removed_later(cluster, upstream, load, unload):
+    read_backlog(cluster, upstream, load, unload)
+
+
+def test_a_crash_upstream_does_not_hide_a_partition_that_came_and_went(cluster, upstream):
+    """It resets the statistics that would have shown it."""
+    read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=lambda: (upstream.crash(), upstream.start()))
+
+
+@known_issue("a partition that comes and goes between two checks is missed unless upstream's statistics show it by then", strict=False)
+def test_a_partition_that_came_and_went_is_noticed_without_statistics(cluster, upstream):
+    """With them, the same holds for the seconds that a connection takes to report its own."""
+    upstream.administer("ALTER DATABASE app SET track_counts = off")
+    read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high")
+
+
+def test_another_tables_partition_is_dropped_without_a_second_copy(cluster, upstream):
+    upstream.sql(
+        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE u (LIKE t) PARTITION BY RANGE (id)",
+        f"{CREATE_HIGH}; CREATE TABLE old PARTITION OF u DEFAULT",
+    )
+    follow(cluster, upstream, "t")
+    for id, change in enumerate(["DROP TABLE old", "SELECT"]):
+        upstream.sql(change, f"INSERT INTO t VALUES ({id})")
+        agree(cluster, upstream, "SELECT * FROM t")
+    assert not cluster.logged("has been copied again")
+
+
+def read_backlog(cluster, upstream, load, unload, then=lambda: None):
     """`t` has a row whenever `other` has some, which are enough for several epochs."""
     upstream.sql(
         "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE other (id serial PRIMARY KEY, note text)",
@@ -349,6 +375,7 @@ def test_no_epoch_of_a_backlog_lacks_rows_that_were_removed_later(cluster, upstr
     cluster.kill()
     filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, 1000)"
     upstream.sql(load, *[filler] * 60, f"DELETE FROM other; {unload}", "INSERT INTO t VALUES (3)")
+    then()
     cluster.start()
 
     def has_ended():

@@ -6,10 +6,7 @@
 - **Fix.** A partition whose file is not its first or its known one has the table copied again, unless it has kept its TOAST table, or that
   file provably came from `TRUNCATE`. In that last case the rows may be missing until the truncation, so the log up to it is admitted at once.
 - **Also checked.** A new partition, a truncation before the load, and a deletion that a later `CLUSTER` covers. PostgreSQL refuses to make
-  a published plain table unlogged. **Still open:** a partition that is attached and dropped between two checks leaves no trace, and the
-  epochs in between lack its rows. Its rows were written before it was published, so the slot sends neither them nor a relation message. The parent's rows in `pg_class`, `pg_attribute`,
-  `pg_index` and `pg_partitioned_table` keep their `xmin`, as we have checked; only a `DEFAULT` partition changes the last. An event trigger takes a superuser. What is left is to admit every
-  backlog of a partitioned table as one transaction, which would hold all commits after each outage.
+  a published plain table unlogged. A partition that is attached and dropped between two checks has [its own entry](partition-came-and-went.md).
 - **Cost.** A rewriting `ALTER` of a partitioned table costs a second copy: the catalog is the same whether or not `SET UNLOGGED` and `SET
   LOGGED` came before it. So do `VACUUM FULL` and `CLUSTER` of a partition without a TOAST table. A backlog with a `TRUNCATE` of such a
   partition holds commits as one large transaction does. Links' stored form changed.

@@ -33,7 +33,8 @@ pub struct Link {
     enums: BTreeMap<String, u32>,
     /// The names at earlier checks, oldest first, each with the end of the log when others were seen.
     earlier: Vec<(Lsn, Names)>,
-    /// A place behind the last truncation that may have covered up a time without a log. No offset should fall short of it.
+    /// A place behind the last truncation, or departure of a partition, that may have covered up rows which the log lacks.
+    /// No offset should fall short of it.
     pub whole_from: Lsn,
 }
 
@@ -201,7 +202,8 @@ impl Link {
         let names = Names::of(&self.shape);
         let replaced = (names != Names::of(&next.shape)).then_some((log_end, names));
         let earlier = self.earlier.iter().filter(|(until, _)| *until > log_start).cloned().chain(replaced);
-        let is_covered_up = next.shape.perhaps_unlogged_since(&self.shape).next().is_some();
+        let is_covered_up = next.shape.departures != self.shape.departures
+            || next.shape.perhaps_unlogged_since(&self.shape).next().is_some();
         Self { earlier: earlier.collect(), whole_from: if is_covered_up { log_end } else { self.whole_from }, ..next }
     }
 

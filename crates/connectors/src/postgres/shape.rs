@@ -9,6 +9,10 @@ const BPCHAR: u32 = 1042;
 const BPCHAR_ARRAY: u32 = 1014;
 const INET: u32 = 869;
 
+/// The SQL for [`Shape::departures`]: the rows deleted from `pg_inherits`, and since when. A crash resets both of these statistics.
+pub const DEPARTURES: &str = "concat(pg_stat_get_tuples_deleted('pg_inherits'::regclass), ' since ',
+    extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()))";
+
 /// Why a table can't follow.
 pub type Reason = String;
 
@@ -27,6 +31,9 @@ pub struct Shape {
     has_children: bool,
     /// The table itself and its partitions at all levels, by OID.
     pub members: BTreeMap<u32, Member>,
+    /// If it is partitioned: changes soon after any partition in its database is detached or dropped. One that came and went
+    /// between two checks leaves no other trace.
+    pub departures: Option<String>,
     /// The names of all its columns that are logged, in their order.
     layout: Vec<String>,
     /// The index that is its replica identity, or else its primary key.
@@ -105,7 +112,7 @@ pub enum Collation {
 impl Shape {
     /// The query for the shapes of the tables whose OIDs this SQL lists.
     pub fn query(oids: &str) -> String {
-        include_str!("shape.sql").replace("$OIDS", oids)
+        include_str!("shape.sql").replace("$DEPARTURES", DEPARTURES).replace("$OIDS", oids)
     }
 
     /// The same table with only these columns.

@@ -36,6 +36,7 @@ SELECT json_build_object(
             'attachment', attachment,
             'was_born_attached', was_born_attached))
         FROM tree JOIN pg_class m USING (oid)),
+    'departures', CASE WHEN c.relkind = 'p' THEN $DEPARTURES END,
     'layout', logged.names,
     'key_index', i.indexrelid::int8,
     'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),

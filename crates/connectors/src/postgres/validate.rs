@@ -11,13 +11,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use seamline_core::{RelationId, Result};
 use tokio::time::{Instant, sleep};
 
 use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
-use super::shape::Shape;
+use super::shape::{DEPARTURES, Shape};
 use super::slot::{self, Keeper};
 use super::wire::{Lsn, violation};
 use crate::job::Job;
@@ -39,13 +40,16 @@ const PREPARE_COMMITTING: &str = "PREPARE committing(oid[], oid[], numeric) AS
         AND bool_or((relation = ANY($1) OR objid = ANY($2)) AND mode !~ '^(AccessShare|Row)')
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = locks.pid AND state LIKE 'idle in%')";
 
-/// A snapshot, and a digest of the catalog rows about the relations `$1` and the types `$2`.
+/// A snapshot, and a digest of the catalog rows about the relations `$1` and the types `$2`. Before PostgreSQL 15, statistics
+/// are too costly to read this often.
 const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
     SELECT txid_current_snapshot(), md5(string_agg(concat(kind, xmin), ',' ORDER BY kind, xmin::text)) FROM (
         SELECT 'c', xmin FROM pg_class WHERE oid = ANY($1)
         UNION ALL SELECT 'a', xmin FROM pg_attribute WHERE attrelid = ANY($1) AND attnum > 0
         UNION ALL SELECT 'i', xmin FROM pg_index WHERE indrelid = ANY($1)
         UNION ALL SELECT 'h', xmin FROM pg_inherits WHERE inhparent = ANY($1)
+        UNION ALL SELECT $DEPARTURES, xmin FROM pg_partitioned_table
+            WHERE partrelid = ANY($1) AND current_setting('server_version_num')::int >= 150000
         UNION ALL SELECT 'r', xmin FROM pg_publication_rel WHERE prrelid = ANY($1)
         UNION ALL SELECT 'p', xmin FROM pg_publication
         UNION ALL SELECT 'e', xmin FROM pg_enum WHERE enumtypid = ANY($2)) rows(kind, xmin)";
@@ -68,7 +72,8 @@ impl<'a> Validator<'a> {
         slot: &'a str,
         links: BTreeMap<RelationId, Link>,
     ) -> Result<Self> {
-        within(TIMEOUT, keeper.connection().query(&format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}"))).await?;
+        let prepare = format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}").replace("$DEPARTURES", DEPARTURES);
+        within(TIMEOUT, keeper.connection().query(&prepare)).await?;
         Ok(Self { job, keeper, slot, links, valid_digest: None })
     }
 
@@ -136,20 +141,21 @@ impl<'a> Validator<'a> {
 
     /// Commits the links that have moved on, since the next comparison must be with the latest shape, even after a crash.
     async fn advance(&mut self, shapes: &[Shape]) -> Result<Vec<Misfit>> {
-        let mut misfits = Vec::new();
-        for (&table, link) in &mut self.links {
+        let (mut misfits, mut moved) = (Vec::new(), Vec::new());
+        for (&table, link) in &self.links {
             match successor(table, link, shapes, self.slot) {
                 Ok(next) if next.shape == link.shape => {}
                 Ok(next) => {
                     let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
                     let log_end = within(TIMEOUT, slot::server(self.keeper.connection())).await?.log_end;
-                    let next = link.succeeded_by(next, log_start, log_end);
-                    self.job.set_settings(table, plain(&next), next.types()).await?;
-                    *link = next;
+                    moved.push((table, link.succeeded_by(next, log_start, log_end)));
                 }
                 Err(misfit) => misfits.push(misfit),
             }
         }
+        try_join_all(moved.iter().map(|(table, link)| self.job.set_settings(*table, plain(link), link.types())))
+            .await?;
+        self.links.extend(moved);
         Ok(misfits)
     }
 }
