@@ -10,10 +10,7 @@
 - **Also checked.** A copy's offset has no transaction yet, so it is bound to the server's start. The slot doesn't move until all witnesses
   are checked. librdkafka logs a connection that it loses after a minute's pause, or to a timeout, only when it debugs, so it always does.
   An ordinary crash upstream, which sets the slot back, costs no copy. A last message that retention or compaction has removed
-  proves nothing, and the table goes on. That can't be mended: the broker then answers alike in both histories, and to stop in doubt would
-  stop every quiet topic's table at a restart. The log's start is the offset after ours in both. Leader epochs begin again in a topic that is made anew, and retention drops those
-  of the messages that it deletes, so a broker says of an older epoch only that it ended by the log's start. Timestamps are the producers'. Only after compaction,
-  which keeps the epochs, might they show a restored broker. That has not been tried.
+  has [its own entry](kafka-history-behind-a-deleted-message.md).
 - **Cost.** The table of offsets has a fourth column. A session is sent the log from the slot's start. A Kafka table pauses for a second
   when a broker's connection is lost, and on brokers before 2.8 has a second client and one more fetch for each batch.
 - **Tests.** `test_a_table_notices_that_upstream_has_gone_back_in_time`, `test_a_restart_of_upstream_has_no_table_copied_again`,
