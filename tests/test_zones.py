@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import known_issue, outcome, refused, until
+from harness import known_issue, outcome, patiently, refused, until
 from harness.oracle import assert_same
 
 #: Around both changes of the clocks in New York and on Lord Howe Island, before there were zones, and after their rules end.
@@ -173,10 +173,69 @@ def test_a_retention_keeps_what_is_recent_in_its_authors_zone_or_in_utc(cluster,
         cluster.sql(shown.replace("TABLE u", "TABLE elsewhere").replace(zone, "Mars/Olympus"))
 
 
-@known_issue("a retention that was set in UTC takes the timestamps of a session further west for older than they are")
 def test_a_retention_keeps_what_is_recent_in_its_writers_zone(cluster, sessions):
     cluster.sql("CREATE TABLE u (id int, at timestamp) WITH (retention = '10 minutes', retention_column = 'at')")
     assert kept_by_a_retention(sessions[0], "u") == {1, 2}
+
+
+RETENTION = "(retention = '10 minutes', retention_column = 'at')"
+
+
+def after_a_pass(cluster, table):
+    """The ids that are left once the retention has deleted an old row, which is written in UTC."""
+    cluster.sql(f"INSERT INTO {table} VALUES (0, '2000-01-01')")
+    ids = lambda: {id for (id,) in cluster.sql(f"SELECT id FROM {table}")}  # noqa: E731
+    until(lambda: 0 not in ids(), "the old row is gone")
+    cluster.sql("FLUSH")
+    return ids()
+
+
+def test_every_kind_of_write_gives_a_retention_its_zone(cluster, sessions):
+    ours, _ = sessions
+    edits = {
+        "updated": "UPDATE updated SET at = now()",
+        "returned": "UPDATE returned SET at = DEFAULT RETURNING id",
+        "upserted": "INSERT INTO upserted VALUES (1) ON CONFLICT (id) DO UPDATE SET at = now()",
+        "in_block": "BEGIN; INSERT INTO in_block VALUES (1); SET TimeZone = 'UTC'; COMMIT; RESET TimeZone",
+    }
+    tables = [*edits, "copied", "piped"]
+    for table in tables:
+        create = f"CREATE TABLE {table} (id int PRIMARY KEY, at timestamp DEFAULT now()) WITH {RETENTION}"
+        cluster.sql(create, f"INSERT INTO {table} VALUES (1, NULL)")
+    ours.execute(f"CREATE TABLE instants (at timestamptz) WITH {RETENTION}")
+    ours.execute("INSERT INTO instants VALUES (now()); DELETE FROM updated WHERE id = 2")
+    assert all("retention_timezone" not in cluster.value(f"SHOW CREATE TABLE {table}") for table in ["instants", "updated"])
+    for edit in edits.values():
+        ours.execute(edit)
+    with ours.cursor().copy("COPY copied (id) FROM STDIN") as copy:
+        copy.write_row([1])
+    ours.cursor().executemany("INSERT INTO piped VALUES (%s)", [[1]] * 3)
+    assert {table: after_a_pass(cluster, table) for table in tables} == dict.fromkeys(tables, {1})
+
+
+def test_a_retention_keeps_its_writers_zones_until_it_is_lifted(cluster, sessions):
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION[:-1]}, retention_timezone = 'Asia/Tokyo')")
+    sessions[0].execute("INSERT INTO u VALUES (1, now()), (2, now() - interval '3 hours')")
+    cluster.sql(f"ALTER TABLE u SET {RETENTION.replace('10', '20')}", "ALTER TABLE u RENAME TO v")
+    cluster.kill()
+    cluster.start()
+    assert patiently(after_a_pass, cluster, "v") == {1}
+    cluster.sql("ALTER TABLE v ALTER at TYPE timestamptz")
+    assert after_a_pass(cluster, "v") == {1}
+    shown = cluster.value("SHOW CREATE TABLE v")
+    assert "retention_timezone = 'America/New_York, Asia/Tokyo'" in shown
+    cluster.sql("DROP TABLE v", shown)
+    assert cluster.value("SHOW CREATE TABLE v") == shown
+    cluster.sql("ALTER TABLE v RESET (retention)", f"ALTER TABLE v SET {RETENTION}")
+    assert "retention_timezone" not in cluster.value("SHOW CREATE TABLE v")
+
+
+@known_issue("a retention that is set in UTC takes the timestamps that a session further west wrote before for older than they are")
+def test_a_retention_keeps_what_was_written_in_another_zone_before_it(cluster, sessions):
+    sessions[0].execute("CREATE TABLE u (id int, at timestamp)")
+    sessions[0].execute("INSERT INTO u VALUES (1, now())")
+    cluster.sql(f"ALTER TABLE u SET {RETENTION}")
+    assert after_a_pass(cluster, "u") == {1}
 
 
 def test_what_is_not_built_for_a_zone_is_refused_with_its_cure(sessions):

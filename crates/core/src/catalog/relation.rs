@@ -1,5 +1,6 @@
 //! A relation: whatever has columns and can be named in a query. It is a table, a view or an index.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use arrow::datatypes::{DataType, TimeUnit};
@@ -60,8 +61,16 @@ pub struct Expiry {
     pub column: usize,
     /// For how long after that time a row is kept, as an SQL interval.
     pub after: Box<str>,
-    /// A time zone, other than UTC, that the column's times may be in if their type has none.
-    pub zone: Option<Box<str>>,
+    /// The time zones, other than UTC, that the column's times may be in if their type has none. Sorted.
+    pub zones: Box<[String]>,
+}
+
+impl Expiry {
+    /// The same retention, with these zones too.
+    pub fn with_zones(self, more: &[String]) -> Self {
+        let zones = BTreeSet::from_iter(self.zones.iter().chain(more).cloned());
+        Self { zones: zones.into_iter().collect(), ..self }
+    }
 }
 
 /// Where a relation's rows come from.

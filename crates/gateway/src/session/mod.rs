@@ -479,8 +479,22 @@ impl Session {
         self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
         if !planned.statement.only_reads() {
             self.transaction().allow_write(tag, &planned.statement)?;
+            self.declare_zone(&planned.statement, snapshot.catalog()).await?;
         }
         Ok((planned, snapshot))
+    }
+
+    /// Has the retention of the table that a statement writes go by this session's zone. Like the reserving of serial
+    /// numbers, that is no part of the transaction.
+    async fn declare_zone(&mut self, statement: &Statement, catalog: &Catalog) -> Result<()> {
+        let zone = self.settings.get("timezone")?;
+        if zone != "UTC"
+            && let Some(command) = statement.zone_to_add(catalog, zone)
+        {
+            self.recent = None;
+            self.cluster.command(command.bound(Binding::to_role(&self.login, Role::Writer))).await?;
+        }
+        Ok(())
     }
 
     /// Does `work` with the names of `catalog`, and the epoch and time of `snapshot`.

@@ -176,7 +176,7 @@ impl Session {
         let expiry = dice::chance(0.8).then(|| Expiry {
             column: 1,
             after: format!("{} s", dice::within(1..1_000)).into(),
-            zone: None,
+            zones: Box::default(),
         });
         let is_it = |it: &_| matches!(it, Definition::SetExpiry(_, to) if *to == expiry);
         self.define(Command::SetExpiry(id, expiry.clone()), is_it).await.map(drop)

@@ -61,7 +61,7 @@ fn alias(sql: &Sql, own: &Reference) -> String {
     with_suffix(&own.name, &suffix.expect("endless numbers"))
 }
 
-/// The statement that would create it again, but for any secrets. It names the time zone of a view or a retention, unless both
+/// The statement that would create it again, but for any secrets. It names the time zones of a view or a retention, unless both
 /// that and the session that asks are in UTC.
 pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> String {
     let zone_option = |name: &str, zone: Option<&str>| {
@@ -103,9 +103,11 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     });
     let name = relation.key_name.as_ref().map(|name| format!("CONSTRAINT {} ", quote(name))).unwrap_or_default();
     let key = (!key.is_empty()).then(|| format!("{name}PRIMARY KEY ({})", columns(relation, key.iter().copied())));
-    let expiry = relation.expiry.iter().map(|Expiry { column, after, zone }| {
+    let expiry = relation.expiry.iter().map(|Expiry { column, after, zones }| {
         let column = &relation.columns[*column];
-        let zone = zone_option("retention_timezone", zone.as_deref()).filter(|_| !Type::of(column).has_zone());
+        let zones = (!zones.is_empty()).then(|| zones.join(", "));
+        let zone = zone_option("retention_timezone", zones.as_deref())
+            .filter(|_| zones.is_some() || !Type::of(column).has_zone());
         let zone = zone.map(|zone| format!(", {zone}")).unwrap_or_default();
         format!("retention = '{after}', retention_column = '{}'{zone}", column.name.replace('\'', "''"))
     });

@@ -14,7 +14,8 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::user::Role;
-use seamline_core::{Epoch, RelationId};
+use seamline_core::write::{Action, Edit};
+use seamline_core::{Catalog, Epoch, RelationId};
 
 use self::explain::Explain;
 use self::returning::Returning;
@@ -23,6 +24,7 @@ use self::write::{Change, CopyIn, CopyStyle, Mutation};
 use crate::introspect::system::SystemView;
 use crate::read::{Field, Query};
 use crate::rel::{Rel, Source};
+use crate::value::Type;
 
 /// `SUBSCRIBE`.
 pub struct Subscription {
@@ -89,6 +91,25 @@ impl Statement {
     pub fn relations(&self) -> BTreeSet<RelationId> {
         let relation = |source: &Source| if let Source::Relation(id, _) = source { Some(*id) } else { None };
         self.scanned().into_iter().filter_map(relation).collect()
+    }
+
+    /// The command that must be committed before it runs in a `zone` other than UTC, if it may give local times to a table
+    /// whose retention doesn't yet go by that zone.
+    pub fn zone_to_add(&self, catalog: &Catalog, zone: &str) -> Option<Command> {
+        let written = |mutation: &Mutation| match &mutation.0 {
+            Change::Insert(target, ..) => Some(target.table),
+            Change::Edit(Edit { action: Action::Delete(_), .. }) => None,
+            Change::Edit(edit) => Some(edit.table),
+        };
+        let id = match self {
+            Self::Mutation(mutation) => written(mutation)?,
+            Self::Returning(returning) => written(&returning.mutation)?,
+            Self::CopyIn(copy) => copy.target.table,
+            _ => return None,
+        };
+        let table = catalog.get(id)?;
+        let expiry = table.expiry.as_ref().filter(|expiry| !Type::of(&table.columns[expiry.column]).has_zone())?;
+        expiry.zones.iter().all(|known| known != zone).then(|| Command::AddExpiryZone(id, zone.into()))
     }
 
     /// Whether it shows or adopts the sources that belong to another cluster.

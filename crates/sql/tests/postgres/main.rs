@@ -1,6 +1,7 @@
 //! SQL against PostgreSQL's recorded answers, on a cluster in memory.
 
 mod cases;
+mod expiry;
 mod ingest;
 mod memory;
 mod plans;

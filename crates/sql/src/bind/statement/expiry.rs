@@ -1,7 +1,9 @@
 //! A table's retention: its options, and the test for the rows that it no longer keeps.
 //!
 //! A `timestamp` or a `date` doesn't say which zone it is in. `now()` gives it the session's, and streams mostly have UTC. So a
-//! retention has the zone of the session that set it, and a row expires only once it has by the clocks of both.
+//! retention has the zones of the sessions that have set it or written under it, and a row expires only once it has by the
+//! clocks of all these and of UTC. A writer's zone is committed before its write is sent, and a deletion is bound to the
+//! zones that it went by, so none can meet a row from a zone that it has left out.
 
 use std::time::SystemTime;
 
@@ -18,7 +20,7 @@ use crate::value::zone::Zone;
 
 /// The rows of a table with a retention that have expired at `now`.
 pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
-    let Expiry { column, after, zone } = table.expiry.as_ref().expect("a table with a retention");
+    let Expiry { column, after, zones } = table.expiry.as_ref().expect("a table with a retention");
     let catalog = Catalog::default();
     let context = Context {
         catalog: &catalog,
@@ -33,12 +35,18 @@ pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
     let row = Vec::from_iter(table.columns.iter().map(|column| binder.ids.var(Type::of(column))));
     let ty = row[*column].ty;
     let instant = binder.substitute("now() - a", vec![Scalar::literal(Type::Interval, after)])?;
-    // The zone's clocks may be about to go back, by two hours at most, and then give earlier times to later rows.
+    // A zone's clocks may be about to go back, by two hours at most, and then give earlier times to later rows.
     let later = binder.substitute("a + interval '2 hours'", vec![instant.clone()])?;
-    binder.zones = Zones::all(zone.as_deref().map(String::from));
-    let clocks = vec![binder.toward(instant.clone(), ty), binder.toward(later, ty), instant];
+    let mut earliest = instant.clone();
+    for zone in zones {
+        binder.zones = Zones::all(Some(zone.clone()));
+        // For a `timestamptz` too: one that was a `timestamp` has taken its local times for UTC's.
+        let [clock, later_clock] = [&instant, &later].map(|at| binder.toward(at.clone(), Type::Timestamp));
+        let least = binder.substitute("least(a, b - interval '2 hours', c)", vec![clock, later_clock, earliest])?;
+        earliest = Scalar::of_value(least.ty, &least.constant()?);
+    }
     // A date expires with the end of its day. In the column's own type, the bound lets a scan skip blocks.
-    let cutoff = binder.substitute("least(a, b - interval '2 hours', c)", clocks)?.cast(ty);
+    let cutoff = earliest.cast(ty);
     let cutoff = Scalar::of_value(cutoff.ty, &cutoff.constant()?);
     Scalar::selection(vec![binder.substitute("a < b", vec![row[*column].into(), cutoff])?], &row)
 }
@@ -56,8 +64,7 @@ pub(in crate::bind) fn take_expiry(
         (Some(after), Some(name)) => (after, name),
         _ => return Err(invalid("the options retention and retention_column go together".into())),
     };
-    let zone = take("retention_timezone").or_else(|| zones.operations.clone());
-    zone.as_deref().map(Zone::of_session).transpose()?;
+    let listed = take("retention_timezone");
     // Its log may omit an updated row's large values, which are then taken from the row that has been deleted here.
     let is_postgres =
         |(name, value): &(String, Secret)| name == "connector" && value.0.eq_ignore_ascii_case("postgres");
@@ -74,8 +81,10 @@ pub(in crate::bind) fn take_expiry(
     let parsed = Type::Interval.parse([Some(after.as_str())]).map_err(|(_, error)| error)?;
     let after = Type::Interval.to_text(&parsed, 0).filter(|text| !text.contains('-'));
     let after = after.ok_or_else(|| invalid("a retention can't be negative".into()))?;
-    let zone = zone.filter(|zone| zone != "UTC" && !ty.has_zone());
-    let expiry = Expiry { column, after: after.into(), zone: zone.map(Box::from) };
+    let listed = listed.or_else(|| zones.operations.clone().filter(|_| !ty.has_zone()));
+    let names = listed.iter().flat_map(|list| list.split(',')).map(str::trim).filter(|&name| name != "UTC");
+    let zones = names.map(|name| Zone::of_session(name).map(|_| name.to_owned())).collect::<Result<Vec<_>>>()?;
+    let expiry = Expiry { column, after: after.into(), zones: Box::default() }.with_zones(&zones);
     expired_rows(&Relation { expiry: Some(expiry.clone()), ..table.clone() }, SystemTime::UNIX_EPOCH)?;
     Ok(Some(expiry))
 }
