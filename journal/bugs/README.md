@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
+- [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
@@ -18,6 +19,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
+- [A coordinator on a crowded machine started 512 threads](coordinator-took-hundreds-of-threads.md)
 - [A coordinator that held little took hundreds of MiB](coordinator-took-huge-pages.md)
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
@@ -50,6 +52,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
+- [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
 - [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
@@ -107,6 +110,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
+- [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
 - [Backfills on many threads took a worker past its memory](threads-added-up.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
@@ -117,6 +121,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
+- [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
@@ -169,6 +174,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
 - [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
+- [Three more corners of types and zones differed from PostgreSQL](names-in-lists-and-zones-after-a-colon.md)
 - [Twenty short statements made the catalog too large to start from](catalog-without-a-bound.md)
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
 - [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
