@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -107,6 +108,28 @@ def test_a_coordinator_that_lacks_cores_starts_no_crowd_of_threads(launch):
     with peak_of(lambda: len(os.listdir(threads))) as peak:
         time.sleep(10)
     assert peak[0] < 150
+
+
+#: Has the deletion of an object or a spare take 15 s.
+SLOW_UNLINK = """#include <fcntl.h>
+#include <string.h>
+#include <unistd.h>
+int unlink(const char *path) {
+    if ((strstr(path, "/objects/") || strstr(path, "/spares/")) && !strchr(path, '#')) sleep(15);
+    return unlinkat(AT_FDCWD, path, 0);
+}"""
+
+
+@pytest.mark.timed
+def test_slow_deletions_leave_a_coordinator_threads_for_its_log(launch, tmp_path):
+    """Garbage piles up during the first ones, so that the second round has all that it may."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "slow.so"], input=SLOW_UNLINK, text=True, check=True)
+    cluster = launch(workers=1, commit_every=1, environment={"LD_PRELOAD": str(tmp_path / "slow.so")})
+    cluster.sql("CREATE TABLE t (id int)")
+    end = time.monotonic() + 30
+    while (began := time.monotonic()) < end:
+        cluster.sql("INSERT INTO t VALUES (1)")
+        assert time.monotonic() - began < 5
 
 
 def test_dictionaries_on_many_streams_stay_within_memory(launch):

@@ -29,6 +29,8 @@ const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
 /// The time from one listing to the next, for each object in it. S3 lists a thousand in a request, so that is one a second.
 const PAUSE_PER_OBJECT: Duration = Duration::from_millis(1);
 const DELETES_AT_ONCE: usize = 64;
+/// In a folder each takes two threads, for the object and its spare, and some must be left for the log.
+const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
 
 pub(super) struct Collector {
     pub me: log::Incumbent,
@@ -104,7 +106,8 @@ impl Collector {
             return Ok(());
         }
         let deletes = stream::iter(objects.clone()).map(Ok);
-        deletes.try_for_each_concurrent(DELETES_AT_ONCE, |name| self.bucket.delete(name)).await?;
+        let at_once = if self.bucket.is_remote() { DELETES_AT_ONCE } else { DELETES_AT_ONCE_IN_A_FOLDER };
+        deletes.try_for_each_concurrent(at_once, |name| self.bucket.delete(name)).await?;
         self.bucket.delete_half_written(&objects).await
     }
 }
