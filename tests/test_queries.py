@@ -373,3 +373,21 @@ def test_pairs_guard_a_subquery_though_the_joins_only_key_has_another(items, joi
     ]:
         on = f"{key} AND CASE WHEN a.id > b.id THEN b.id IN (SELECT code::int FROM items) ELSE b.id < 3 END"
         items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
+
+
+@pytest.mark.parametrize("before", [2, 3])
+def test_a_costly_subquery_late_in_a_chain_is_computed_only_for_its_own_rows(oracle, before):
+    """Eight rows reach it. For the others, it would take more time or memory than there is."""
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 8000)")
+    own_row = "(SELECT 12 / i.id FROM t i WHERE i.id = o.id AND {})".format
+    late = "(SELECT max(12 / n) FROM generate_series(1, CASE WHEN o.id % 1000 = 0 THEN 5 ELSE 5000000 + o.id END) n)"
+    chain = [own_row("i.id < 0")] * before + [own_row("i.id % 1000 <> 0"), late, own_row("true")]
+    assert oracle.same(f"SELECT sum(coalesce({', '.join(chain)})) FROM t o").sqlstate is None
+
+
+@pytest.mark.timed
+def test_a_guard_by_pairs_does_not_pair_rows_by_its_own_columns_alone(cluster):
+    """That would make 32 million pairs, several times over."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, kind int)", "INSERT INTO t SELECT n, n % 2 FROM generate_series(1, 8000) n")
+    on = "a.id = (SELECT max(id) FROM t i WHERE i.id = b.id) AND CASE WHEN a.kind >= b.kind THEN b.id IN (SELECT 8000 / id FROM t) END"
+    assert cluster.sql("SET statement_timeout = '3s'", f"SELECT count(b.id) FROM t a LEFT JOIN t b ON {on}") == [(177,)]

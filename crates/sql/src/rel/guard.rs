@@ -106,6 +106,18 @@ impl Rel {
         self.inputs().into_iter().any(Self::can_fail) || !matches!(self, Self::Values(..)) && is_own()
     }
 
+    /// Whether it sorts rows or multiplies them, and so may cost much for each row of an outer query.
+    #[recursive]
+    pub fn is_costly(&self) -> bool {
+        let is_own = match self {
+            Self::Aggregate { aggregates, .. } => {
+                aggregates.iter().any(|(_, call)| !call.order.is_empty() || call.function.is_ordered())
+            }
+            _ => matches!(self, Self::Window(..) | Self::Sort { .. } | Self::Unnest(..)),
+        };
+        is_own || self.inputs().into_iter().any(Self::is_costly)
+    }
+
     /// Makes it a query that never fails, and has the same rows wherever it didn't. It keeps its ids, and so breaks
     /// [ties](super::ties) as any other copy does.
     #[recursive]

@@ -18,7 +18,7 @@ use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
 /// The longest chain of subqueries in which each is guarded by the result of the one before. A guard copies the
-/// subqueries that it reads, so each link at least doubles the plan. Beyond this, guards read stand-ins, which need no guards.
+/// subqueries that it reads, so each link at least doubles the plan. Beyond this, guards read stand-ins, which can't fail.
 const MAX_GUARD_DEPTH: usize = 4;
 /// The largest plan with stand-ins. One that would be larger does without, and computes such a subquery for more rows.
 const MAX_OPERATORS_WITH_STAND_INS: usize = MAX_OPERATORS / 2;
@@ -78,6 +78,8 @@ struct Decorrelated {
     subquery: Subquery,
     /// How deep copies of other subqueries are nested in it, counting itself.
     depth: usize,
+    /// Whether it is a stand-in with a guard of its own. No other stand-in's guard reads it, so that those don't nest.
+    is_guarded_stand_in: bool,
 }
 
 /// `rel` joined to just those `earlier` subqueries that it takes to have the columns `read`, and their greatest depth.
@@ -398,16 +400,25 @@ impl Binder<'_> {
     }
 
     fn join_subqueries(&mut self, rel: Rel, pending: Vec<Subquery>, uses: Uses) -> Result<Rel> {
-        if pending.len() > MAX_GUARD_DEPTH
-            && let Ok(joined) = self.join_in_turn(rel.clone(), pending.clone(), &uses, true)
-            && joined.extent().0 <= MAX_OPERATORS_WITH_STAND_INS
-        {
-            return Ok(joined);
+        let choices: [fn(&Rel) -> bool; 2] = [|_| true, |rel| !rel.is_costly()];
+        for gets_stand_in in choices {
+            if pending.len() > MAX_GUARD_DEPTH
+                && let Ok(joined) = self.join_in_turn(rel.clone(), pending.clone(), &uses, gets_stand_in)
+                && joined.extent().0 <= MAX_OPERATORS_WITH_STAND_INS
+            {
+                return Ok(joined);
+            }
         }
-        self.join_in_turn(rel, pending, &uses, false)
+        self.join_in_turn(rel, pending, &uses, |_| false)
     }
 
-    fn join_in_turn(&mut self, rel: Rel, mut pending: Vec<Subquery>, uses: &Uses, has_stand_ins: bool) -> Result<Rel> {
+    fn join_in_turn(
+        &mut self,
+        rel: Rel,
+        mut pending: Vec<Subquery>,
+        uses: &Uses,
+        gets_stand_in: fn(&Rel) -> bool,
+    ) -> Result<Rel> {
         let (mut joined, mut earlier) = (rel.clone(), Vec::<Decorrelated>::new());
         while !pending.is_empty() {
             let mut unknown = BTreeSet::from_iter(pending.iter().flat_map(Subquery::ids));
@@ -419,6 +430,9 @@ impl Binder<'_> {
             let next = (0..pending.len()).find(is_due).unwrap_or(0);
             unknown.extend(earlier.iter().filter(|it| it.depth >= MAX_GUARD_DEPTH).flat_map(|it| it.subquery.ids()));
             let guard = uses.guard(&pending, next, &unknown);
+            // A costly stand-in is kept from the rows that plainly don't reach it.
+            unknown.extend(earlier.iter().filter(|it| it.is_guarded_stand_in).flat_map(|it| it.subquery.ids()));
+            let loose_guard = pending[next].rel.is_costly().then(|| uses.guard(&pending, next, &unknown)).flatten();
             let mut subquery = pending.remove(next);
             // The bound of a comparison can't depend on a query further out, as whether it is reached then does.
             let is_correlated = |guard: &Scalar| !joined.clone().filter(vec![guard.clone()]).free().is_empty();
@@ -427,7 +441,7 @@ impl Binder<'_> {
             }
             let reads = subquery.rel.free().into_iter().chain(guard.iter().flat_map(Scalar::columns));
             let (outer, depth) = with_those_read(&rel, &earlier, reads.collect());
-            let needs_stand_in = guard.is_some() && depth + 1 >= MAX_GUARD_DEPTH && has_stand_ins;
+            let needs_stand_in = guard.is_some() && depth + 1 >= MAX_GUARD_DEPTH && gets_stand_in(&subquery.rel);
             let stand_in = needs_stand_in.then(|| subquery.stand_in());
             let own = match guard {
                 Some(guard) => self.decorrelate_guarded(&mut subquery, &outer, guard)?,
@@ -436,15 +450,31 @@ impl Binder<'_> {
             let subquery = subquery.decorrelated(own);
             joined = bounded(subquery.join_to(joined))?;
             earlier.push(match stand_in {
-                Some(stand_in) => {
-                    let (outer, depth) = with_those_read(&rel, &earlier, stand_in.rel.free());
-                    let own = self.decorrelate(stand_in.rel.clone(), &outer)?;
-                    Decorrelated { subquery: stand_in.decorrelated(own), depth: depth + 1 }
-                }
-                None => Decorrelated { subquery, depth: depth + 1 },
+                Some(stand_in) => self.decorrelate_stand_in(stand_in, &rel, &earlier, loose_guard)?,
+                None => Decorrelated { subquery, depth: depth + 1, is_guarded_stand_in: false },
             });
         }
         Ok(joined)
+    }
+
+    /// A stand-in for the rows of `rel`, or for those that pass a `guard`. That saves work, and adds nothing to its depth.
+    fn decorrelate_stand_in(
+        &mut self,
+        stand_in: Subquery,
+        rel: &Rel,
+        earlier: &[Decorrelated],
+        guard: Option<Scalar>,
+    ) -> Result<Decorrelated> {
+        let (own, is_guarded_stand_in) = (stand_in.rel.clone(), guard.is_some());
+        let (outer, depth) = with_those_read(rel, earlier, own.free());
+        let own = match guard {
+            Some(guard) => {
+                let (outer, _) = with_those_read(rel, earlier, &own.free() | &guard.columns());
+                own.decorrelate(&outer.filter(vec![guard]), &mut self.ids)?
+            }
+            None => self.decorrelate(own, &outer)?,
+        };
+        Ok(Decorrelated { subquery: stand_in.decorrelated(own), depth: depth + 1, is_guarded_stand_in })
     }
 
     /// Like [`Self::decorrelate`], for a subquery that may fail only for the rows of `outer` that pass `guard`.
@@ -570,7 +600,9 @@ impl Binder<'_> {
             let Some(guard) = guard.filter(|guard| reads(guard, other)) else { continue };
             if marks.iter().all(|(known, _)| *known != guard) {
                 let partners = other.clone().filter(plain.iter().chain([&guard]).cloned().collect());
-                marks.push((guard.clone(), self.has_match(partners, Vec::new())));
+                // A plain test would make the mark's join an inner one, which may then be made by only some of its keys.
+                let mark = self.has_match(partners, Vec::new());
+                marks.push((guard.clone(), Scalar::call(Function::Coalesce, vec![mark], Type::Boolean)));
             }
             subqueries[index].is_paired = marks.iter().find(|(known, _)| *known == guard).map(|it| it.1.clone());
         }
