@@ -346,6 +346,14 @@ def test_a_crash_upstream_does_not_hide_a_partition_that_came_and_went(cluster, 
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=lambda: (upstream.crash(), upstream.start()))
 
 
+def test_a_reset_of_statistics_does_not_hide_a_partition_that_came_and_went(cluster, upstream):
+    def reset():
+        upstream.administer("ALTER USER app SUPERUSER")
+        upstream.sql("SELECT pg_stat_reset()", "ALTER USER app NOSUPERUSER")
+
+    read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=reset)
+
+
 @known_issue("a partition that comes and goes between two checks is missed unless upstream's statistics show it by then", strict=False)
 def test_a_partition_that_came_and_went_is_noticed_without_statistics(cluster, upstream):
     """With them, the same holds for the seconds that a connection takes to report its own."""

@@ -9,9 +9,11 @@ const BPCHAR: u32 = 1042;
 const BPCHAR_ARRAY: u32 = 1014;
 const INET: u32 = 869;
 
-/// The SQL for [`Shape::departures`]: the rows deleted from `pg_inherits`, and since when. A crash resets both of these statistics.
+/// The SQL for [`Shape::departures`]: the rows deleted from `pg_inherits`, and since when. A crash resets that count along with
+/// the server's statistics, and `pg_stat_reset` along with the database's.
 pub const DEPARTURES: &str = "concat(pg_stat_get_tuples_deleted('pg_inherits'::regclass), ' since ',
-    extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()))";
+    extract(epoch FROM greatest(pg_stat_get_bgwriter_stat_reset_time(),
+        (SELECT pg_stat_get_db_stat_reset_time(oid) FROM pg_database WHERE datname = current_database()))))";
 
 /// Why a table can't follow.
 pub type Reason = String;
