@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 /// Seeds that once failed; the journal says why. A change to the simulation gives a seed another story.
 const REGRESSIONS: &[u64] = &[
     6, 79, 106, 216, 1714, 2372, 3419, 7399, 9514, 10939, 101362, 102471, 204757, 212948, 504930, 1000059, 1000080,
-    1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335,
+    1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335, 7620355,
 ];
 
 /// What only the seeds from 5,000,000 on are meant to bring about.
@@ -68,6 +68,20 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
 #[test]
 fn seeds_that_once_failed_pass() {
     REGRESSIONS.iter().for_each(|seed| drop(simulate(&[&seed.to_string(), "--quiet"])));
+}
+
+/// A known issue. Each page of the view's catching up waits for the bucket, as the cache holds too little.
+#[test]
+#[should_panic(expected = "it has not kept up with the live changes")]
+fn a_view_is_built_although_the_cache_is_cramped() {
+    simulate(&["5620481", "--quiet"]);
+}
+
+/// A known issue. The view that it reads spends all its time on catching up, and so is never built again.
+#[test]
+#[should_panic(expected = "a view that it reads has trailed")]
+fn a_view_is_built_on_one_whose_every_change_meets_too_many_rows() {
+    simulate(&["5620443", "--quiet"]);
 }
 
 #[test]

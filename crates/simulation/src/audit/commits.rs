@@ -188,8 +188,8 @@ impl Audit {
 }
 
 /// One row has to have taken half a minute, which only a [stall](Mark::WorkStalled) does.
-fn is_too_costly(view: &View) -> bool {
-    matches!(&view.state, ViewState::Failed(error) if error.message.contains("s of processor time"))
+fn is_too_costly(state: &ViewState) -> bool {
+    matches!(state, ViewState::Failed(error) if error.message.contains("s of processor time"))
         && Mark::WorkStalled.count() > 0
 }
 
@@ -249,7 +249,8 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
     }
     for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == REPLACED) {
         let (new, successor) = next.catalog.find(&relation.name).expect("a view that is only ever replaced");
-        let is_whole = last.is_readable(new) && (successor.is_ready() || successor.view().is_some_and(is_too_costly));
+        let is_whole = last.is_readable(new)
+            && (successor.is_ready() || successor.view().is_some_and(|it| is_too_costly(&it.state)));
         let states = [last.catalog.get(new), Some(successor)].map(|it| Some(&it?.view()?.state));
         assert!(new == old || is_whole && next.catalog.get(old).is_none(), "a swap is not whole: {states:?}");
         Mark::ViewReplaced.hit_if(new != old);
@@ -261,15 +262,19 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         let may_restart = before.and_then(|it| it.view()).is_some_and(|it| has_lost_a_donor(it, last, next, steps))
             && last.commit.trailing.was_never_whole(id);
         let was_ready = before.is_some_and(|before| before.is_ready());
+        // The REFRESH of a failed reader can queue it again before any commit has shown that it failed too.
+        let fails_it = |it: &_| matches!(it, Definition::SetState(of, state) if *of == id && is_too_costly(state));
+        let has_been_failed =
+            || steps.definitions(next.commit.generation, last.commit.epoch..=next.commit.epoch).iter().any(fails_it);
         assert!(
-            relation.is_ready() || !was_ready || may_restart || has_failed(view),
+            relation.is_ready() || !was_ready || may_restart || has_failed(view) || has_been_failed(),
             "{} is no longer ready",
             relation.name
         );
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
         let has_cause =
-            is_too_costly(view) && view.index.is_none() || relation.upstream().iter().any(upstream_has_failed);
-        assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
+            is_too_costly(&view.state) && view.index.is_none() || relation.upstream().iter().any(upstream_has_failed);
+        assert!(!has_failed(view) || has_cause, "{} fails without cause: {:?}", relation.name, view.state);
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
         let is_trailing = steps.trails(next.commit.generation, Epoch(next.commit.epoch.0 - 1), id);
