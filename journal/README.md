@@ -93,5 +93,6 @@ One file for each decision: the problem, the options with their numbers, and the
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
+| [long-runs](long-runs.md) | the last long runs of the fuzzers and the simulation, with each failure and its cause |
 | [bugs](bugs/README.md) | one file for each bug that has been fixed, with what its fix cost |
 | [older bugs](bugs.md) | those that were found before, in one file |

@@ -1,0 +1,39 @@
+# The last long runs
+
+All on fresh seeds, with a release build of `be624ef`, on one machine. They shared twelve cores with compilers and other tests, at a load average of 200 to 1,300.
+So several fell short of their goal, and starved threads explain some failures. **No view had a wrong row, and no write was lost.** One function call had a wrong value.
+
+| run | done | goal | time, processes | failed |
+| --- | --- | --- | --- | --- |
+| `FUZZ_LIVES`, `test_lifecycles.py` | 327 life cycles | 500 | 90 min, 7 | 9 |
+| `FUZZ_VIEWS`, `test_fuzz.py` | 109 seeds of 100 views | 200 | 90 min, 3 | 3, unfinished |
+| `CDC_FUZZ`, `test_cdc_fuzz.py` | 100 schemas of 16 tables | 100 | 41 min, 2 | 1 |
+| `FUZZ_CALLS`, `test_functions.py` | 1,000,014 calls | a million | 24 min, 1 | 6 calls |
+| `FUZZ_ROLLUPS`, `test_seeds.py` | 204 donors | 200 | 5 min, 2 | none |
+| `SIZE_FUZZ`, `test_size_fuzz.py` | 68 seeds | 30 min | 30 min, 2 | 4 |
+| the simulation | 4,500 seeds, 1,500 of them evolving | 20,000 | 80 min, 8, at the lowest priority | 4 |
+
+After the first 41 seeds of views, the harness's limit on a whole test was raised from 6 minutes to 30. No other limit was changed.
+
+## Each failure
+
+| seeds | what happened | cause | outcome |
+| --- | --- | --- | --- |
+| calls 350349905 | one wrong value, and four needless errors | [three corners](bugs/names-in-lists-and-zones-after-a-colon.md) | fixed, and the seed run again |
+| the same | PostgreSQL raises `22003` for a constant in a branch of `CASE` that isn't taken, and we give the value | it folds the constant while planning | left: the seed still reports it |
+| lives 991000848, 991000849, 595555405, 595555534; also 595555508 | a coordinator took 124 to 146 MiB, beside workers of 96 | [512 threads](bugs/coordinator-took-hundreds-of-threads.md) | fixed; the first two pass |
+| lives 595555541, 991000780 | a read of a view that trailed for a costly row timed out after 60 s | starved steps, see below. In the first, background threads ran for 5.5 s and waited 155 s for a core. The second wasn't measured, and passed when repeated | open |
+| lives 595555508 | an index was refused, as its view had trailed for 50 s | the same: they ran for 0.6 s and waited 680 s | open |
+| lives 991000817 | the test's subscriber left while it first connected | the check | mended |
+| lives 595555492 | killed by the limit of 6 minutes | it was still getting through statements, a second or so each | not repeated |
+| views 805670729, 805670730, 805670753 | the same | slowness: given time, the first two pass, in 456 and 352 s; the third in 27 s, once the machine was quieter | no difference |
+| schemas 365256350 | a large value was listed as rejected, beside its row's key, which couldn't be held | the check: that is meant, as the log omits the value and the row isn't stored | mended, and [documented](../docs/streams.md) |
+| sizes 76304384, 76304393 | a worker of 256 MiB passed 512, and was killed by the test | [long bounds](bugs/bounds-as-long-as-rows.md), in the second with rows of under 1 MB. Both pass if their views sort by `id` first | open, a known issue |
+| sizes 76304429 | the same | in part the same: sorted by `id` it gets further, and takes 410 MiB under `count(DISTINCT)` of the wide column | open |
+| sizes 76304414 | killed by the limit of 6 minutes; given time, it took 333 MiB | wide rows under many views; not traced further | open, a known issue |
+| simulation 5620481, 7620142 | a new view was refused after 50 s without progress | a disk cache of 40 KB: each page of a sweep took 3 s, and [a step's waits have no bound](simulation.md#relations-that-change-under-their-readers) | open |
+| simulation 5620443 | the same, as the view that it reads trailed | by its log: with 16 pairs to a step, every change to a self-join needs a sweep, and its input follows the clock. So its shadow never scanned again | open |
+| simulation 7620355 | a view was "no longer ready" | the check: it failed in a stall, and a `REFRESH` of its reader queued it, both between two commits | no fault of the engine |
+
+**Starved steps.** Background threads are raised from the lowest priority only while the threads of epochs want a core for less than half of their time, and waiting for one counts as wanting it.
+On a machine so crowded that those wait for that long, a view that trails gets a few hundredths of a core, or less. No fix was tried: raising the steps would take from epochs that are short of cores already.
