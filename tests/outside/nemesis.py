@@ -83,7 +83,7 @@ class Nemesis:
         """Returns whether the cluster recovered from all."""
         hand = []
         for number in range(count):
-            if time.monotonic() > self.deadline:
+            if time.monotonic() > self.deadline or (self.nodes.folder / "last-call").exists():
                 break
             hand = hand or self.random.sample(self.deck, len(self.deck))
             fault = hand.pop()

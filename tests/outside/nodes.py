@@ -8,6 +8,7 @@ import re
 import signal
 import socket
 import sys
+import time
 from pathlib import Path
 
 from harness.cluster import BINARY
@@ -70,7 +71,7 @@ class Link(Process):
 class Node(Process):
     def __init__(self, role, number, port, cluster):
         self.role, self.name, self.port = role, f"{role}-{number}", port
-        self.folder, self.peak_mib = cluster.folder / self.name, 0
+        self.folder, self.peak_mib, self.peak_at = cluster.folder / self.name, 0, None
         targets, environment = {"peers": port + 3}, {"RUST_BACKTRACE": "1"}
         argv = [BINARY, role, "--name", self.name, "--dir", self.folder, "--port", port, "--store", cluster.store]
         argv += ["--peer-advertise", f"127.0.0.1:{port + 4}", "--admin-password-file", cluster.folder / "password"]
@@ -85,11 +86,12 @@ class Node(Process):
         super().__init__(argv, cluster.folder / f"{self.name}.log", environment)
 
     def measure(self):
-        """Keeps the peak of its memory, mapped files aside. Kills it at three times its limit, to protect the machine."""
+        """Keeps the peak of its memory, mapped files aside, and its time. Kills it at three times its limit, to protect the machine."""
         with contextlib.suppress(OSError, AttributeError, TypeError):
             status = Path(f"/proc/{self.child.pid}/status").read_text()
             mib = int(re.search(r"RssAnon:\s*(\d+)", status)[1]) >> 10
-            self.peak_mib = max(self.peak_mib, mib)
+            if mib > self.peak_mib:
+                self.peak_mib, self.peak_at = mib, time.monotonic()
             if mib > 3 * MEMORY_MIB:
                 self.child.kill()
 

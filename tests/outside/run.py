@@ -73,7 +73,7 @@ def watched(nodes, recorder):
             lines = node.log.read_text(errors="replace").splitlines()
             panics = [" ".join(lines[at : at + 2]) for at, line in enumerate(lines) if "panicked at" in line]
             leaks = [line for line in lines if any(word in line for word in (PASSWORD, SECRET, USER_PASSWORD, "hunter2"))]
-            fields = {"peak_mib": node.peak_mib, "limit_mib": MEMORY_MIB, "panics": panics, "leaks": leaks}
+            fields = {"peak_mib": node.peak_mib, "peak_at": node.peak_at, "limit_mib": MEMORY_MIB, "panics": panics, "leaks": leaks}
             recorder.note("node", node=node.name, staged=sum("is being staged" in line for line in lines), **fields)
 
 
@@ -146,7 +146,9 @@ def record(options, folder):
     recorder = Recorder(history, "nemesis")
     store = "a bucket" if options.bucket else "a small disk" if options.small_disk else "a folder"
     shape = [options.mix, f"{options.workers} workers", store, options.partitions and f"{options.partitions} partitions", options.brief and "brief"]
-    recorder.note("shape", flags=", ".join(filter(None, [*shape, options.timed and "timed"])), towers=TOWERS)
+    shape += [options.without and f"without {len(options.without)} kinds of client"]
+    clock = {"unix_time": time.time()}  # To find a call's moment in the nodes' logs.
+    recorder.note("shape", **clock, flags=", ".join(filter(None, [*shape, options.timed and "timed"])), towers=TOWERS)
     with contextlib.ExitStack() as stack:
         stack.callback(lambda: [shutil.rmtree(path) for path in folder.iterdir() if path.is_dir()])
         upstream = stack.enter_context(Upstream())
@@ -156,7 +158,7 @@ def record(options, folder):
             stack.enter_context(small_disk(nodes.store))
         run = SimpleNamespace(history=history, seed=options.seed, ports=nodes.ports, upstream=upstream, store=nodes.store)
         run.producers, run.backups, run.mix = queries.PRODUCERS, folder / "backups", options.mix
-        run.last_call = folder / "last-call"  # Once this file exists, no large request begins.
+        run.last_call = folder / "last-call"  # Once this file exists, no fault or large request begins.
         run.environment = bucket.flags()["environment"] if bucket else {}
         kinds = {kind: clients for kind, clients in load.CLIENTS.items() if kind in load.MIXES[run.mix] - {*options.without}}
         jobs = [(load.repeat, run, name, function) for function, names in kinds.values() for name in names]

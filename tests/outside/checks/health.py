@@ -28,7 +28,8 @@ def check_errors(history, verdict):
 def check_nodes(history, verdict):
     for node in history.all("node"):
         verdict.check(67, not node.panics, node, f"{node.node} has {len(node.panics)} panics: {node.panics[:1]}")
-        verdict.check(68, node.peak_mib <= node.limit_mib, node, f"{node.node} took {node.peak_mib} MiB")
+        meanwhile = [it.kind for op in ("burden", "fault") for it in history.all(op) if it.start <= (node.peak_at or 0) <= it.end]
+        verdict.check(68, node.peak_mib <= node.limit_mib, node, f"{node.node} took {node.peak_mib} MiB during {meanwhile}")
         verdict.check(75, not node.leaks, node, f"{node.node} logged {node.leaks[:1]}")
     for death in history.all("death"):
         verdict.check(67, False, death, f"{death.node} ended with status {death.status}")

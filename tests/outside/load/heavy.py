@@ -10,14 +10,13 @@ import time
 from collections import Counter
 
 import psycopg
-import pyarrow as pa
 
 from .. import queries
 from ..history import LOST
 from ..queries import BULK_ROWS, BULK_VIEWS
 from . import refusals
-from .streams import Stream
-from .views import create, drop
+from .streams import record_flood
+from .views import create, drop, follow
 
 UPSTREAM_ROWS = 1_500_000
 COSTLY_ROWS = 3000
@@ -112,18 +111,13 @@ def glutton(client, about):
 def flood(client):
     """Sends as fast as it may for some seconds. The stream may be slow, or end as any may in a recovery."""
     rows, name = [[key, "x" * 100] for key in range(20_000)], f"flood-{epoch(client)}"
-    with client.recorder.call("flood", sent=0, acknowledged=0) as call:
-        try:
-            stream = Stream(client, "ballast", name, client.port)
-            while time.monotonic() < call.start + 5:
-                stream.send(call.sent + 1, rows)
-                call.sent += 1
-            stream.writer.done_writing()
-            while answer := stream.answer():
-                call.acknowledged = answer["offset"]
-            stream.writer.close()
-        except pa.ArrowException as error:
-            call.status, call.message = type(error).__name__, str(error)[:300]
+
+    def send(stream, call):
+        while time.monotonic() < call.start + 5:
+            stream.send(call.sent + 1, rows)
+            call.sent += 1
+
+    record_flood(client, "ballast", name, send, client.port)
     client.insist("write", "FLUSH", "TRUNCATE ballast")
 
 
@@ -176,14 +170,9 @@ def bulk_subscriber(client, _):
     view, rows, last = client.random.choice(list(BULK_VIEWS)), Counter(), None
     for _ in range(5):
         with client.call("subscribe", since=last) as call:
-            pending = Counter()
-            for at, weight, *row in client.connection.cursor().stream(f"SUBSCRIBE {view} {f'SINCE {last}' if last else ''}"):
-                if weight:
-                    pending[tuple(row)] += weight
-                    continue
-                rows.update(pending)
-                pending, last, negative = Counter(), at, [row for row, count in rows.items() if count < 0]
-                client.recorder.note("bulk_subscribed", view=view, at=at, rows=[*rows.elements(), *negative * 2])
+            for last in follow(client, view, call.since, rows):
+                negative = [row for row, count in rows.items() if count < 0]
+                client.recorder.note("bulk_subscribed", view=view, at=last, rows=[*rows.elements(), *negative * 2])
                 if time.monotonic() > call.start + 6:
                     break
         client.disconnect()

@@ -12,6 +12,7 @@ import psycopg
 
 from ..towers import COLUMNS, FOLLOWED, TOWERS
 from .heavy import epoch
+from .views import follow
 
 
 def definitions(upstream):
@@ -89,14 +90,8 @@ def tower_subscriber(client, _):
     view = f"{tower.name}_{client.random.choice(FOLLOWED)}"
     for _ in range(4):
         with client.call("subscribe", since=last, view=view) as call:
-            pending = Counter()
-            for at, weight, *row in client.connection.cursor().stream(f"SUBSCRIBE {view} {f'SINCE {last}' if last else ''}"):
-                if weight:
-                    pending[tuple(row)] += weight
-                    continue
-                rows.update(pending)
-                rows, pending, last = Counter({row: n for row, n in rows.items() if n}), Counter(), at
-                client.recorder.note("tower_subscribed", tower=tower.name, promise=51, at=at, digests={view: digest(rows)})
+            for last in follow(client, view, call.since, rows):
+                client.recorder.note("tower_subscribed", tower=tower.name, promise=51, at=last, digests={view: digest(rows)})
                 if time.monotonic() > call.start + 6:
                     break
         client.disconnect()

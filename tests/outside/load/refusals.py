@@ -7,9 +7,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-import pyarrow as pa
-
-from .streams import Stream
+from .streams import record_flood
 
 STAKED = "SELECT tag, count(*) AS n, count(DISTINCT word) AS words FROM stakes GROUP BY tag"
 REFUSALS = ["53200", "54000", "57014", "40001"]
@@ -85,18 +83,13 @@ def floods(client):
 
     def flood(other):
         tag = uuid.uuid4().hex
-        with other.recorder.call("flood", sent=0, acknowledged=0) as call:
-            try:
-                stream = Stream(other, "stakes", tag, client.port)
-                while time.monotonic() < until and call.sent < 40:
-                    call.sent += 1
-                    stream.send(call.sent, [[tag, call.sent * FLOOD_BATCH_ROWS + n, str(n)] for n in range(FLOOD_BATCH_ROWS)])
-                stream.writer.done_writing()
-                while answer := stream.answer():
-                    call.acknowledged = answer["offset"]
-                stream.writer.close()
-            except pa.ArrowException as error:
-                call.status, call.message = type(error).__name__, str(error)[:300]
+
+        def send(stream, call):
+            while time.monotonic() < until and call.sent < 40:
+                call.sent += 1
+                stream.send(call.sent, [[tag, call.sent * FLOOD_BATCH_ROWS + n, str(n)] for n in range(FLOOD_BATCH_ROWS)])
+
+        call = record_flood(other, "stakes", tag, send, client.port)
         counts = [batches * FLOOD_BATCH_ROWS for batches in range(call.acknowledged, call.sent + 1)]
         look(other, tag, 45, counts, "a flood's rows")
         other.insist("write", f"DELETE FROM stakes WHERE tag = '{tag}'", expecting=["40001"])

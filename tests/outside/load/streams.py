@@ -45,6 +45,20 @@ class Stream:
             return (metadata := self.reader.read()) and json.loads(metadata.to_pybytes())
 
 
+def record_flood(client, table, producer, send, port):
+    """Opens a stream for `send`, which counts its batches in the call. Returns the call, once the stream has ended."""
+    with client.recorder.call("flood", sent=0, acknowledged=0) as call:
+        try:
+            send(stream := Stream(client, table, producer, port), call)
+            stream.writer.done_writing()
+            while answer := stream.answer():
+                call.acknowledged = answer["offset"]
+            stream.writer.close()
+        except pa.ArrowException as error:
+            call.status, call.message = type(error).__name__, str(error)[:300]
+    return call
+
+
 def batch(random, producer, offset):
     table = PRODUCERS[producer]
     if table == "groups":

@@ -107,20 +107,28 @@ def replacer(client, number):
     time.sleep(4)
 
 
+def follow(client, view, since, rows):
+    """Within a call: subscribes, and yields each epoch once its changes have been added to the Counter `rows`."""
+    pending = Counter()
+    for at, weight, *row in client.connection.cursor().stream(f"SUBSCRIBE {view} {f'SINCE {since}' if since else ''}"):
+        if weight:
+            pending[tuple(row)] += weight
+            continue
+        rows.update(pending)
+        for gone in [it for it in pending if not rows[it]]:
+            del rows[gone]
+        pending.clear()
+        yield at
+
+
 def subscriber(client):
     """Adds up a subscription, and resumes it on any worker: after an error, and now and then for no reason."""
     rows, epoch = Counter(), None
     while True:
         with client.call("subscribe", since=epoch) as call:
-            pending, since = Counter(), f"SINCE {epoch}" if epoch else ""
-            for at, weight, *row in client.connection.cursor().stream(f"SUBSCRIBE progress {since}"):
-                if weight:
-                    pending[tuple(row)] += weight
-                    continue
-                rows.update(pending)
-                rows, pending, epoch = Counter({row: n for row, n in rows.items() if n}), Counter(), at
+            for epoch in follow(client, "progress", call.since, rows):
                 negative = [row for row, count in rows.items() if count < 0]
-                client.recorder.note("subscribed", epoch=at, progress=[*rows.elements(), *negative], since=call.since)
+                client.recorder.note("subscribed", epoch=epoch, progress=[*rows.elements(), *negative], since=call.since)
                 if client.random.random() < 0.01:
                     break
         client.disconnect()
