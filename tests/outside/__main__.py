@@ -10,6 +10,7 @@ from pathlib import Path
 
 from . import checks, doctor, load, run
 from .history import History
+from .nodes import SPARE_WORKERS
 
 parser = argparse.ArgumentParser(prog="outside", description="Checks the promises while nodes fail.")
 parser.add_argument("--seed", type=int, default=random.randrange(1 << 32))
@@ -28,6 +29,8 @@ parser.add_argument("--timed", action="store_true", help="fail if a time is miss
 parser.add_argument("--judge", type=Path, metavar="HISTORY", help="only judge the history of an earlier run")
 parser.add_argument("--doctor", action="store_true", help="then falsify the history in many ways, and see each caught")
 options = parser.parse_args()
+if options.partitions and options.partitions < options.workers + SPARE_WORKERS:
+    parser.error(f"each worker needs a partition, and {SPARE_WORKERS} more may join")
 
 if not (path := options.judge):
     folder = options.folder or Path(tempfile.mkdtemp(prefix=f"seamline-outside-{options.seed}-"))

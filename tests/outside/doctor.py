@@ -34,7 +34,7 @@ LIES = [
     (29, "flood", None, lambda it: {"status": "FlightInternalError"}),
     (30, "audit", None, lambda it: {"ledger": [[it.ledger[0][0], 6, 0], *it.ledger[1:]]}),
     (31, "insert", lambda it: it.how == "insert", lambda it: {"error": "57P03"}),
-    (33, "audit", None, lambda it: {"counters": [[0]] * 8}),
+    (33, "audit", lambda it: any(n for [n] in it.counters), lambda it: {"counters": [[0]] * 8}),
     (34, "insert", lambda it: it.how == "commit", lambda it: {"how": "rollback"}),
     (36, "insert", lambda it: it.rows, lambda it: {"rows": it.rows[:1] * 3}),
     (37, "dequeue", lambda it: it.rows, lambda it: {"rows": it.rows * 2}),
@@ -58,7 +58,7 @@ LIES = [
     (74, "trespass", lambda it: it.promise == 74, lambda it: {"succeeded": True}),
     # These need the mix `towers`, which has no calls for some of the above.
     (9, "tower_read", lambda it: it.at and not it.key, other_digests),
-    (44, "tower_read", lambda it: it.key, lambda it: {"at": it.at - 10**9}),
+    (44, "tower_read", lambda it: it.key and it.digests["lookup"][0], lambda it: {"at": it.at - 10**9}),
     (48, "tide_read", None, lambda it: {"view_row": [it.view_row[0] + 1, it.view_row[1]]}),
     (51, "tower_subscribed", None, other_digests),
     (54, "tower_received", None, other_digests),
