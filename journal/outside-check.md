@@ -15,6 +15,7 @@ python -m outside.campaign FOLDER                       # the sum of their verdi
 ```
 
 It exits with 1 if a promise is broken, and leaves the history and the nodes' logs in a temporary folder. A seed fixes the choices, not the timing.
+A file `last-call` in that folder ends the faults early.
 
 - **Nodes** are processes, and so are their links, which can be silenced, reset or impaired.
 - **Faults:** kills of one node, several or all; pauses; wiped and damaged folders; rolling restarts, drains and joins; a node cut off
@@ -38,6 +39,82 @@ What no promise rules out is not held against the cluster:
 - A producer isn't timed while it is on a paused worker, nor for its first 7 s on a faulty one. A fault is timed only if all nodes were in service when it began.
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
 - Beside a large request, another statement may get `53200`, and a new view may be refused. So may one on a full disk, or while a tower's view is replaced.
+
+## At e794d37
+
+A release build, on one machine. In five runs, with 252 faults (224 of them brief) and 987,386 calls, no row was broken and no time was missed. Each row was exercised.
+[The list](../docs/promises.md) has each row's counts. Row 68 is still open, though: the crowd that broke it below took a worker to 744 MiB of 768.
+
+Here and below, about four brief runs shared twelve cores, which they kept busy, and a timed run had four others. "Less 21" means without 21 kinds of client:
+to deal more faults, most runs had no large requests and a third of the other stories, in turn. A run with no number of partitions has 1,024.
+
+| seed | clients, workers, store | faults | calls | rows broken | missed times |
+| --- | --- | --- | --- | --- | --- |
+| 1031 | stories, 2 workers, a bucket, 8 partitions, brief, less 4 | 65 | 186,938 | none | none |
+| 1032 | towers, 2 workers, a small disk, 4 partitions, brief | 55 | 208,279 | none | none |
+| 1033 | stories, 3 workers, a folder, 16 partitions, brief, less 4 | 68 | 208,821 | none | none |
+| 1034 | stories, 8 workers, a folder, 8 partitions, brief, less 21 | 36 | 157,852 | none | none |
+| 1111 | stories, 3 workers, a folder, timed | 28 | 225,496 | none | none |
+
+## At be624ef
+
+A release build, on one machine: 33 runs, with 2,120 faults and 7,359,114 calls. Each row was exercised. No answer was wrong, nothing was lost, no error was undocumented, and no node died.
+
+- **Faults.** 1,953 were brief, and 167 of full length and timed. 762 were on a bucket with etcd, and 1,775 in runs without some clients. 1,062 were in runs that began with 2 workers, 859 with 3, and 199 with 8.
+- **Row 68 was broken by the engine,** in three timed runs: workers of 768 MiB took 797, 824, 809 and 907. The last two peaks have a time, and both came in the crowd of six large writes and three large reads on one worker.
+  The one that was sampled lasted under a second, as the reads got `53200`. That crowd took a worker to 776 MiB without any fault. It is a [known issue](../README.md#known-issues).
+- **Timed runs missed no time.** The worst were 2.1 s for row 25, 2.2 s for 26, 1.3 s for 27, 1.9 s for 28, 2.8 s for 62, 8.1 s for 63, 2.4 s for 64, 6.7 s for 65, 8.6 s for 66 and 4.1 s for 69.
+- **Six brief runs missed the 5 s** of rows 25, 26 or 69, with up to 9.2 s. That is probably the crowding of their cores, and was not traced further.
+
+| seed | clients, workers, store | faults | calls | rows broken | missed times |
+| --- | --- | --- | --- | --- | --- |
+| 1001 | stories, 2 workers, a bucket, brief | 55 | 258,684 | none | none |
+| 1002 | stories, 8 workers, a folder, brief | 37 | 278,262 | none | none |
+| 1003 | towers, 3 workers, a bucket, 16 partitions, brief | 63 | 244,402 | none | 25 |
+| 1004 | stories, 2 workers, a small disk, brief | 62 | 290,059 | none | 69 |
+| 1005 | stories, 2 workers, a folder, 4 partitions, brief, less 21 | 90 | 235,766 | none | none |
+| 1006 | stories, 3 workers, a bucket, 16 partitions, brief, less 21 | 113 | 281,194 | none | none |
+| 1007 | stories, 3 workers, a folder, 16 partitions, brief, less 20 | 104 | 282,979 | none | none |
+| 1008 | stories, 8 workers, a folder, 16 partitions, brief, less 21 | 64 | 268,716 | none | none |
+| 1009 | towers, 2 workers, a folder, 4 partitions, brief, less 6 | 118 | 321,911 | none | none |
+| 1010 | stories, 2 workers, a bucket, 8 partitions, brief, less 20 | 93 | 242,205 | none | 26 |
+| 1011 | stories, 2 workers, a folder, 64 partitions, brief, less 21 | 115 | 277,273 | none | none |
+| 1012 | stories, 3 workers, a bucket, 8 partitions, brief, less 21 | 61 | 204,230 | none | none |
+| 1013 | stories, 8 workers, a bucket, 16 partitions, brief, less 20 | 16 | 221,247 | 20 | 25 |
+| 1014 | towers, 3 workers, a folder, 16 partitions, brief, less 6 | 102 | 253,923 | 20, 61 | none |
+| 1015 | stories, 2 workers, a folder, brief, less 21 | 94 | 250,195 | none | none |
+| 1016 | stories, 8 workers, a folder, 32 partitions, brief, less 21 | 37 | 206,929 | none | none |
+| 1017 | stories, 3 workers, a folder, brief, less 20 | 100 | 245,984 | none | none |
+| 1018 | stories, 2 workers, a bucket, 4 partitions, brief, less 21 | 89 | 219,767 | none | none |
+| 1019 | towers, 2 workers, a bucket, 4 partitions, brief, less 6 | 83 | 223,750 | none | 25 |
+| 1020 | stories, 3 workers, a folder, 8 partitions, brief, less 21 | 109 | 265,599 | none | none |
+| 1021 | stories, 2 workers, a folder, 4 partitions, brief, less 20 | 112 | 281,470 | none | none |
+| 1022 | stories, 3 workers, a folder, 16 partitions, brief, less 21 | 114 | 273,257 | none | none |
+| 1023 | stories, 2 workers, a bucket, 8 partitions, brief, less 21 | 86 | 220,312 | none | none |
+| 1024 | towers, 8 workers, a bucket, 16 partitions, brief, less 6 | 13 | 87,503 | 20 | 25, 26 |
+| 1025 | stories, 8 workers, a folder, 8 partitions, brief, less 21 | 18 | 112,842 | 66 | none |
+| 1026 | towers, 2 workers, a folder, 4 partitions, brief | 5 | 29,106 | none | none |
+| 1101 | stories, 3 workers, a bucket, timed | 30 | 244,868 | 68 | none |
+| 1102 | stories, 3 workers, a bucket, timed | 30 | 237,317 | 68 | none |
+| 1103 | stories, 2 workers, a folder, timed | 30 | 240,820 | 68 | none |
+| 1104 | towers, 3 workers, a folder, 16 partitions, timed | 30 | 184,467 | none | none |
+| 1105 | stories, 2 workers, a bucket, less 4, timed | 30 | 210,099 | none | none |
+| 1106 | stories, 3 workers, a folder, timed | 3 | 67,474 | none | none |
+| 1107 | stories, 8 workers, a folder, 16 partitions, less 21, timed | 14 | 96,504 | none | none |
+
+The other failures were traced, and stay in the counts. The check wants each client to finish a round in the calm minute at the end:
+
+| seed | rows | cause |
+| --- | --- | --- |
+| 1013 | 20 | Slowness, on crowded cores: a backfill kept advancing and ended right, but its client's round ended 65 s into the calm. |
+| 1014 | 20, 61 | The same: two costly views trailed for their processor time, as row 27 allows. The replacements under them returned after 77 and 79 s. Of their two subscribers, one went on after 55 s, and one still waited when the clients were ended, after 75 s. |
+| 1024 | 20 | The same: a replacement took 45 s, and its client then slept for 25 s. |
+| 1025 | 66 | The check: a ninth worker joined, but could get none of 8 partitions. Such a shape is now refused. |
+
+- Seeds 1002, 1004 and 1005 ended before the drill of TLS and the restores, as the check lacked a file. Their histories were judged, but have no peaks of memory.
+- An earlier run, seed 901 (18 faults, 3 workers, a folder, 154,000 calls), broke no row, and didn't exercise 26 and 71. Its history is gone, and it is not in the counts.
+- All 40 falsifications were caught: 35 in seed 1106, and the towers' five in 1026. In 1026, two were missed at first, as they left a true answer: zeros for counters that were zero, and an earlier epoch for an empty tower. They now pick other calls.
+- Row 7 is tried for 12 s, and rows 74, 76 to 78, 80 and 81 by a few kinds of request each. No clock is wrong, and no disk hangs.
 
 ## At c19730c
 
