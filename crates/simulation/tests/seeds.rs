@@ -6,7 +6,8 @@ use std::process::{Command, Output};
 /// Seeds that once failed; the journal says why. A change to the simulation gives a seed another story.
 const REGRESSIONS: &[u64] = &[
     6, 79, 106, 216, 1714, 2372, 3419, 7399, 9514, 10939, 101362, 102471, 204757, 212948, 504930, 1000059, 1000080,
-    1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335, 7620355,
+    1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335, 5640371,
+    7620355,
 ];
 
 /// What only the seeds from 5,000,000 on are meant to bring about.

@@ -198,7 +198,7 @@ impl Session {
         };
         let is_cancel = dice::chance(0.4);
         tracing::info!("dropping {name}");
-        let before = self.world.audit().latest().expect("a commit");
+        let before = self.world.audit().latest().expect("a commit").commit.epoch;
         self.world.audit().ledger.drops_awaited += usize::from(!is_cancel);
         let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await;
 
@@ -209,8 +209,8 @@ impl Session {
             Some(view) => {
                 // A view that was ready when the cancel was decided may have failed by the commit that answers it.
                 // Only a stall makes a ready view fail.
-                let was_ready_before = before.catalog.get(id).is_some_and(|view| view.is_ready());
-                let was_ready = view.is_ready() || was_ready_before && Mark::WorkStalled.count() > 0;
+                let has_been_ready = audit.since(before).any(|at| at.catalog.get(id).is_some_and(|it| it.is_ready()));
+                let was_ready = view.is_ready() || has_been_ready && Mark::WorkStalled.count() > 0;
                 let was_too_late = is_cancel && was_ready && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
             }
