@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from harness import known_issue, refused, until
@@ -129,3 +130,24 @@ def test_a_backfill_competes_with_other_programs_without_privileges_too(launch):
     for thread in [hog.pid, *threads]:
         os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
     assert answers_within(20, cluster, "CREATE MATERIALIZED VIEW v AS SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
+
+
+@pytest.mark.timed
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it crowds a core: set LONG_DRILLS")
+@known_issue("where other programs keep the epochs waiting for a core too, a backfill gets next to none", strict=False)
+def test_a_backfill_competes_with_so_many_programs_that_epochs_wait_too(launch):
+    """A fair share of the core would be two seconds in the minute, and it gets a tenth of one. Without the updates it passes."""
+    cluster = launch(workers=2, threads=1)
+    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
+    cluster.revive(worker)
+    patiently(cluster.sql, "FLUSH")
+    load_hot_key(cluster)
+    cluster.sql("CREATE TABLE live (id int PRIMARY KEY, n int)", "INSERT INTO live SELECT id, 0 FROM generate_series(1, 1000) ids (id)")
+    hogs = [cluster.spawn_node([sys.executable, "-c", "while True: pass"], f"hog{it}") for it in range(30)]
+    for thread in [*(hog.pid for hog in hogs), *map(int, os.listdir(f"/proc/{worker.pid}/task"))]:
+        os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
+    cluster.create_view("v", "SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
+    deadline = time.monotonic() + 60
+    while (view := cluster.view("v")).state != "ready":
+        assert time.monotonic() < deadline, view
+        cluster.sql("UPDATE live SET n = n + 1")

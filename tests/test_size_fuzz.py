@@ -236,6 +236,13 @@ def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tm
             cluster.start()
 
 
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
+@known_issue("a followed table of wide rows under many views takes a worker past its memory", strict=False)
+@pytest.mark.parametrize("seed", [76304414, 76304429])
+def test_the_seeds_that_have_taken_a_worker_past_its_memory(stack, launch, tmp_path, seed):
+    test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tmp_path, seed)
+
+
 # What other seeds have found, in small
 
 COLUMNS = "id int PRIMARY KEY, key int, text text"
