@@ -3,10 +3,11 @@
 import os
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from harness import Upstream
+from harness import Upstream, known_issue
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 
@@ -59,3 +60,65 @@ def test_the_whole_deck_on_etcd_and_a_bucket(workers):
 def test_the_benchmark_passes_its_own_verdict(flags):
     size = "--workers 2 --threads 1 --rows 10000000 --rate 10000 --check-one-copy"
     subprocess.run([BINARY, "bench", *size.split(), *flags.split()], check=True, timeout=900)
+
+
+# The five seconds at full size. Each run takes from four minutes to over an hour, and 20 GB or more of memory and disk together.
+
+SMALL = "--workers 2 --threads 1 --check-one-copy"
+BUSY = f"{SMALL} --rows 100000000 --standing 60"
+
+
+def assert_the_benchmark_keeps_the_five_seconds(flags, environment=None):
+    """It fails by itself at over 5 s, and on a view that isn't exact."""
+    subprocess.run([BINARY, "bench", *flags.split()], env=os.environ | (environment or {}), check=True, timeout=2 * 3600)
+
+
+@long
+@pytest.mark.parametrize("flags", ["--scenario load-steps --copies 2 --together", "--copies 2 --private --scenario slow-store"])
+def test_backfills_on_a_busy_cluster_keep_the_five_seconds(flags):
+    assert_the_benchmark_keeps_the_five_seconds(f"{BUSY} --capacity 500000 {flags}")
+
+
+@long
+@known_issue("views that fitted become dearer as their tables grow, and merges have already taken the reserve", strict=False)
+@pytest.mark.parametrize("flags", ["--scenario heavy-load --views region_daily --copies 8 --private", "--copies 4 --private"])
+def test_views_that_were_admitted_stay_within_the_five_seconds(flags):
+    assert_the_benchmark_keeps_the_five_seconds(f"{BUSY} --capacity 500000 {flags}")
+
+
+@long
+@known_issue("with tables larger than memory, a jump to 90% of capacity makes views late", strict=False)
+def test_a_jump_in_load_on_large_tables_keeps_the_five_seconds():
+    assert_the_benchmark_keeps_the_five_seconds(f"{SMALL} --rows 300000000 --standing 60 --scenario load-steps --copies 2 --together --seed 5")
+
+
+@long
+@known_issue("after an overload has passed, staleness can go back over five seconds", strict=False)
+def test_the_five_seconds_hold_once_an_overload_has_passed():
+    assert_the_benchmark_keeps_the_five_seconds(f"{BUSY} --scenario overload --seconds 30")
+
+
+@long
+@known_issue("with 900 views, barriers grow for as long as the load lasts, and pass five seconds", strict=False)
+def test_900_views_keep_the_five_seconds_for_an_hour():
+    size = "--variant sliding --workers 2 --threads 2 --rows 50000000 --rate 50000 --standing 900"
+    assert_the_benchmark_keeps_the_five_seconds(f"{size} --scenario steady --seconds 3600 --check-one-copy --views speeding --seed 1")
+
+
+@long
+@known_issue("from empty caches, backfills under load have made views late", strict=False)
+def test_backfills_from_empty_caches_keep_the_five_seconds():
+    size = "--workers 2 --threads 2 --rows 100000000 --rate 50000 --check-one-copy"
+    with Bucket() as bucket:
+        flags = bucket.flags()
+        up = f"--second-homes off --store {flags['store']} --meta {flags['meta']}"
+        assert_the_benchmark_keeps_the_five_seconds(f"{size} --scenario cold-cache -- {up}", flags["environment"])
+
+
+@long
+@known_issue("with all TPC-H views kept, and every small table changing, views that were admitted trail", strict=False)
+def test_all_tpch_views_together_keep_the_five_seconds():
+    """It installs DuckDB and the generator from PyPI."""
+    command = [Path(__file__).parent.parent / "peers/run", "tpc", "tpch", "--keep"]
+    output = subprocess.check_output(command, env=os.environ | {"SEAMLINE": str(BINARY)}, text=True, timeout=3600)
+    assert float(re.search(r"worst_staleness_s=(\S+)", output)[1]) <= 5, output
