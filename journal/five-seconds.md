@@ -151,37 +151,63 @@ so their fixed cost is paid more often and the backlog drains more slowly than w
 
 ## Runs to their end
 
-Most runs above were cut short. These, of `f13f1ff`, were not interrupted, and took 254 to 594 s with their loading. Each is `seamline bench --workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --capacity 500000`
-with a fresh seed, on four cores of a 32-core EPYC VM, with its data in memory. Up to five clusters ran side by side. The last four began as others ended, so their loading fell into the others' runs. At least 27 GB of memory stayed free.
-**No command has had more than two runs,** and half of the capacity had none.
+Most runs above were cut short, which made the promise look better than it is. These, of `be624ef`, were not interrupted, and took 225 to 864 s with their loading. Each is
+`seamline bench --workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --capacity 500000` with a fresh seed, on four cores of a 32-core EPYC VM, with its data in memory and each epoch logged.
+They ran on three VMs, up to six clusters side by side, and one's loading fell into the others' runs. At least 15 GB of memory stayed free, but only 6 GB for the runs marked †.
 
-| | seed | most staleness, s | p99, s | new views | check |
-| --- | --: | --: | --: | --- | --- |
-| `heavy-load-control --seconds 130` | 1911838862 | 3.64 | 3.32 | | exact |
-| `heavy-load --views region_daily --copies 8 --private` | 628923023 | **8.79** | **7.73** | 5 ready, **3 refused** | exact |
-| | 4164872741 | 3.89 | 3.46 | all 8, in 454 s in all | exact |
-| `load-steps --copies 2 --together` | 2651562386 | 3.54 | 3.20 | all 16 | exact |
-| | 502231567 | 3.40 | 3.19 | all 16 | exact |
-| `--copies 4 --private` | 3024637268 | **11.86** | **11.01** | 28 of 32 ready; **the next was refused,** which ended the run | not checked |
-| | 1743781968 | 3.91 | 3.52 | all 32, in 246 s in all | exact |
-| `--copies 2 --private --scenario slow-store` | 3016608197 | 4.38 | 3.86 | all 16, in 143 s in all | exact |
-| | 3267346896 | 4.14 | 3.72 | all 16, in 106 s in all | exact |
+| | within 5 s | most staleness of each run, s (seed) | new views |
+| --- | --- | --- | --- |
+| `heavy-load-control --seconds 130` | 8 of 8 | 3.44† (714663728), 3.41† (3348621785), 3.56 (4173478689), 3.42 (793410271), 3.88 (4043934217), 3.52 (1884125371), 3.56 (1630622598), 4.60 (2513676003) | |
+| the same for 450 s | 1 of 1 | 3.94 (1260801828) | |
+| `heavy-load --views region_daily --copies 8 --private` | **1 of 8** | **34.65**† (2609296780), **11.25**† (48843619), **23.94**† (3655116435), 4.02 (4093963497), **15.48** (1119958425), **22.98** (1676736598), **12.68** (66835513), **7.74** (863676489) | 1, 1, 1, 0, 3, 3, 2 and 2 refused |
+| those views at `--rate 250000`, half of the capacity | 2 of 2 | 3.73 (3122237742), 4.10 (3149974541) | none refused |
+| `load-steps --copies 2 --together` | **7 of 8** | 3.54† (634114465), 3.71 (4001971412), 3.46 (1304959681), **5.02** (2331184570), 3.57 (3099441916), 3.60 (4000236731), 3.63 (1765505976), 3.42 (1592681936) | none refused |
+| `--copies 4 --private` | **2 of 8,** and one at the limit | **5.94**† (3133684138), **8.26**† (4212268449), 4.30 (251480496), 4.75 (962169171), **9.08** (1939410722), **22.54** (2093524413), **26.92** (1210605113), 5.00 (2435468916) | 30, 30, 32, 32, 28, 28, 28 and 27 of 32 ready |
+| `--copies 2 --private --scenario slow-store` | 8 of 8 | 3.85† (1264028636), 4.31 (3556721028), 4.08 (3180993647), 4.76 (3134998243), 3.89 (3411346652), 4.00 (1714311588), 4.14 (1692393454), 4.30 (341918507) | none refused |
 
-**So two runs of nine missed the five seconds, and both were over them after more than six minutes, later than any of the runs above was interrupted.** `--copies 4 --private` first went over after 370 s of load, and was still over 41 s later, when it ended. Its refusal said that live changes took 96% of the time.
-`heavy-load` was last over after 465 s, and its last refusal said 88%. In both, then, admission said no, but the views that it had already let in didn't stay fresh. Neither was traced, so the cause is not known, nor whether the other clusters had a part.
-The runs that were cut short probably make the promise look better than it is.
-
+Six runs of `--copies 4 --private` were ended by a refusal, and so were not checked. All others were exact. At `f13f1ff`, one run in two of `heavy-load` and of `--copies 4 --private` had missed, at 8.8 and 11.9 s.
 As always, the figures leave out the start of `heavy-load`, its control and `load-steps`, where the benchmark saturates the cluster for 10 s to measure its capacity, and staleness goes over 5 s.
 
-Then these ran one at a time on the same VM, on all 32 cores, with no other flags and their data in memory. All were exact, and had all 8 views ready.
+**Why they miss.** Each epoch was set against the running and waiting times of one worker's threads. This is the run that reached 34.65 s, and the long control at the same load:
 
-| | commit | seeds | views ready in all, s | most staleness, s | most memory of a worker, MiB |
-| --- | --- | --- | --: | --: | --: |
-| the standard run | `f13f1ff` | 1215104316, 2132504837, 3849761987 | 8.07, 6.67, 8.57 | 1.72, 1.45, 1.30 | 2,303, 2,288, 2,303 |
-| the same | `ea64f08` | 3103072387 | 6.07 | 1.28 | 2,326 |
-| `--scenario small-memory` | `f13f1ff` | 1456490290 | 17.87 | 2.93 | 844 |
+| seconds of load | tables, GB | new views ready | mean intake, s | the control's | the epoch's thread runs, and waits for a core | the storing thread runs | most staleness, s |
+| --- | --: | --: | --: | --: | --- | --: | --: |
+| 31 to 62 | 2.9 | 1 | 0.9 | 0.9 | 36%, 6% | 23% | 3.3 |
+| 186 to 217 | 4.0 | 6 | 1.0 | 1.0 | 41%, 10% | 23% | 3.6 |
+| 248 to 279 | 4.6 | 7 | 1.2 | 1.2 | 50%, 13% | 20% | 3.6 |
+| 279 to 310 | 4.8 | 7 | 1.7 | 1.1 | 65%, 28% | 23% | 6.2 |
+| 310 to 341 | 4.8 | 7 | 2.2 | 1.1 | 47%, 52% | 43% | 18.1 |
 
-The median is a third above the one run of `ea64f08`. Other runs of that commit have taken 5.9 to 8.5 s, so this shows neither that the views have become slower nor that they haven't.
+1. **The reserve isn't there.** Load counts only the intakes. Storing and merging take a fifth of each worker's core, and serving clients a twentieth. So at a load of 0.8 the core is full, where [the bound](#the-bound) counts on a quarter to spare.
+2. **Views that fitted become dearer.** The last were let in at intakes of 1.2 to 1.5 s, a load of 0.6 to 0.75. Then intakes went on growing, with the tables. In `--copies 4 --private`, the four copies of `best_bid` alone took about half a core of the two.
+3. **A full core gets slower.** The epoch waits for its core, and in the worst stretches the storing thread takes twice its share. That fits merges in arrears, which no longer give way; arrears were not logged.
+
+All twelve misses of these two commands came after about five minutes of load or more. In each, no view trailed, backfills had all but stopped, and the next view was refused.
+**So creation is throttled and refused, but too late, and the promise is broken.** The live load alone is not the cause: without the new views it stayed within 3.9 s for 450 s, although its intakes grew to 1.3 s.
+
+**No fix was made.** A lower limit [was tried](#rescans-and-cores): 0.7 refused a view at half of the capacity, and didn't save the heavy load. Counting the storing thread in the load would be the next step, but it would refuse
+views at half of the capacity too unless the limit rose with it, and no test at admission foresees a view that grows dearer. That needs a way to take back a view that is ready.
+
+Other commands that had missed were run again beside these, with the flags of their drills in `tests/test_drills.py`:
+
+| | `be624ef` | `ea64f08`, beside it |
+| --- | --- | --- |
+| a jump to 90% with 300M rows | **7.45 s;** exact | |
+| `--scenario overload`, seed 2570710698 | **112 s behind and rising,** three minutes after the load fell to 70% | |
+| the same, seeds 1169943525 and 31476968 | recovered after 123 s, and then 3.62 s | recovered after 123 s, and then **7.37 s** |
+| 900 views on six cores, interrupted after about 200 s of load | **5.44 s,** in the first 20 s, and then 4.55; barriers of 1.6 to 2.0 s | **5.21 s;** barriers of 1.5 to 2.3 s |
+
+**The hour with 900 views has not been repeated.** Two tries on four cores of a machine that other work had filled fell behind from the start, and were stopped after 25 and 21 minutes, 1,194 and 926 s stale. They say nothing of a quiet one.
+The runs from empty caches, on 120 workers and with all TPC-H views were not repeated either.
+
+The standard run, with no flags and its data in memory, ran alone on all 32 cores, the two commits in turn. All were exact, and had all 8 views ready.
+
+| commit | seeds | views ready in all, s | most staleness, s | most memory of a worker, MiB |
+| --- | --- | --: | --: | --: |
+| `be624ef` | 3374528067, 4013362220, 3350337538 | 7.26, 6.67, 8.22 | 1.49, 1.44, 1.32 | 2,336, 2,305, 2,287 |
+| `ea64f08` | 3831915789, 2178919383, 1521804398 | 7.25, 6.83, 6.81 | 1.80, 1.49, 1.78 | 2,299, 2,233, 2,278 |
+
+The medians differ by 6%, which is less than the runs do. At `f13f1ff`, `--scenario small-memory` took 17.9 s, with 2.93 s of staleness and 844 MiB.
 
 ## The bound
 
