@@ -183,9 +183,9 @@ As always, the figures leave out the start of `heavy-load`, its control and `loa
 3. **A full core gets slower.** The epoch waits for its core, and in the worst stretches the storing thread takes twice its share. That fits merges in arrears, which no longer give way; arrears were not logged.
 
 All twelve misses of these two commands came after about five minutes of load or more. In each, no view trailed, backfills had all but stopped, and the next view was refused.
-**So creation is throttled and refused, but too late, and the promise is broken.** The live load alone is not the cause: without the new views it stayed within 3.9 s for 450 s, although its intakes grew to 1.3 s.
+**So creation is throttled and refused, but too late, and the promise is broken.** The live load alone is not the cause: without the new views it stayed within 3.9 s for 450 s, although its intakes grew to 1.3 s. That is one run, and the clusters beside them may have hastened the misses.
 
-**No fix was made.** A lower limit [was tried](#rescans-and-cores): 0.7 refused a view at half of the capacity, and didn't save the heavy load. Counting the storing thread in the load would be the next step, but it would refuse
+**No fix was made.** A lower limit [was tried](#rescans-and-cores): 0.7 refused a view at half of the capacity, and didn't save the heavy load. Counting the storing thread in the load would be the next step, but it would probably refuse
 views at half of the capacity too unless the limit rose with it, and no test at admission foresees a view that grows dearer. That needs a way to take back a view that is ready.
 
 Other commands that had missed were run again beside these, with the flags of their drills in `tests/test_drills.py`:
