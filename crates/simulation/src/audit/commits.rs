@@ -264,8 +264,8 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         let was_ready = before.is_some_and(|before| before.is_ready());
         // The REFRESH of a failed reader can queue it again before any commit has shown that it failed too.
         let fails_it = |it: &_| matches!(it, Definition::SetState(of, state) if *of == id && is_too_costly(state));
-        let has_been_failed =
-            || steps.definitions(next.commit.generation, last.commit.epoch..=next.commit.epoch).iter().any(fails_it);
+        let definitions = || steps.definitions(next.commit.generation, last.commit.epoch..=next.commit.epoch);
+        let has_been_failed = || view.index.is_none() && definitions().iter().any(fails_it);
         assert!(
             relation.is_ready() || !was_ready || may_restart || has_failed(view) || has_been_failed(),
             "{} is no longer ready",
