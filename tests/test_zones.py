@@ -151,6 +151,9 @@ def test_show_create_gives_the_same_view_in_any_zone(cluster, sessions, noun):
         assert outcome(in_utc, f"CREATE {noun} v WITH (timezone = 'Mars/Olympus') AS SELECT 1").sqlstate == "22023"
 
 
+RETENTION = "(retention = '10 minutes', retention_column = 'at')"
+
+
 def kept_by_a_retention(session, table):
     """Writes the time as the session's clocks show it and as UTC's do, beside an old one. Returns the rows that outlast that."""
     session.execute(f"INSERT INTO {table} VALUES (1, now()), (2, now() AT TIME ZONE 'UTC'), (3, now() - interval '3 days')")
@@ -163,9 +166,8 @@ def kept_by_a_retention(session, table):
 @pytest.mark.parametrize("zone", ["Pacific/Pago_Pago", "GMT-14:00"])
 def test_a_retention_keeps_what_is_recent_in_its_authors_zone_or_in_utc(cluster, sessions, zone):
     ours, _ = sessions
-    retention = "(retention = '10 minutes', retention_column = 'at')"
-    ours.execute(f"CREATE TABLE u (id int, at timestamp) WITH {retention}")
-    ours.execute(f"CREATE TABLE days (id int, at date); ALTER TABLE days SET {retention}")
+    ours.execute(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
+    ours.execute(f"CREATE TABLE days (id int, at date); ALTER TABLE days SET {RETENTION}")
     shown = cluster.value("SHOW CREATE TABLE u")
     cluster.sql(shown.replace("TABLE u", "TABLE again"))
     assert [kept_by_a_retention(ours, table) for table in ["u", "days", "again"]] == [{1, 2}] * 3
@@ -174,11 +176,8 @@ def test_a_retention_keeps_what_is_recent_in_its_authors_zone_or_in_utc(cluster,
 
 
 def test_a_retention_keeps_what_is_recent_in_its_writers_zone(cluster, sessions):
-    cluster.sql("CREATE TABLE u (id int, at timestamp) WITH (retention = '10 minutes', retention_column = 'at')")
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
     assert kept_by_a_retention(sessions[0], "u") == {1, 2}
-
-
-RETENTION = "(retention = '10 minutes', retention_column = 'at')"
 
 
 def after_a_pass(cluster, table):

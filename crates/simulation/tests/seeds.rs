@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 const REGRESSIONS: &[u64] = &[
     6, 79, 106, 216, 1714, 2372, 3419, 7399, 9514, 10939, 101362, 102471, 204757, 212948, 504930, 1000059, 1000080,
     1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335, 5640371,
-    7620355,
+    5640506, 7620355,
 ];
 
 /// What only the seeds from 5,000,000 on are meant to bring about.
@@ -83,6 +83,13 @@ fn a_view_is_built_although_the_cache_is_cramped() {
 #[should_panic(expected = "a view that it reads has trailed")]
 fn a_view_is_built_on_one_whose_every_change_meets_too_many_rows() {
     simulate(&["5620443", "--quiet"]);
+}
+
+/// A known issue. A new leader waits only for the last commit's members to tell it what they are reading.
+#[test]
+#[should_panic(expected = "goes while w1 reads")]
+fn a_worker_that_is_left_out_keeps_its_reads_through_a_change_of_leader() {
+    simulate(&["3740041", "--quiet"]);
 }
 
 #[test]

@@ -277,7 +277,7 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         assert!(!has_failed(view) || has_cause, "{} fails without cause: {:?}", relation.name, view.state);
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
-        let is_trailing = steps.trails(next.commit.generation, Epoch(next.commit.epoch.0 - 1), id);
+        let is_trailing = steps.trailed_before(next.commit.generation, next.commit.epoch, id);
         // So does one whose view has readers, until those have been built on it.
         // Such replacements take turns.
         let has_readers =

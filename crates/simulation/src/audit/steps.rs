@@ -57,8 +57,10 @@ impl Steps {
         self.definitions.range(epochs).flat_map(|(_, it)| it).cloned().collect()
     }
 
-    pub fn trails(&self, generation: Generation, epoch: Epoch, view: RelationId) -> bool {
-        self.trailing.get(&(generation, epoch)).is_some_and(|views| views.contains(&view))
+    /// Whether a view trailed at the end of the epoch that ran before this one. A swap may have skipped a number between.
+    pub fn trailed_before(&self, generation: Generation, epoch: Epoch, view: RelationId) -> bool {
+        let mut earlier = self.trailing.range((generation, Epoch(0))..(generation, epoch));
+        earlier.next_back().is_some_and(|(_, views)| views.contains(&view))
     }
 
     pub fn trails_within(&self, generation: Generation, epochs: RangeInclusive<Epoch>, view: RelationId) -> bool {
