@@ -1,6 +1,31 @@
 # The last long runs
 
-All on fresh seeds, with a release build of `be624ef`, on one machine. They shared twelve cores with compilers and other tests, at a load average of 200 to 1,300.
+## At 9059453
+
+That is the last commit that changes the engine. All seeds were fresh, and the runs shared one crowded machine. **No view had a wrong row, and no write was lost.**
+The calls, schemas, roll-ups and sizes [below](#at-be624ef) were not repeated, although SQL's types and guards, and the checks of followed partitions, had changed a little.
+
+| run | done | goal | failed |
+| --- | --- | --- | --- |
+| `FUZZ_LIVES` | 175 life cycles | 500 | 1 |
+| `FUZZ_VIEWS` | 100 seeds of 100 views | 200 | none |
+| the simulation | 11,000 seeds, 3,500 of them evolving | 20,000 | 5 |
+| the README's demo, from a clean clone | once | | none |
+
+| seeds | what happened | cause | outcome |
+| --- | --- | --- | --- |
+| lives 643189022 | all answers were right, but workers of 96 MiB took 122 and 125 | not traced | open |
+| simulation 3740041 | an object was deleted that an open read needed | its worker had been left out, and then the leader crashed. A new leader waits only for the reads of the last commit's members. Waiting for 20 s after every change of leader would cure it, but would also hold up the `DROP` that frees a full store; it was not tried | open |
+| simulation 5641122 | a needless recovery | by its log: a `DROP` waited behind a commit that the store had failed for 17 s, and the generation was given up for it | open |
+| simulation 5640141 | a new view was refused after 50 s without progress | the same error as 5620481 below; not traced further | open |
+| simulation 5640371 | a cancel had no effect | the check: the view was ready in the commit under way, and failed in a stall before the answer | mended |
+| simulation 5640506 | a replacement was not swapped in | the check: it trailed, but was looked up at an epoch that a swap had skipped | mended |
+
+A second reader agreed with each change to a check. Each open seed of the simulation but 5640141 is a test that is expected to fail.
+
+## At be624ef
+
+All on fresh seeds, with a release build, on one machine. They shared twelve cores with compilers and other tests, at a load average of 200 to 1,300.
 So several fell short of their goal, and starved threads explain some failures. **No view had a wrong row, and no write was lost.** One function call had a wrong value.
 
 | run | done | goal | time, processes | failed |
@@ -15,7 +40,7 @@ So several fell short of their goal, and starved threads explain some failures. 
 
 After the first 41 seeds of views, the harness's limit on a whole test was raised from 6 minutes to 30. No other limit was changed.
 
-## Each failure
+### Each failure
 
 | seeds | what happened | cause | outcome |
 | --- | --- | --- | --- |
@@ -33,7 +58,7 @@ After the first 41 seeds of views, the harness's limit on a whole test was raise
 | sizes 76304414 | killed by the limit of 6 minutes; given time, it took 333 MiB | wide rows under many views; not traced further | open, a known issue |
 | simulation 5620481, 7620142 | a new view was refused after 50 s without progress | a disk cache of 40 KB: each page of a sweep took 3 s, and [a step's waits have no bound](simulation.md#relations-that-change-under-their-readers) | open |
 | simulation 5620443 | the same, as the view that it reads trailed | by its log: with 16 pairs to a step, every change to a self-join needs a sweep, and its input follows the clock. So its shadow never scanned again | open |
-| simulation 7620355 | a view was "no longer ready" | the check: it failed in a stall, and a `REFRESH` of its reader queued it, both between two commits | no fault of the engine |
+| simulation 7620355 | a view was "no longer ready" | the check: it failed in a stall, and a `REFRESH` of its reader queued it, both between two commits | mended |
 
 **Starved steps.** Background threads are raised from the lowest priority only while the threads of epochs want a core for less than half of their time, and waiting for one counts as wanting it.
 On a machine so crowded that those wait for that long, a view that trails gets a few hundredths of a core, or less. No fix was tried: raising the steps would take from epochs that are short of cores already.

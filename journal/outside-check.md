@@ -40,6 +40,18 @@ What no promise rules out is not held against the cluster:
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
 - Beside a large request, another statement may get `53200`, and a new view may be refused. So may one on a full disk, or while a tower's view is replaced.
 
+## At 9059453
+
+The last commit that changes the engine: a release build, on one crowded machine. In four runs, with 125 brief faults and 525,483 calls, no answer was wrong and nothing was lost.
+Row 68 was broken once more by the crowd of large writes, at 788 MiB of 768, and that crowd also left a change unseen for 5.7 s (row 69). Seed 1044 exercised each row.
+
+| seed | clients, workers, store | faults | calls | rows broken | missed times |
+| --- | --- | --- | --- | --- | --- |
+| 1041 | stories, 2 workers, a bucket, brief | 26 | 112,548 | none | none |
+| 1042 | stories, 8 workers, a folder, brief | 23 | 145,662 | none | none |
+| 1043 | towers, 3 workers, a bucket, 16 partitions, brief | 39 | 127,755 | none | none |
+| 1044 | stories, 2 workers, a small disk, brief | 37 | 139,518 | 68 | 69 |
+
 ## At e794d37
 
 A release build, on one machine. In five runs, with 252 faults (224 of them brief) and 987,386 calls, no row was broken and no time was missed. Each row was exercised.

@@ -92,6 +92,13 @@ fn a_worker_that_is_left_out_keeps_its_reads_through_a_change_of_leader() {
     simulate(&["3740041", "--quiet"]);
 }
 
+/// A known issue. A drop waits behind a commit that the store is failing, and the generation is given up for it.
+#[test]
+#[should_panic(expected = "a recovery without cause")]
+fn a_drop_during_an_outage_of_the_store_costs_no_recovery() {
+    simulate(&["5641122", "--quiet"]);
+}
+
 #[test]
 fn a_seed_repeats_exactly() {
     let logs = || Vec::from_iter((0..20).map(|seed| simulate(&[&seed.to_string()])));
