@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import known_issue, outcome, patiently, refused, until
+from harness import outcome, patiently, refused, until
 from harness.oracle import assert_same
 
 #: Around both changes of the clocks in New York and on Lord Howe Island, before there were zones, and after their rules end.
@@ -229,12 +229,20 @@ def test_a_retention_keeps_its_writers_zones_until_it_is_lifted(cluster, session
     assert "retention_timezone" not in cluster.value("SHOW CREATE TABLE v")
 
 
-@known_issue("a retention that is set in UTC takes the timestamps that a session further west wrote before for older than they are")
 def test_a_retention_keeps_what_was_written_in_another_zone_before_it(cluster, sessions):
-    sessions[0].execute("CREATE TABLE u (id int, at timestamp)")
-    sessions[0].execute("INSERT INTO u VALUES (1, now())")
-    cluster.sql(f"ALTER TABLE u SET {RETENTION}")
-    assert after_a_pass(cluster, "u") == {1}
+    ours, _ = sessions
+    ours.execute("CREATE TABLE u (id int, at timestamp)")
+    cluster.sql(f"CREATE TABLE lifted (id int, at timestamp) WITH {RETENTION}", "CREATE TABLE instants (id int, at timestamptz, day date)")
+    for table in ["u", "lifted", "instants"]:
+        ours.execute(f"INSERT INTO {table} VALUES (1, now()), (2, now() - interval '3 hours')")
+    ours.execute("CREATE TABLE made AS SELECT 1 AS id, now()::timestamp AS at")
+    cluster.sql("ALTER TABLE lifted RESET (retention)", "ALTER TABLE u RENAME TO renamed")
+    cluster.kill()
+    cluster.start()
+    tables = ["renamed", "lifted", "instants", "made"]
+    for table in tables:
+        patiently(cluster.sql, f"ALTER TABLE {table} SET {RETENTION}")
+    assert {table: after_a_pass(cluster, table) for table in tables} == dict.fromkeys(tables, {1})
 
 
 def test_what_is_not_built_for_a_zone_is_refused_with_its_cure(sessions):

@@ -112,12 +112,11 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         },
         Command::SetExpiry(id, expiry) => {
             let old = catalog.get(id).and_then(|table| table.expiry.as_ref());
-            let expiry = expiry.map(|new| new.with_zones(old.map_or(&[], |old| &old.zones)));
+            let expiry = expiry.map(|new| new.with_zones(old.iter().flat_map(|old| &old.zones)));
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::SetExpiry(id, expiry))), Outcome::default()))
         }
-        Command::AddExpiryZone(id, zone) => {
-            let expiry = catalog.get(id).and_then(|table| table.expiry.clone()).map(|old| old.with_zones(&[zone]));
-            Ok((Vec::from_iter(expiry.map(|new| Definition::SetExpiry(id, Some(new)))), Outcome::default()))
+        Command::AddWriterZone(id, zone) => {
+            Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::AddWriterZone(id, zone))), Outcome::default()))
         }
         Command::Truncate { name, restart_identity } => truncate(catalog, &name, restart_identity),
         Command::Stage(table) => {

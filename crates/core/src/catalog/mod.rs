@@ -52,6 +52,8 @@ pub enum Definition {
     SetColumns(RelationId, Vec<Column>, Evolution),
     /// Sets or lifts a table's retention.
     SetExpiry(RelationId, Option<Expiry>),
+    /// Adds to a table's [writers' zones](Relation::writer_zones).
+    AddWriterZone(RelationId, String),
     /// Removes all rows of a table.
     Truncate(RelationId),
     /// Moves all rows of the second table into the first, which has the same layout and none of their keys.
@@ -367,7 +369,8 @@ impl Catalog {
                 (table.columns, table.evolution) = (columns.clone(), evolution.clone());
                 self.update_indexes(*id);
             }
-            Definition::SetExpiry(id, expiry) => self.relation_mut(*id).expiry.clone_from(expiry),
+            Definition::SetExpiry(id, expiry) => self.relation_mut(*id).set_expiry(expiry.clone()),
+            Definition::AddWriterZone(id, zone) => self.relation_mut(*id).add_writer_zone(zone),
             Definition::Truncate(_) | Definition::Load(..) => {}
             Definition::Swap(old, new) => {
                 let (name, new_view) = (self.relations[old].name.clone(), self.relations.remove(new));

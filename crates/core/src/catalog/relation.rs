@@ -30,6 +30,14 @@ pub struct Column {
     pub default: Option<String>,
 }
 
+impl Column {
+    /// Whether it is a `timestamp` or a `date`, whose values don't say which time zone they are in.
+    pub fn has_local_times(&self) -> bool {
+        self.sql_type == "date"
+            || self.sql_type.ends_with(" without time zone") && self.sql_type.starts_with("timestamp")
+    }
+}
+
 /// A table or a view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relation {
@@ -50,6 +58,9 @@ pub struct Relation {
     pub is_staging: bool,
     /// When its rows are deleted, if it is a table with a retention.
     pub expiry: Option<Expiry>,
+    /// The time zones, other than UTC, of the sessions that may have given it [local times](Column::has_local_times).
+    /// A retention on such a column goes by them all, whenever it is set.
+    pub writer_zones: BTreeSet<String>,
     /// The name that its primary key was given, if any: see [`Self::constraint_name`].
     pub key_name: Option<String>,
 }
@@ -67,8 +78,8 @@ pub struct Expiry {
 
 impl Expiry {
     /// The same retention, with these zones too.
-    pub fn with_zones(self, more: &[String]) -> Self {
-        let zones = BTreeSet::from_iter(self.zones.iter().chain(more).cloned());
+    pub fn with_zones<'a>(self, more: impl IntoIterator<Item = &'a String>) -> Self {
+        let zones = BTreeSet::from_iter(more.into_iter().cloned().chain(self.zones));
         Self { zones: zones.into_iter().collect(), ..self }
     }
 }
@@ -133,8 +144,23 @@ impl Relation {
             evolution: Evolution::default(),
             is_staging: false,
             expiry: None,
+            writer_zones: BTreeSet::new(),
             key_name: None,
         }
+    }
+
+    /// Gives it a retention, or none. One on local times also goes by its [writers' zones](Self::writer_zones).
+    pub(super) fn set_expiry(&mut self, expiry: Option<Expiry>) {
+        self.expiry = expiry.map(|expiry| match self.columns.get(expiry.column).is_some_and(Column::has_local_times) {
+            true => expiry.with_zones(&self.writer_zones),
+            false => expiry,
+        });
+    }
+
+    /// Notes a writer's zone, and has its retention go by that too.
+    pub(super) fn add_writer_zone(&mut self, zone: &str) {
+        self.writer_zones.insert(zone.into());
+        self.set_expiry(self.expiry.clone());
     }
 
     /// The name of its primary key, as a constraint.

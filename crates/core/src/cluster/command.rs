@@ -74,8 +74,8 @@ pub enum Command {
     },
     /// Sets or lifts a table's retention. One that replaces another keeps that one's zones too.
     SetExpiry(RelationId, Option<Expiry>),
-    /// Adds a time zone to a table's retention. A table that is gone, or has no retention, is skipped.
-    AddExpiryZone(RelationId, String),
+    /// Adds to a table's [writers' zones](Relation::writer_zones). A table that is gone is skipped.
+    AddWriterZone(RelationId, String),
     /// Removes all rows of a table.
     Truncate {
         /// The table's name.
@@ -213,7 +213,7 @@ impl Command {
             Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
             Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,
             Self::AdvanceSerial { .. }
-            | Self::AddExpiryZone(..)
+            | Self::AddWriterZone(..)
             | Self::Refresh(_)
             | Self::Truncate { .. }
             | Self::Stage(_)

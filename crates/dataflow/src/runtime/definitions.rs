@@ -61,6 +61,7 @@ impl Dataflow {
             | Definition::SetUpstreamTypes(..)
             | Definition::Retype(..)
             | Definition::SetExpiry(..)
+            | Definition::AddWriterZone(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..)
             | Definition::SetSchema(..)

@@ -484,7 +484,7 @@ impl Session {
         Ok((planned, snapshot))
     }
 
-    /// Has the retention of the table that a statement writes go by this session's zone. Like the reserving of serial
+    /// Has the table that a statement writes note this session's zone, for its retention. Like the reserving of serial
     /// numbers, that is no part of the transaction.
     async fn declare_zone(&mut self, statement: &Statement, catalog: &Catalog) -> Result<()> {
         let zone = self.settings.get("timezone")?;

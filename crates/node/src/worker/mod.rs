@@ -303,7 +303,7 @@ impl Shared {
                 | Command::HoldCommits(_)
                 | Command::Cancel(_)
                 | Command::Retain(..)
-                | Command::AddExpiryZone(..)
+                | Command::AddWriterZone(..)
         );
         let line = self.leader()?;
         match line.ask(|ticket| ToLeader::Command(ticket, command, *line.heard_of.lock())).await? {

@@ -10,7 +10,7 @@ pub mod write;
 
 use std::collections::BTreeSet;
 
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Column, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::user::Role;
@@ -24,7 +24,6 @@ use self::write::{Change, CopyIn, CopyStyle, Mutation};
 use crate::introspect::system::SystemView;
 use crate::read::{Field, Query};
 use crate::rel::{Rel, Source};
-use crate::value::Type;
 
 /// `SUBSCRIBE`.
 pub struct Subscription {
@@ -94,7 +93,7 @@ impl Statement {
     }
 
     /// The command that must be committed before it runs in a `zone` other than UTC, if it may give local times to a table
-    /// whose retention doesn't yet go by that zone.
+    /// that doesn't yet have that zone among its writers'.
     pub fn zone_to_add(&self, catalog: &Catalog, zone: &str) -> Option<Command> {
         let written = |mutation: &Mutation| match &mutation.0 {
             Change::Insert(target, ..) => Some(target.table),
@@ -108,8 +107,8 @@ impl Statement {
             _ => return None,
         };
         let table = catalog.get(id)?;
-        let expiry = table.expiry.as_ref().filter(|expiry| !Type::of(&table.columns[expiry.column]).has_zone())?;
-        expiry.zones.iter().all(|known| known != zone).then(|| Command::AddExpiryZone(id, zone.into()))
+        let is_new = table.columns.iter().any(Column::has_local_times) && !table.writer_zones.contains(zone);
+        is_new.then(|| Command::AddWriterZone(id, zone.into()))
     }
 
     /// Whether it shows or adopts the sources that belong to another cluster.

@@ -234,7 +234,9 @@ impl<'a> Binder<'a> {
         self.binding.take();
         let table = self.table(table.rel, values)?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
-        Ok((Relation::new(self.new_name(name)?, columns, Kind::Table { key: Vec::new() }), self.finish(table)))
+        let mut relation = Relation::new(self.new_name(name)?, columns, Kind::Table { key: Vec::new() });
+        relation.writer_zones.extend(self.zones.operations.clone());
+        Ok((relation, self.finish(table)))
     }
 
     pub(in crate::bind) fn create_view(&mut self, view: &NewView) -> Result<Statement> {

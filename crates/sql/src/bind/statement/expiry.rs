@@ -1,7 +1,7 @@
 //! A table's retention: its options, and the test for the rows that it no longer keeps.
 //!
 //! A `timestamp` or a `date` doesn't say which zone it is in. `now()` gives it the session's, and streams mostly have UTC. So a
-//! retention has the zones of the sessions that have set it or written under it, and a row expires only once it has by the
+//! retention has the zones of the sessions that have set it or ever written its table, and a row expires only once it has by the
 //! clocks of all these and of UTC. A writer's zone is committed before its write is sent, and a deletion is bound to the
 //! zones that it went by, so none can meet a row from a zone that it has left out.
 
