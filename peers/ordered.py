@@ -135,6 +135,8 @@ def time_view(connection, workers, query):
 def main():
     parser = argparse.ArgumentParser(prog="peers/run ordered", description=__doc__)
     parser.add_argument("--rows", type=int, default=10_000_000, help="how many orders there are (10M)")
+    # Saves the time of the other queries; the saving was not measured. Off so that a total covers them all. Turn it on
+    # while you work on a few. No journal entry covers it; the nearest is journal/order-within-a-key.md.
     parser.add_argument("--only", type=lambda text: text.split(","), metavar="NAME,...", help="run just these queries")
     parser.add_argument("--limit", type=int, default=30, metavar="S", help="give a query up after this long (30)")
     options = parser.parse_args()

@@ -57,11 +57,24 @@ def arguments():
     add = parser.add_argument
     add("suite", choices=["tpcds", "tpch", "everyday"], help="the queries; the everyday ones read TPC-H's tables")
     add("--scale", type=float, default=10, help="the scale factor (10)")
+    # Saves the time of the other queries; the saving was not measured. Off so that a total covers them all. Turn it on
+    # while you work on a few. No journal entry covers it; the nearest is journal/join-rewrites.md.
     add("--only", type=lambda text: text.split(","), metavar="NAME,...", help="run just these queries")
+    # Shows what maintaining all the views costs: TPC-H's took 31.9 s, against 12.5 to 13.0 s, and were 18.2 s stale
+    # (BENCHMARKS.md). Off so that each view is timed alone, as DuckDB's queries are. Turn it on to measure maintenance.
+    # See journal/join-rewrites.md.
     add("--keep", action="store_true", help="keep each view while the later ones are built")
+    # Times the backfills alone; the difference is not recorded. Off because the published figures are under load. Turn
+    # it on to tell a backfill's cost from the load's. No journal entry covers it; the nearest is
+    # journal/join-rewrites.md.
     add("--idle", action="store_true", help="run without the live load")
+    # This saves generating the tables again, and --connect saves loading them; neither saving was measured. Both are
+    # off so that a run starts afresh and leaves nothing behind. Turn them on for repeated runs. No journal entry covers
+    # them; the nearest is journal/join-rewrites.md.
     add("--data", type=Path, metavar="DIR", help="keep the generated tables here, for later runs")
     add("--connect", type=Path, metavar="FILE", help="use the cluster of this cluster.json, and load it if it is empty")
+    # Keeps each query's figures; the gain was not measured. Off because it writes a file. Turn it on to renew
+    # peers/results. No journal entry covers it; the nearest is journal/join-rewrites.md.
     add("--out", type=Path, metavar="FILE", help="also write the results there, as JSON")
     return parser.parse_args()
 

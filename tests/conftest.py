@@ -17,6 +17,9 @@ SCANNING = """backfills seam indexes joins shapes listings watching explain writ
 
 def pytest_configure():
     """With SEAMLINE_OWN_CORES, each of pytest's processes keeps to its share of the cores, with all that it starts."""
+    # This keeps tests that judge time from slowing each other; the gain was not measured. Off because other tests
+    # mostly wait, and can share all cores. Turn it on for those marked `timed`, as `./test` does. No journal entry
+    # names it; journal/chaos.md says why times are judged on cores of their own.
     if "SEAMLINE_OWN_CORES" in os.environ and (name := os.environ.get("PYTEST_XDIST_WORKER")):
         cores, index, count = sorted(os.sched_getaffinity(0)), int(name[2:]), int(os.environ["PYTEST_XDIST_WORKER_COUNT"])
         os.sched_setaffinity(0, cores[index * len(cores) // count : (index + 1) * len(cores) // count])

@@ -200,6 +200,8 @@ class Run:
             self.refresh_stopped()
 
 
+# CDC_FUZZ tries further seeds: 100 fresh ones found a wrong answer at `b9a03e0`. Off because 100 took 41 minutes at
+# `be624ef`. Turn it on after a change to followed tables. See journal/upstream-schemas.md and journal/long-runs.md.
 @pytest.mark.parametrize("seed", seeds(os.environ.get("CDC_FUZZ", "0..3")))
 def test_a_followed_table_gives_postgresqls_answer_or_an_error(launch, seed):
     with Upstream() as upstream:

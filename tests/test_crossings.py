@@ -20,6 +20,8 @@ from pyarrow import flight
 from harness import Stream, Upstream, in_background, patiently, until
 from harness.kafka import Mock
 
+# CROSSING_SEEDS and CROSSING_ROUNDS try more interleavings: a bug has shown in only 2 runs of 30. Off to keep the suite
+# short. Turn them on after a change to DDL or the catalog. No journal entry names them; journal/bugs.md has that bug.
 SEEDS = range(*map(int, os.environ.get("CROSSING_SEEDS", "0..1").split("..")))
 ROUNDS = int(os.environ.get("CROSSING_ROUNDS", 5))
 CLIENTS, STATEMENTS = 3, 40

@@ -12,6 +12,9 @@ from harness.bucket import Bucket
 from harness.cluster import BINARY
 
 pytestmark = pytest.mark.timed
+# LONG_DRILLS adds the runs at full size, some of which have missed the five seconds: `heavy-load` kept them in 1 run of
+# 8 at `be624ef`. Off because each takes minutes. Turn it on, with a release build on a quiet machine, after a change to
+# admission, merges or recovery. journal/five-seconds.md has those runs.
 long = pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
 
 

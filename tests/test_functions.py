@@ -12,6 +12,10 @@ import pytest
 
 from fuzz.calls import Calls, Library
 
+# FUZZ_CALLS compares more calls, on fresh seeds: a million found one wrong value at `be624ef`. Off because they took 24
+# minutes. Turn it on after a change to a function or a type. FUZZ_SEED and FUZZ_ONLY narrow a run, by a saving that was
+# not measured; they are off so that all is covered, and are for chasing a failure. See journal/fuzzing-functions.md and
+# journal/long-runs.md.
 PARTS = 4 if "FUZZ_CALLS" in os.environ else 1
 CALLS = int(os.environ.get("FUZZ_CALLS", 20_000)) // PARTS
 

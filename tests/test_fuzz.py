@@ -25,6 +25,9 @@ MAX_TOO_LARGE_OF_A_SCHEMA = 2
 
 
 def seeds():
+    # FUZZ_VIEWS tries fresh seeds, and FUZZ_SEEDS chosen ones. They have found bugs that the suite's three miss, though
+    # none in 100 seeds at `9059453`. Off because 109 seeds took 90 minutes at `be624ef`. Turn them on after a change to
+    # the planner or an operator, or to repeat a failure. See journal/ties.md and journal/long-runs.md.
     if views := os.environ.get("FUZZ_VIEWS"):
         first = Random(os.environ.get("PYTEST_XDIST_TESTRUNUID")).randrange(10**9)  # All workers must draw the same.
         return range(first, first + int(views) // (SCHEMAS * VIEWS_OF_A_SCHEMA))

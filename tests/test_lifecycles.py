@@ -467,6 +467,9 @@ class Life:
 
 
 def seeds():
+    # FUZZ_LIVES tries fresh seeds, and FUZZ_SEEDS chosen ones, both with longer lives: 9 of 327 failed at `be624ef`.
+    # Off because those took 90 minutes. Turn them on after a change to how views are built, replaced or dropped, or to
+    # repeat a failure. See journal/long-runs.md.
     if lives := os.environ.get("FUZZ_LIVES"):
         first = Random(os.environ.get("PYTEST_XDIST_TESTRUNUID")).randrange(10**9)  # All workers must draw the same.
         return range(first, first + int(lives))

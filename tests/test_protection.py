@@ -133,6 +133,9 @@ def test_a_backfill_competes_with_other_programs_without_privileges_too(launch):
 
 
 @pytest.mark.timed
+# LONG_DRILLS shows a known issue here: beside 30 busy programs, a backfill got 0.1 s of a core in a minute. Off because
+# that crowd would slow other tests. Turn it on after a change to threads' priorities. See "Starved steps" in
+# journal/long-runs.md.
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it crowds a core: set LONG_DRILLS")
 @known_issue("where other programs keep the epochs waiting for a core too, a backfill gets next to none", strict=False)
 def test_a_backfill_competes_with_so_many_programs_that_epochs_wait_too(launch):

@@ -131,6 +131,8 @@ def query_of(source, keys, aggregates, tests):
 
 
 def rollup_seeds():
+    # FUZZ_ROLLUPS tries fresh seeds: 204 donors found no failure at `be624ef`. Off because they took 5 minutes. Turn it
+    # on after a change to how a view starts from another. See journal/long-runs.md.
     count = int(os.environ.get("FUZZ_ROLLUPS", 0))
     first = Random(os.environ.get("PYTEST_XDIST_TESTRUNUID")).randrange(10**9)
     return range(first, first + count // 6) if count else [0]

@@ -215,6 +215,8 @@ class Story:
 SEEDS = [0, 1, 2, 1138, 934]
 
 
+# SIZE_FUZZ tries further seeds: 4 of 68 failed at `be624ef`. Off because those took 30 minutes, and some take gigabytes
+# of disk. Turn it on after a change to how memory is counted. See journal/long-runs.md.
 @pytest.mark.parametrize("seed", seeds(os.environ["SIZE_FUZZ"]) if "SIZE_FUZZ" in os.environ else SEEDS)
 def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tmp_path, seed):
     random, cluster = Random(seed), launch(workers=1, memory=f"{MEMORY_MIB}MiB")
@@ -236,6 +238,8 @@ def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tm
             cluster.start()
 
 
+# LONG_DRILLS shows a known issue here: these seeds have taken a worker of 256 MiB to 333, and past 512. Off because
+# they take minutes. Turn it on when you work on that issue. See journal/long-runs.md.
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
 @known_issue("a followed table of wide rows under many views takes a worker past its memory", strict=False)
 @pytest.mark.parametrize("seed", [76304414, 76304429])

@@ -38,12 +38,20 @@ pub struct Options {
     #[arg(long, default_value_t = 30)]
     standing: usize,
     /// The new views to time, by name [default: all eight]
+    // Saves the time of the other views; the saving was not measured. Off so that the total covers all eight. Turn it
+    // on to study a few, as journal/busy-cluster.md does.
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     views: Vec<String>,
     /// Create this many copies of each new view, for a longer run
+    // Makes the backfills last for minutes: 125 to 336 s with 4 copies (`ed7475f`, BENCHMARKS.md). Off, at 1, because
+    // the standard run has eight views. Raise it to judge freshness or faults during backfills. See
+    // journal/busy-cluster.md.
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     copies: usize,
     /// Check only one copy of each, and one standing view of each family, picked by the seed
+    // Shortens the checks, where recomputing one view took 0.1 to 3.3 s at 200M rows; the saving itself was not
+    // measured. Off so that every view is checked. Turn it on with --copies or many standing views.
+    // journal/benchmark.md has those times.
     #[arg(long)]
     check_one_copy: bool,
     /// Check a view with very many groups in slices, one for this many rows of its table. Shards share the slices
@@ -62,40 +70,65 @@ pub struct Options {
     #[arg(long)]
     seed: Option<u64>,
     /// How the data differs from the standard
+    // Tries data that may suit the engine less: the worst of six made the ratio to DuckDB 1.26 times as bad (`f3642ac`,
+    // BENCHMARKS.md). Off so that runs can be compared. Choose one after a change to keys, types or merges. See
+    // journal/benchmark.md.
     #[arg(long, value_enum, default_value_t)]
     variant: Variant,
     /// Run nothing, but write the history to this folder as Arrow IPC files, and the new views as views.sql
+    // Gives other engines the same rows; the gain was not measured. Off because nothing is timed then. `peers/run`
+    // turns it on for its comparisons. journal/benchmark.md says what the peers are given.
     #[arg(long, value_name = "DIR", requires = "seed")]
     export: Option<PathBuf>,
     /// Use the running cluster at this PostgreSQL URL. The tables are created there, and dropped at the end
+    // Measures a cluster on other machines, as with 120 workers; the gain was not measured. Off so that one command
+    // needs no cluster. Turn it on for runs beyond one machine. See journal/scale.md.
     #[arg(long, value_name = "URL")]
     connect: Option<String>,
     /// Leave everything there instead, and note in this file how far the load came. If the file exists, go on from it
     /// without loading; --rows, --seed, --variant and --standing must be as they were
+    // Saves loading the history again; the saving was not measured. Off so that a run leaves nothing behind. Turn it on
+    // for repeated runs over a history that takes long to load. No journal entry covers it; the nearest is
+    // journal/beyond-memory.md.
     #[arg(long, value_name = "FILE", requires_all = ["connect", "seed"], conflicts_with = "shard")]
     keep: Option<PathBuf>,
     /// Be the I-th of N processes that share the load and the checks. Give all the same flags; the first reports
+    // Spreads the load and the checks over machines: four shards drove 120 workers (BENCHMARKS.md, "Scale"); the gain
+    // over one was not measured. Off because one process drives the standard run. Turn it on when one machine can't
+    // send the load. See journal/scale.md.
     #[arg(long, value_name = "I/N", default_value = "1/1", requires_all = ["connect", "seed"])]
     shard: Shard,
     /// How many live producers each table has, over all shards
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     producers: usize,
     /// What happens while the new views are built
+    // Adds faults, overload or held commits; BENCHMARKS.md has what some showed, under "Recovery" and "Freshness". Off
+    // so that the standard run times the backfills undisturbed. Choose one after a change to what it strains. See
+    // journal/benchmark.md.
     #[arg(long, value_enum, default_value_t = Scenario::Standard)]
     scenario: Scenario,
     #[command(flatten)]
     details: Details,
     /// Instead of all that, time a table that takes --changes from mock Kafka brokers ("kafka"), or from the empty
     /// PostgreSQL database at this URL, whose wal_level is logical
+    // Measures the connectors: Kafka gave 338,000 to 352,000 changes a second a core (`f26b46d`), and PostgreSQL 75,000
+    // to 86,000 (BENCHMARKS.md). Off because it replaces the standard run. Turn it on after a change to a connector. No
+    // journal entry names the flag; the nearest is journal/sources.md.
     #[arg(long, value_name = "kafka|URL", conflicts_with_all = ["connect", "scenario", "export"])]
     source: Option<String>,
     /// How many changes come from the --source
     #[arg(long, default_value_t = 20_000_000, requires = "source", value_parser = RangedU64ValueParser::<u64>::new().range(1..))]
     changes: u64,
     /// Have clients move on from a worker that opens no session within a second, for drills in which machines are lost
+    // Replaces a load balancer, as a silent worker can't tell its clients to leave; the gain was not measured. Off
+    // because only a run that loses a worker needs it, and `silent-worker` and `whole-day` have it anyway. Turn it on
+    // if you pause or destroy machines yourself. See journal/failover.md.
     #[arg(long)]
     health_checks: bool,
     /// Start the cluster with --protection off, as a control
+    // Shows what protection gains and costs. Without it, `hostile` was 20.4 s stale, against under 5 s with it; with
+    // it, backfills took 1.05 to 1.14 times as long (`ed7475f`, BENCHMARKS.md). Off because it gives up the five
+    // seconds. Turn it on only as a control. See journal/governor.md.
     #[arg(long, conflicts_with = "connect")]
     unprotected: bool,
     /// Exit with a failure if staleness was ever above this [default: 5, but unlimited in the scenarios that hold commits,
@@ -103,9 +136,14 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS|unlimited", value_parser = limit)]
     max_staleness: Option<Duration>,
     /// Exit with a failure if a view waited for over a minute after its scan, an ETA was off by over a factor of two, or a steady backfill had none
+    // Makes a wrong ETA fail the run: the first ones that were compared were off by factors of 3.5 to 820. Why it is
+    // off is not recorded; many runs are too short or unsteady to have an ETA. Turn it on, with --limit, after a change
+    // to the ETA. See journal/busy-cluster.md.
     #[arg(long)]
     check_progress: bool,
     /// Write staleness and the backfills' progress over time to this file, as CSV
+    // Shows when staleness rose, and feeds crates/bench/plot.py; the gain was not measured. Off because it writes a
+    // file. Turn it on for a chart, or for a run with faults, as in journal/failover.md.
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
     /// More flags for `seamline up`, such as --store

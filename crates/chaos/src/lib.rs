@@ -35,9 +35,13 @@ pub struct Options {
     #[arg(long, default_value_t = 20)]
     faults: usize,
     /// Deal only the faults whose names contain one of these, such as OldLog or Partial. Calm spells keep their resizes and kills.
+    // Deals more of one kind of fault in the same time; the gain was not measured. Off so that a run deals the whole
+    // deck. Turn it on to chase one fault. See journal/chaos.md.
     #[arg(long, value_name = "TEXT,...", default_value = "", hide_default_value = true)]
     only: String,
     /// Judge answers and not times, as a debug build or a crowded machine needs. The cluster gets three times as long to recover.
+    // Lets a run judge answers anywhere: such runs have shared 24 to 28 cores with a load of about 220. Off because the
+    // promises about time then go unjudged. Turn it on for a debug build or a crowded machine. See journal/chaos.md.
     #[arg(long)]
     untimed: bool,
     /// Decides the faults and the data, though not their timing. Fresh unless given.
@@ -47,18 +51,29 @@ pub struct Options {
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Keep the folder even if nothing is wrong.
+    // Leaves the history and the logs to be read; the gain was not measured. Off because they are large (146 MB of
+    // history for 200 faults), and a run that fails keeps them anyway. Turn it on to study a run that passes.
+    // journal/chaos.md has that size.
     #[arg(long)]
     keep: bool,
     /// Run nothing: judge the history of an earlier run.
+    // Saves running a cluster again; the saving was not measured. Off because it needs a kept history. Turn it on after
+    // a change to the checks. No journal entry covers it; see docs/chaos.md.
     #[arg(long, value_name = "FILE", conflicts_with = "connect")]
     check: Option<PathBuf>,
     /// Inject no faults: use these workers of a running, empty cluster, whose Flight ports follow their SQL ports.
+    // Judges a cluster on real machines, under faults that one machine can't have; the gain was not measured. Off
+    // because you must then supply the cluster and the faults. Turn it on to try a deployment. See
+    // journal/real-machines.md.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     connect: Vec<String>,
     /// With --connect, how long the load runs.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     duration: u64,
     /// Also feed tables from mock Kafka brokers, and from this empty PostgreSQL database, whose wal_level is logical. It gets a sink too.
+    // Adds the promises about sources and sinks: three mistakes that were planted in the connectors were each caught
+    // within 20 faults. Off because it needs a PostgreSQL. Turn it on after a change to a connector. See
+    // journal/sources.md and journal/chaos.md.
     #[arg(long, value_name = "URL")]
     sources: Option<String>,
     #[command(flatten)]

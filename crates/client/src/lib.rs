@@ -57,6 +57,8 @@ impl Target {
             Some(percent_decode_str(value).decode_utf8_lossy().into_owned())
         };
         let mode = option("sslmode").unwrap_or_else(|| "prefer".into());
+        // `sslrootcert` or PGSSLROOTCERT turns on TLS, and verifies the worker; neither gain nor cost was measured. Off
+        // because nodes have no TLS by default. Turn it on for a cluster that has --tls-cert. See journal/security.md.
         let root = option("sslrootcert").or_else(|| env::var("PGSSLROOTCERT").ok()).filter(|_| mode != "disable");
         let is_optional = matches!(&*mode, "disable" | "allow" | "prefer");
         ensure!(root.is_some() || is_optional, "sslmode={mode} needs sslrootcert, or PGSSLROOTCERT");
@@ -67,6 +69,9 @@ impl Target {
             sql: (host.clone(), port),
             flight: address(host, port.saturating_add(1)),
             user: config.get_user().unwrap_or("seamline").into(),
+            // A password, in the URL or in PGPASSWORD, gets into a cluster that has users; there is no gain to measure.
+            // There is none by default, as a new cluster is open. Give it from the first user on. See
+            // journal/security.md.
             password: password.or_else(|| env::var("PGPASSWORD").ok()).unwrap_or_default(),
             tls: roots.map(|roots| trusting(roots).with_no_client_auth()),
         })

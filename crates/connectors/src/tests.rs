@@ -28,6 +28,8 @@ pub fn table(columns: &str) -> Target {
 
 /// The samples, each with a few bytes changed, added, removed or taken from another. `SEAMLINE_FUZZ` says how many.
 pub fn mutants(samples: &[Vec<u8>]) -> impl Iterator<Item = Vec<u8>> {
+    // A larger count tries more inputs: ten minutes for each decoder found no failure. It is unset to keep the suite
+    // short. Set it after a change to a decoder. See journal/sources.md.
     let count = std::env::var("SEAMLINE_FUZZ").map_or(50_000, |count| count.parse().unwrap());
     (0..count).map(|seed| {
         let mut rng = StdRng::seed_from_u64(seed);

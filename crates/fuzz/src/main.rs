@@ -40,6 +40,9 @@ struct Options {
     #[arg(long)]
     seed: Option<u64>,
     /// Only try the input that a failed run has left in this file
+    // Repeats a failure without the search that led to it; the saving was not measured. Off because it needs a failed
+    // run's file. Turn it on to debug that input, or to check its fix. No journal entry covers it; the nearest is
+    // journal/fuzzing-decoders.md.
     #[arg(long, value_name = "FILE", requires = "targets")]
     replay: Option<PathBuf>,
 }

@@ -33,6 +33,8 @@ pub struct Access {
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
     /// A file with a secret that all nodes share, and prove to each other. The passwords of sources and sinks are encrypted under it
+    // Keeps out nodes that lack the secret; neither gain nor cost was measured. Off so that a cluster on loopback needs
+    // no set-up. Turn it on for every node that listens beyond loopback. See journal/security.md.
     #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
     secret_file: Option<PathBuf>,
     /// A file with the key for those passwords where there is no secret, or was none when they were stored [default: for
@@ -40,13 +42,22 @@ pub struct Access {
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Listen beyond loopback without a secret
+    // Saves handing out a secret, and lets in clients from any address; the gain was not measured. Off because whoever
+    // reaches the ports can then join as a node. Turn it on only for a test cluster on a private network. No journal
+    // entry explains the flag; the nearest is journal/security.md, and docs/security.md describes it.
     #[arg(long)]
     insecure: bool,
     /// A file with the password that the user `seamline` is given, as an admin, whenever a worker starts. Without
     /// this, clients need no password until the first CREATE USER, and must be on a private network
+    // Leaves no time in which a stranger could make the first user, and is the way back in if all passwords are lost;
+    // the gain was not measured. Off so that `up` needs no set-up, and scripts connect without a password. Turn it on
+    // for every node beyond loopback. See journal/security.md.
     #[arg(long, value_name = "FILE")]
     admin_password_file: Option<PathBuf>,
     /// This node's certificate chain, in PEM. With it, all four ports take TLS only
+    // With the next two, keeps out those who can tap the network; neither gain nor cost was measured. Off because it
+    // takes certificates, and a cluster on loopback is to need no set-up. Turn it on for every node beyond loopback.
+    // See journal/security.md.
     #[arg(long, value_name = "FILE", requires_all = ["tls_key", "tls_ca"])]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key

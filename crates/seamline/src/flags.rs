@@ -95,6 +95,10 @@ pub struct Cadence {
     #[arg(long, value_enum, default_value_t = Switch::On)]
     protection: Switch,
     /// Whether each partition is also kept in the disk cache of the worker that would take it over [default: on with a bucket]
+    // With a bucket, a killed worker cost 3.4 to 4.0 s of staleness with this, and 8.2 s without; a silent one 3.3 to
+    // 5.4 s, against 9.5 and 10.1 s. Off with a store in a folder, as it only saves fetches from the store, and takes
+    // up to half of --cache; the gain there was not measured. Turn it on for a folder that is slow to read, or to test
+    // failover. See journal/failover.md.
     #[arg(long, value_enum)]
     second_homes: Option<Switch>,
     /// How long second homes keep a failed worker's partitions, before those are spread evenly over all workers

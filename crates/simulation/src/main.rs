@@ -57,9 +57,15 @@ struct Arguments {
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
     /// Stop at the first seed that fails
+    // Saves the rest of a range once a seed has failed; the saving was not measured. Off so that a run lists every
+    // failure. Turn it on when one is enough, as for a planted mistake. No journal entry covers it; the nearest is
+    // journal/simulation.md.
     #[arg(long)]
     fail_fast: bool,
     /// Leave out the log of a replay
+    // Leaves only the verdict to read; the gain was not measured. Off because a seed is replayed for its log. Turn it
+    // on in scripts, as the run of a range does for each seed. No journal entry covers it; the nearest is
+    // journal/simulation.md.
     #[arg(long)]
     quiet: bool,
 }

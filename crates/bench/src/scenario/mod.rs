@@ -93,12 +93,18 @@ pub enum Scenario {
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Details {
     /// Create the new views all at once, instead of in turn
+    // The eight views were ready in 6.50 to 6.92 s together, against 8.13 to 8.77 s in turn at `f26b46d`, though no
+    // sooner at `fcbd6f1` (BENCHMARKS.md). Off because the standard run times each view by itself. Turn it on to
+    // measure backfills that compete. See journal/vectors.md.
     #[arg(long)]
     together: bool,
     /// How long the standing load runs alone, in the scenarios that watch it
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// Take this many changes a second for the most that the cluster sustains, whatever is measured
+    // Gives runs the same load, where a slower engine would get a lighter one; the gain was not measured. Off because a
+    // capacity holds for one machine only. Give it to compare commits, or a run with its control. See
+    // journal/five-seconds.md.
     #[arg(long, value_name = "N")]
     capacity: Option<u64>,
     /// How many changes pile up in the scenarios that hold commits
@@ -111,9 +117,14 @@ pub(crate) struct Details {
     #[arg(long, default_value_t = 4)]
     scanners: usize,
     /// Give each new view this fixed limit, in rows a second
+    // Makes a backfill long and steady: with 1,500,000, four samples in five had an ETA, where runs without had none.
+    // Off because it would be the limit that is timed. Turn it on to check the ETA. See journal/busy-cluster.md.
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
     /// Have each new view keep its own copies, instead of sharing indexes
+    // Makes every copy of a view scan, and so loads the cluster more: 64 views took 53.3 s (`5bfcb1d`), against 11.4 s
+    // with sharing (`87d0964`; BENCHMARKS.md). Off because users' views share. Turn it on, with --copies, to put
+    // freshness under strain. See journal/busy-cluster.md.
     #[arg(long)]
     private: bool,
 }

@@ -37,6 +37,8 @@ pub struct ClusterOptions {
     #[arg(long, default_value_t = 32)]
     partitions: u32,
     /// An empty store, as for `up`. A bucket at an `http://` AWS_ENDPOINT can be cut off.
+    // This and --meta add outages of a bucket and of etcd to the faults; the gain was not measured. Off because they
+    // need those servers. Turn them on after a change to the store or the log. journal/chaos.md has such runs.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// An empty commit log, as for `up`. etcd can be cut off.

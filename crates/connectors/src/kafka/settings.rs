@@ -43,12 +43,19 @@ impl Settings {
             Some("debezium-json") => Format::Debezium,
             _ => Format::Json,
         };
+        // `time_unit` lets a number stand for a timestamp; the gain was not measured. Off, but for Debezium, because a
+        // number doesn't tell its unit, so such a message is rejected. Give it if producers send times as numbers. No
+        // journal entry covers it; see docs/streams.md.
         let micros_per_tick = match options.choice("time_unit", &["s", "ms", "us"])? {
             Some("s") => Some(1_000_000),
             Some("ms") => Some(1000),
             unit => (unit.is_some() || format == Format::Debezium).then_some(1),
         };
         let group = options.text("group_id").unwrap_or_else(|| format!("seamline-{table}"));
+        // `security_protocol`, with the `sasl_` and `ssl_` options, turns on TLS, a login, or both; neither gain nor
+        // cost was measured. Off because they take what only the user has: a listener for them, and credentials. Turn
+        // them on if the brokers ask for them, or the network isn't trusted. journal/sources.md says how they were
+        // tested.
         let protocol = options.choice("security_protocol", &["plaintext", "ssl", "sasl_plaintext", "sasl_ssl"])?;
         let mechanism = options.choice("sasl_mechanism", &["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"])?;
         let protocol = protocol.unwrap_or("plaintext");

@@ -54,6 +54,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 
 pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) -> Result<Defined> {
     let (database, name) = (Database::new(&mut options)?, options.required("table")?);
+    // `collation = 'C'` lets queries sort and change the case of text that would otherwise get `0A000`; the gain was
+    // not measured. Off because their answers can then differ from upstream's. Turn it on if the order of bytes will
+    // do. See journal/upstream-schemas.md and journal/bugs/default-collation-upstream.md.
     let in_c = options.choice("collation", &["C"])?.is_some();
     options.no_more()?;
     let shape = look_up(&database, &name, 0).await?;

@@ -22,6 +22,9 @@ pub enum Tls {
 
 impl Tls {
     fn new(url: &Url, ssl_ca: Option<String>) -> Result<Self> {
+        // `sslmode=require` rules out a connection in the clear, and `verify-full` or `ssl_ca` also an impostor;
+        // neither gain nor cost was measured. Off as in libpq, so that a server without a certificate can be reached.
+        // Turn them on if the network isn't trusted. See journal/bugs/tls-of-the-newest-table.md.
         let asked = match url.query() {
             None | Some("sslmode=prefer") => Self::Prefer,
             Some("sslmode=disable") => Self::Disable,

@@ -490,6 +490,9 @@ impl Caller for Network {
 
 /// Runs `test` for each seed, on a clock that skips idle time. `SEEDS=from..to` picks other seeds.
 pub fn for_seeds<F: Future<Output = ()>>(count: u64, test: impl Fn(u64) -> F) {
+    // Other seeds try other interleavings; the gain was not measured. Unset so that the suite is short, and repeats.
+    // Set it after a change to an operator or the backfill, or to replay a failure. No journal entry covers it; the
+    // nearest is journal/backfill-rule.md.
     let chosen = std::env::var("SEEDS").ok().and_then(|seeds| {
         let (from, to) = seeds.split_once("..")?;
         Some(from.parse().ok()?..to.parse().ok()?)

@@ -48,18 +48,43 @@ const LACKING: &str = "array_nulls backslash_quote constraint_exclusion cpu_ cur
     transaction_ transform_null_equals work_mem xmlbinary xmloption";
 
 const KNOWN: &[(&str, &str, Domain)] = &[
+    // A query of a view that trails gets its last whole result at once, and doesn't wait; the gain was not measured.
+    // Off because that result is of an older epoch, and may lack the client's own writes. Turn it on where a late
+    // answer is better than a wait, as in a dashboard. journal/trailing.md says how that result is kept.
     ("allow_stale_reads", "off", Domain::Boolean),
     ("atomic_blocks", "on", Domain::Boolean),
+    // `other` scans each partition on a worker that doesn't own it, which exercises the replicas; the gain was not
+    // measured. Off because the owner has the rows at hand. Turn it on to test that path. See journal/backfill-rule.md
+    // and journal/testing-the-seam.md.
     ("backfill_placement", "owner", Domain::OneOf(&["owner", "other"])),
+    // A limit slows a backfill to so many rows a second, and 0 pauses it. No gain was found: no fixed limit has beaten
+    // having none (BENCHMARKS.md, "Is it timid?"). Off because the governor already slows backfills as far as freshness
+    // needs. Set it to pause a view, or to hold a scan in place for a test. See journal/governor.md and
+    // journal/testing-the-seam.md.
     ("backfill_rate_limit", "unlimited", Domain::Rate),
+    // CREATE returns once the definition is committed, and not after the backfill; the gain was not measured. Off so
+    // that success means a readable view, and a refusal is the statement's error. Turn it on for a client that can't
+    // wait, and watch `seamline.views`. No journal entry covers it; see docs/clients.md.
     ("background_ddl", "off", Domain::Boolean),
+    // `never` keeps a change to a join's small side to a lookup, where a rescan takes 5 to 8 ns for each row of the
+    // large side. `always` lets tests have broadcast joins on small tables; its gain was not measured. Both are off
+    // because the planner chooses by cost, and a partitioned join stores its large side. Choose `never` if that side
+    // will grow a hundredfold, and `always` only in tests. See journal/joins.md and journal/five-seconds.md.
     ("broadcast_joins", "auto", Domain::OneOf(&["auto", "always", "never"])),
     ("client_min_messages", "notice", Domain::OneOf(MESSAGE_LEVELS)),
+    // A stricter level has writes refused that can't have it, so that they don't run with less; the gain was not
+    // measured. Off as in PostgreSQL. Raise it if the application relies on that level. See
+    // journal/bugs/isolation-not-honoured.md.
     ("default_transaction_isolation", "read committed", Domain::OneOf(TransactionMode::ISOLATION_LEVELS)),
+    // Refuses the session's writes; the gain was not measured. Off as in PostgreSQL, so that sessions can write. Turn
+    // it on for one that should only read. No journal entry covers it; the nearest is journal/bugs/settings-ignored.md.
     ("default_transaction_read_only", "off", Domain::Boolean),
     ("search_path", "public", Domain::Any),
     ("seed_views", "on", Domain::Boolean),
     ("share_indexes", "on", Domain::Boolean),
+    // Ends a statement that takes too long; the gain was not measured. Off as in PostgreSQL; it would also drop a new
+    // view whose backfill takes longer. Set it where a client must not wait without end, as for a view that trails.
+    // journal/cancellation.md says how a statement is stopped.
     ("statement_timeout", "0", Domain::Duration),
     ("subscribe_retention", "10min", Domain::Duration),
     ("transaction_timeout", "10min", Domain::PinTime),
@@ -70,10 +95,14 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("client_encoding", "UTF8", Domain::Only(&["utf8", "utf-8", "unicode"])),
     ("DateStyle", "ISO, MDY", Domain::Only(&["iso", "iso, mdy", "iso,mdy"])),
     ("extra_float_digits", "1", Domain::FloatDigits),
+    // Ends a session that is left idle in a block, which frees what the block holds; the gain was not measured. Off as
+    // in PostgreSQL. Set it for clients that may forget a block. See journal/bugs/settings-ignored.md.
     ("idle_in_transaction_session_timeout", "0", Domain::Duration),
     ("integer_datetimes", "on", Domain::Fixed),
     ("IntervalStyle", "postgres", Domain::Only(&["postgres"])),
     ("is_superuser", "on", Domain::Fixed),
+    // `jit` and `lock_timeout` are off, and gain nothing when on, as there is no compiler and no lock to wait for. They
+    // are accepted for tools that set them, and there is no other reason to. See journal/bugs/settings-ignored.md.
     ("jit", "off", Domain::Boolean),
     ("lc_collate", "C", Domain::Fixed),
     ("lock_timeout", "0", Domain::Duration),

@@ -40,6 +40,9 @@ struct Identity {
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
     /// For drills: the store takes 100 ms longer for each request, and 2 s for one in a hundred
+    // Shows on one machine what a slow bucket does: with it, a worker that joined with a cold cache cost 9.0 to 23.3 s
+    // of staleness, which a fast store had hidden (`9ce2d04`, without its warming). Off because it only slows the
+    // cluster. Turn it on for drills, never in production. See journal/rebalancing.md.
     #[arg(long)]
     slow_store: bool,
     /// The first of its four ports: SQL, Flight, HTTP and peers. 0 takes free ones [default: 4567, or 4563 for a coordinator]

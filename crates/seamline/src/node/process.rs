@@ -194,9 +194,15 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
 
 /// Sets up logging, panics, the allocator and the limit on open files. Call it before any thread is started.
 pub fn prepare() {
+    // SEAMLINE_LOG=seamline=debug logs each epoch and step, which shows where their time goes; neither gain nor cost
+    // was measured. Off because the log then grows with every epoch. Turn it on to trace a slow epoch or backfill, as
+    // journal/stage-latency.md and journal/busy-cluster.md did.
     let filter = EnvFilter::try_from_env("SEAMLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn,seamline=info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let log = log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
+    // SEAMLINE_LOG_FORMAT=json makes each line an object; the gain was not measured. Why it is off is not recorded.
+    // Turn it on where a program collects the logs, as deploy/seamline.env does. No journal entry covers it; see
+    // docs/watching.md.
     match std::env::var("SEAMLINE_LOG_FORMAT").as_deref() {
         Ok("json") => log.json().flatten_event(true).init(),
         _ => log.init(),

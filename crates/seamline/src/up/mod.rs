@@ -35,6 +35,10 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = count(1024))]
     workers: usize,
     /// How many coordinators: one leads, the others stand by
+    // A second one is a standby, which takes over at once if the leader dies, and 2.4 s after it fell silent in a
+    // drill; the gain over restarting a lone coordinator was not measured. Why there is none by default is not
+    // recorded, but `up` restarts a node that dies. Give 2 to outlast a leader that hangs, or to try failover. See
+    // journal/failover.md.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = count(16))]
     coordinators: usize,
     /// The cluster's folder. If it holds one already, that resumes
@@ -47,12 +51,17 @@ pub struct Options {
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// For drills: the store takes 100 ms longer for each request, and 2 s for one in a hundred
+    // Shows on one machine what a slow bucket does: with it, a worker that joined with a cold cache cost 9.0 to 23.3 s
+    // of staleness, which a fast store had hidden (`9ce2d04`, without its warming). Off because it only slows the
+    // cluster. Turn it on for drills, never in production. See journal/rebalancing.md.
     #[arg(long)]
     slow_store: bool,
     /// Where commits are decided: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
     /// Leave a node that dies dead
+    // Keeps a crash from going unnoticed; the gain was not measured. Off so that the cluster heals by itself. Turn it
+    // on in tests and drills that restart nodes themselves. journal/testing-the-seam.md says why tests do.
     #[arg(long)]
     no_restart: bool,
     #[command(flatten)]

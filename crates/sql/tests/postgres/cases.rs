@@ -95,6 +95,8 @@ async fn through_view(memory: &Memory, sql: &str, width: usize) -> Option<Result
 
 async fn check(name: &str) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/postgres/cases/{name}.txt"));
+    // Recording takes the expected answers from PostgreSQL itself; the gain was not measured. Off because it needs a
+    // server, and rewrites the files. Turn it on after adding statements. See journal/sql.md.
     if let Ok(server) = std::env::var("RECORD_FROM") {
         record(&path, &server).await;
     }

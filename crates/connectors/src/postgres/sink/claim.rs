@@ -29,6 +29,9 @@ const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
 
 /// Gives a sink its destination. It creates the receiving table, unless that exists and is empty.
 pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<()> {
+    // With a `primary_key`, an epoch that removes a row needn't scan the receiving table; the gain was not measured.
+    // Off because the columns must be unique in the rows that are sent. Give it whenever some are, above all for a
+    // large table. No journal entry covers it; the nearest is journal/sinks.md, and docs/streams.md describes it.
     let (database, name, key) = (Database::new(&mut options)?, options.required("table")?, options.text("primary_key"));
     options.no_more()?;
     let key = Vec::from_iter(key.iter().flat_map(|key| key.split(',')).map(str::trim));

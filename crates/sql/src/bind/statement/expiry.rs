@@ -59,11 +59,17 @@ pub(in crate::bind) fn take_expiry(
 ) -> Result<Option<Expiry>> {
     let mut take = |name: &str| options.extract_if(.., |option| option.0 == name).last().map(|(_, value)| value.0);
     let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
+    // A `retention` deletes old rows, which bounds a table that would only grow; the gain was not measured. Off because
+    // a deletion can't be undone. Turn it on for events that are of no use after some time. journal/clocks.md says
+    // which clock decides, and journal/dead-rows.md what such deletions cost views.
     let (after, name) = match (take("retention"), take("retention_column")) {
         (None, None) => return Ok(None),
         (Some(after), Some(name)) => (after, name),
         _ => return Err(invalid("the options retention and retention_column go together".into())),
     };
+    // Listed zones keep a local time from expiring hours early; the gain was not measured. None but the session's is
+    // assumed, as rows of more easterly zones then stay longer. List those whose times a `timestamp` or `date` column
+    // already has, or will get from streams. See journal/bugs/retention-in-another-zone.md.
     let listed = take("retention_timezone");
     // Its log may omit an updated row's large values, which are then taken from the row that has been deleted here.
     let is_postgres =
