@@ -2,6 +2,7 @@
 
 - **Showed as.** A `DELETE` in a copy emptied the original's table. A copy's worker got the original's partitions, and stopped its commits.
   A restored cluster read through the original's workers, and got `57P03`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A copy's log names the original's leader and workers, and no link said which cluster it was for.
 - **Fix.** A leader heeds only the nodes that it has admitted, and other links need both ends to have the same [timeline](../identity.md).
 - **Also checked.** Commands and streams reached the original too, and a copy's coordinator stood by for the original's leader. All links

@@ -1,6 +1,7 @@
 # A copy showed its followed tables as running
 
 - **Showed as.** For about 2 s after a restored cluster had started, `seamline.sources` said `running`, although nothing followed upstream.
+- **Found by.** The outside check.
 - **Cause.** A copy has the original's catalog until its first commits have detached the sources.
 - **Fix.** A statement that reads `seamline.sources` waits for those commits. To say `stopped` before them would be as untrue: the tables could still be read.
 - **Also checked.** `ALTER SYSTEM ADOPT SOURCES` adopts only what is detached, so it waits too. Until those commits the tables can be read, as of the copy,

@@ -1,6 +1,7 @@
 # Many costly views, or one that waited for the store, held an epoch for any length of time
 
 - **Showed as.** One row that was costly for 900 views made an unrelated view over 5 s stale. So did one change to the small side of a broadcast join whose large side was not cached.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Each view had a 64th of a second whatever the others took, and waits were not counted. Views that trailed also each had their own copy of all partitions' scan positions, which took seconds to make and to commit.
 - **Fix.** The least that a view gets is an equal part of half a second, and its usual time. The allowance shrinks when the wall clock shows a crowded machine. A flow's scans may wait 1.5 s for the bucket (`dataflow/host/budget.rs`, `store/storage/waits.rs`).
   Views that begin to trail together share their positions, in memory and in the manifest.

@@ -1,6 +1,7 @@
 # Costly updates added up in one epoch, and a random condition scanned its table there
 
 - **Showed as.** Twenty costly `UPDATE`s of one row made every view late. So did a `DELETE` with `random()` in its condition, on 8M rows.
+- **Found by.** The audit of `ea64f08`, and in part the developers, before it.
 - **Cause.** An epoch ran all waiting edits, each with a limit of its own. A search in the background tested each row again in the epoch, which a volatile condition can't bear, so those had no search.
 - **Fix.** An epoch's edits share a second by the wall clock, and the rest are postponed; the next two commits take only cheap ones (`dataflow/write/rest.rs`). A statement with a volatile condition takes its search's word for the
   rows that haven't changed since, and tests only the others (`dataflow/write/search.rs`).

@@ -1,6 +1,7 @@
 # On a full cluster, a paused view's backlog had no bound
 
 - **Showed as.** Found by reading the code.
+- **Found by.** A reader of the code; who is not recorded.
 - **Cause.** A full cluster stops all steps of new views, which is bounded by their refusal after 50 s. A paused view is not refused, but was stopped.
 - **Fix.** It goes on catching up. If it stays behind for ten minutes all the same, it is refused (`dataflow/runtime/scheduler.rs`, `control/builds`).
 - **Also checked.** A stop for staleness lasts 10 s at most, and is treated alike.

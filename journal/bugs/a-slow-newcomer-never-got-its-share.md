@@ -1,6 +1,7 @@
 # A new worker with a slow path to the bucket never got its share
 
 - **Showed as.** It stayed `joining` for as long as the load lasted.
+- **Found by.** The developer of [a related fix](partitions-went-to-cold-workers.md).
 - **Cause.** Partitions go only to a warm worker, and it could warm only from the bucket, which the owners wrote to faster than it fetched.
 - **Fix.** If it lacks as much as 10 s before, it [copies from the owners' caches](../rebalancing.md#a-slow-path-to-the-bucket), and once more as its generation opens (`node/worker/prefetch.rs`).
 - **Also checked.** A rebalance does the same, and so do the second homes of such a worker. A drain is over before 10 s have passed. The time for manifests no longer counts against a worker, as no warming shortens it.

@@ -1,6 +1,7 @@
 # A worker that was left out held streams, and said that it was ready
 
 - **Showed as.** After a cut between the only two workers, producers waited over 10 s: the one that was left out held each new stream for 6 s, and its `/ready` answered 200.
+- **Found by.** Chaos, before `ea64f08`, and then the audit of that commit.
 - **Cause.** Nobody told it, so it took its state for a recovery that was about to end.
 - **Fix.** The leader tells it why it is left out. `/ready` then answers 503, and a stream that it can't pass on within half a second is refused with that reason. A silent link is checked at once, which finds the cut sooner.
 - **Also checked.** A worker that can't reach the leader can't be told, and so concludes it from a commit that doesn't name it. A SQL write there was [another bug](a-left-out-worker-took-no-writes.md).

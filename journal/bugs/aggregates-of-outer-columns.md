@@ -1,6 +1,7 @@
 # An aggregate of an outer query's columns was computed in the subquery
 
 - **Showed as.** A row for each outer row in place of one; or `42803` for a valid query.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Whose aggregate it is was judged from its bound arguments, which show neither `ORDER BY` nor the inside of a subquery, and only
   after the clause had been checked.
 - **Fix.** Each scope counts the references to its columns. A call belongs to the innermost one whose count rose while its operands were

@@ -1,6 +1,7 @@
 # One object whose reads hung stopped all commits
 
 - **Showed as.** A write needed an object that the store never answered for, and nothing committed until its table was dropped.
+- **Found by.** The developer of [a related fix](unreadable-object.md).
 - **Cause.** All silence was taken for an outage.
 - **Fix.** An object of which not one byte comes for 5 s, while another file is read time and again, [is unreadable](../bucket-faults.md) (`store/bucket/hangs.rs`).
 - **Also checked.** A folder's file that hangs in `open`, and its return. An outage of all reads and a path that drops large packets are not damage. A manifest that hangs is read from its spare.

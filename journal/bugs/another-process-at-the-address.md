@@ -2,6 +2,7 @@
 
 - **Showed as.** A newcomer that advertised another worker's address stopped all commits, or gave a producer two homes, which applied a
   batch twice. Two processes with one name and address threw each other out for ever.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A node was known by its address alone.
 - **Fix.** An address names an incarnation, which the handshake checks. A name is taken over only by the same process; any other waits for
   it to go.

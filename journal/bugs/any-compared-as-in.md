@@ -1,6 +1,7 @@
 # `= ANY (array)` compared in the wrong type
 
 - **Showed as.** `weight = ANY (ARRAY[0.1])` found a `real` that `weight = 0.1` does not.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** It was turned into `IN`, which first brings its list to the value's type. For an array that is no constant, the types met as in
   `||`.
 - **Fix.** The elements take their own common type, and each is then compared as by the operator (`compare_with_any`).

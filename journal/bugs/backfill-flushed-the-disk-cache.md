@@ -1,6 +1,7 @@
 # A backfill evicted what the epochs needed from the disk cache
 
 - **Showed as.** With a slow store, a view over a table larger than `--cache` left the existing views over 5 s stale, although their tables fitted.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The disk cache had one LRU order, in which a scan and its output outran the epochs' lookups.
 - **Fix.** An object is hot for 600 commits after an epoch, a flush, a merge of a ready relation or a second home has used it. Others have the free
   room or an eighth of the cache, and beyond that evict only each other (`store/storage/disk.rs`).

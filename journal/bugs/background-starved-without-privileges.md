@@ -1,6 +1,7 @@
 # Beside other programs, a worker without privileges never finished a backfill
 
 - **Showed as.** With a busy program on its core, a view over a million rows was not ready in 20 s. The worker only logged a warning.
+- **Found by.** The developers, before `ea64f08`.
 - **Cause.** Background threads run as `SCHED_IDLE`, and no thread may leave that class without `CAP_SYS_NICE` or a raised `RLIMIT_NICE`.
 - **Fix.** Where they can't be raised, their tasks move to *stand-ins*, threads that were never lowered (`store/pool.rs`, `seamline/node/priority.rs`).
   They move back once the stand-ins no longer wait for a core, or epochs need the threads. A merely nice background lost, as it

@@ -2,6 +2,7 @@
 
 - **Showed as.** After a machine went back to a snapshot, later backups couldn't be restored. One to `gs://backups/prod` went to a folder
   `gs:`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** An object counted as copied if the destination had its name, which such a store uses again. Any unknown URL was taken for a
   folder.
 - **Fix.** An object counts as copied if the latest backup names the same checksums, or if it is read back and has them. Otherwise the

@@ -1,6 +1,7 @@
 # A backup to a full disk never ended
 
 - **Showed as.** `seamline backup` and `seamline restore` ran for ever, and printed nothing.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** They retried each object without end, as a worker's background work does.
 - **Fix.** An object that has failed for 20 s ends the command, with the store's error.
 - **Also checked.** Both commands copy by one function. Their other requests to the buckets were never retried without end.

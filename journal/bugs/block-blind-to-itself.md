@@ -2,6 +2,7 @@
 
 - **Showed as.** A block dropped a namesake of the table that it had just created, gave a retention to the table that it had just renamed away, put a
   table in the wrong schema, or made a view of the old table.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Each statement was bound against the catalog from before the block.
 - **Fix.** It is bound against a draft that has the block's earlier commands ([bindings](../bindings.md)).
 - **Also checked.** Savepoints, prepared statements, `EXPLAIN`, and other sessions that take the ids meanwhile. A block could not make a view of its

@@ -1,6 +1,7 @@
 # Updating large rows put them into every manifest
 
 - **Showed as.** An `UPDATE` of a small column behind one of 2 MB added 4 MB to each commit's manifest, for each row, until the worker ran out of memory.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A segment could end between an old row and its new version. Its bound then had to be as long as it takes to tell the two apart.
 - **Fix.** A segment ends before or after the rows that agree in their first 512 bytes, if those are few (`segment_page` in `store/state/writer.rs`).
 - **Also checked.** Flushes, merges and spills share that writer. It also unpacked a row of every run for each page, and had six pages under way however large; both now go by bytes.

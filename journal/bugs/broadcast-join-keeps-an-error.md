@@ -2,6 +2,7 @@
 
 - **Showed as.** A row failed in a filter or in the join's key, the small side changed, and the row was put right. The view still gave
   `22012`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A change to the small side of an inner join takes the large side's rows through the flow once, and not as old and new. So the
   errors of all that comes before the probe were counted again.
 - **Fix.** A rescan counts no errors before the probe whose input has changed, as they don't depend on it.

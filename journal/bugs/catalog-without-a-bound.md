@@ -1,6 +1,7 @@
 # Twenty short statements made the catalog too large to start from
 
 - **Showed as.** The worker and the coordinator took a gigabyte each, and as much again at each restart.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Constants are folded into stored plans, and nothing limited the catalog.
 - **Fix.** The leader refuses a command that would take it past a sixteenth of the smallest worker's memory
   ([figures](../bindings.md#what-the-leader-checks)).

@@ -1,6 +1,7 @@
 # `(SELECT ... LIMIT 2) OFFSET 1` gave other rows
 
 - **Showed as.** A query that limited before it sorted or skipped.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Clauses after a parenthesis were applied to the result. In PostgreSQL they are the inner query's own.
 - **Fix.** They are gathered through all parentheses before any is bound (`Clauses` in `sql/bind/query/mod.rs`).
 - **Also checked.** `WITH`, `FETCH`, set operations, subqueries, and an `ORDER BY` of columns that the list lacks. `OVER (w)` dropped the

@@ -1,6 +1,7 @@
 # Clauses were dropped, or refused with the wrong code
 
 - **Showed as.** `CREATE TABLE twin (LIKE date)` made a table with one column, called "like". A frame's `EXCLUDE` was a syntax error.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The parser's library reads many dialects, and fields of its nodes went unread.
 - **Fix.** The nodes of `INSERT`, `UPDATE`, `DELETE`, keys and column options are destructured in full, so a new field doesn't compile. Column lists are read here.
   A syntax error within a clause of PostgreSQL's that the library can't read becomes `0A000` (`parse/unread`).

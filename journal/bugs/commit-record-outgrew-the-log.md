@@ -1,6 +1,7 @@
 # Views that began to trail at different epochs made the commit record too large for the log
 
 - **Showed as.** With 32,768 partitions, all commits stopped for good before 52 views trailed: etcd takes 1.5 MB at most.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The record held a whole copy of each earlier commit that had a view's last whole result, with the owner of every partition.
 - **Fix.** Such a commit's record is copied to the bucket once, and later commits name the copy. The collector and backups follow those names.
 - **Also checked.** The rest of the record. Ownership takes 96 KB at most, the lineage 7 KB, and the catalog two extents.

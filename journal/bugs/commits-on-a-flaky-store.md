@@ -1,6 +1,7 @@
 # A flaky store kept a leader from committing
 
 - **Showed as.** In the simulation, an entry waited for 6 s while three requests in ten failed, and a standby took over.
+- **Found by.** The simulation.
 - **Cause.** The leader looks for each of a commit's new objects. If any one look failed, it began again with all of them, so its chances fell
   exponentially with their number.
 - **Fix.** It asks again only for those that are unanswered, and for the cluster's label only if something is missing.

@@ -1,6 +1,7 @@
 # A coordinator on a crowded machine started 512 threads
 
 - **Showed as.** Life cycles 991000848 and 991000849 of `test_lifecycles.py`: a coordinator took 127 and 138 MiB beside workers of 96. Others of that run had up to 516 threads.
+- **Found by.** A fuzzer.
 - **Cause.** Each request to a store in a folder waits on a thread. The runtime starts one whenever none is idle, and a thread that has done its work but lacks a core isn't idle yet.
   So 64 deletions at once became 512 threads, each with a stack and a heap.
 - **Fix.** A coordinator has at most 96 such threads. Deletions take at most 80, so the log doesn't wait behind those: 32 objects at once, each with its spare, and 16 copies of entries.

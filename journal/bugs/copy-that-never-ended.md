@@ -1,6 +1,7 @@
 # A copy never ended on a table with frequent DDL
 
 - **Showed as.** A table that was truncated or altered more often than it takes to read stayed `copying`, and its views gave `55000`.
+- **Found by.** The developers, before `ea64f08`.
 - **Cause.** A copy gave way to DDL by dropping its only connection, and its snapshot with it.
 - **Fix.** One connection keeps the snapshot, and a reader that has given way is followed by another, behind its last row. After a
   truncation the table takes the snapshot's offset, and is ready once the log has brought that truncation.

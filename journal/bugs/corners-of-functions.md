@@ -3,6 +3,7 @@
 - **Showed as.** `corr` and `regr_r2` of a constant beside NaN; `to_char(0, 'FM9,.9')`; the privileges of what doesn't exist; the least
   interval as a constant; `now() - at` against millions of days in a view; `name[]` against `"char"[]`; and the codes for `'032768:'::int2`,
   `'1e-1611638383:'::numeric`, a huge year before junk, and an array with two bad elements.
+- **Found by.** The audit of `ea64f08`, and in part the developers' fuzzer of functions.
 - **Cause.** Each had its own. The codes differed as we reported the first kind of fault that we check, and PostgreSQL the first that it
   meets.
 - **Fix.** Each follows PostgreSQL. The least interval can be read back from its text, as all values must. A comparison of `now() - at` with

@@ -1,6 +1,7 @@
 # A Debezium update could store a placeholder, or leave its old row behind
 
 - **Showed as.** `__debezium_unavailable_value` replaced a large value. An update whose `before` had another key left two rows.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** `after` was taken as it was, and `before` ignored.
 - **Fix.** An omitted value is taken from `before`, or else from the stored row. If there is no such row, the message is rejected, with the
   remedy (`kafka/omitted.rs`). A change of key deletes the old row, and both halves are rejected together.

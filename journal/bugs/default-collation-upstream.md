@@ -1,6 +1,7 @@
 # Text that was made of other types sorted in C, whatever upstream's default collation
 
 - **Showed as.** Over `a` and `B` in an `en` database, `min(doc ->> 'n')` gave `B` where PostgreSQL gives `a`.
+- **Found by.** The developers, before `ea64f08`.
 - **Cause.** Only columns had a collation here. In PostgreSQL, text that derives from none has the database's default.
 - **Fix.** The binder tracks which text derives from a `C` column or a `COLLATE "C"`, also through subqueries and views
   (`bind/collation.rs`). In a statement that reads such a database, putting other text in order is `0A000`.

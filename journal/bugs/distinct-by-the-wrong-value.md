@@ -2,6 +2,7 @@
 
 - **Showed as.** `sum(DISTINCT)` added both `1 day` and `24 hours`. `json_object_agg(DISTINCT k, v)` dropped pairs with equal keys.
   `variance(DISTINCT)` was documented, and refused.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** It was applied to what the engine adds up, such as terms, or to the first argument alone.
 - **Fix.** Where what is added up and the arguments are not equal together, the rows are first grouped by the arguments
   (`group_once_per_peers`).

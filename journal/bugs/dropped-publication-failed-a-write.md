@@ -1,6 +1,7 @@
 # Dropping the publication could fail a write upstream
 
 - **Showed as.** "cache lookup failed for publication" for a user's write, just as the last followed table had stopped.
+- **Found by.** Not recorded.
 - **Cause.** PostgreSQL lists a table's publications, and then reads each without a lock. With PostgreSQL alone and four writers, 18,640 drops failed 1,334 writes.
 - **Fix.** The tables leave the publication first, and it is dropped once the transactions that were writing then have ended, or after a second. In the same trial, 7,717 drops then failed none.
 - **Also checked.** Emptying it without that wait is not enough: 337 writes in 15,522 drops. A table that is locked against `ALTER PUBLICATION` at that moment stays in, and can still meet the race.

@@ -1,6 +1,7 @@
 # One table's writes made every view late
 
 - **Showed as.** One `INSERT` of 32 MB stopped all commits for over 20 s. In a flood, a `DROP` of the view at fault waited as long. A stream whose every batch spilled was never pushed back, and its views never came back.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** An epoch was bounded in bytes, and a view's budget grew with the epoch's changes without end.
 - **Fix.** Each table has a quota of rows, from its measured cost (`dataflow/host/quota.rs`, `node/worker/turnstile.rs`). An epoch's views have a total of processor time (`dataflow/host/budget.rs`), so the readers of one very large write trail.
   Their table then takes only small writes until a commit has them whole. See rules 2 and 3 in [five-seconds](../five-seconds.md#the-rules).

@@ -1,6 +1,7 @@
 # A statement that failed had written its rows
 
 - **Showed as.** `INSERT ... RETURNING` got `0A000` or `57014` though its rows were committed, so that a retry wrote them twice.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Its result was compared with the prepared one, reserved in memory and sent under the timeout, all after the commit.
 - **Fix.** The first two come before the write. After it nothing interrupts the rows, and any other error becomes `40003`.
 - **Also checked.** The console had the same timeout. An interrupted `REFRESH` of a view or a table got `57014` and went on, and a session that was

@@ -1,6 +1,7 @@
 # A bit that flipped between two nodes changed a row
 
 - **Showed as.** `pay 900 dollars`, acknowledged and stored, for `pay 100 dollars`, without TLS.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Messages had no checksum.
 - **Fix.** Each has a CRC-32 of its body, and one of its header, since a wrong length would stall the link. A wrong one breaks the link.
 - **Also checked.** Definitions on their way to the leader were changed too. The handshake is signed. Entries of the log and objects already

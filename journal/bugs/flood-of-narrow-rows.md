@@ -1,6 +1,7 @@
 # A flood of narrow rows made its views trail
 
 - **Showed as.** A stream of single integers that ran flat out made a cheap view trail for "a bulk change upstream" again and again, by 6 s and more.
+- **Found by.** Not recorded.
 - **Cause.** An epoch was filled by the bytes of the values. With weights and hidden keys those rows' changes are seven times as large, so full epochs were
   [spilled](../row-sizes.md). Nothing pushes back on a stream for a view that trails.
 - **Fix.** A row counts for 16 bytes at least where writes are cut into epochs (`RowSizes`). A full epoch's changes then fit in memory.

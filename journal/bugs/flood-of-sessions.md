@@ -1,6 +1,7 @@
 # A flood of idle sessions ended older ones
 
 - **Showed as.** Thousands of idle connections took a worker of 64 MiB to 88 MiB, and sessions that had done nothing were ended.
+- **Found by.** Not recorded.
 - **Cause.** Sessions were admitted by their number alone, and the last resort can't tell equals apart.
 - **Fix.** While under an eighth of its memory is free, a worker takes only 4 sessions for each MiB.
 - **Also checked.** Statements over HTTP register as sessions too.

@@ -1,6 +1,7 @@
 # Floods that began together overfilled an intake
 
 - **Showed as.** With floods on ten tables at once, their views trailed.
+- **Found by.** Not recorded.
 - **Cause.** Quotas follow from the last intake, so each table had a whole one.
 - **Fix.** Once all tables together have filled an intake, only those with little in it take more.
 - **Also checked.** A table's first write always passes. Rows that suddenly become dearer still overfill two intakes.

@@ -2,6 +2,7 @@
 
 - **Showed as.** Subtotals with NULL where PostgreSQL has a value, or the reverse; `42803` for a key that the list repeats; merged groups
   for `GROUP BY (name)`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Keys were looked for in the list after it was bound. By then a repeated subquery had new ids, `round` had swallowed a quotient,
   and `ILIKE` and `CASE` had parts that nobody wrote.
 - **Fix.** Keys are bound first, and each expression that is *written* is compared with them as it is bound (`sql/bind/query/group.rs`). A

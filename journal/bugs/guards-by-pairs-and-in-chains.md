@@ -1,6 +1,7 @@
 # `CASE` didn't guard a subquery by an outer join's pairs, or late in a chain
 
 - **Showed as.** An error from a subquery that no row reaches, if its guard depended on which rows an outer join pairs, or read the results of more than three subqueries that guard each other.
+- **Found by.** The developer of [a related fix](guards-missed-join-keys.md).
 - **Cause.** An outer join's subqueries are computed beside one side, before there are pairs. And a guard copies the subqueries that it reads, with their guards, so chains were cut off.
 - **Fix.** A row is first marked with whether it has a partner with which it reaches the subquery (`guard_by_pairs`). Deep in a chain, a guard reads a *stand-in*: a copy that gives NULL in
   place of each error, and so needs no guard of its own. Where the two differ, the query fails anyway. It keeps its original's ids, and so breaks the [ties](../ties.md) of a `LIMIT` or a window alike.

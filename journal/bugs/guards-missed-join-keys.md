@@ -2,6 +2,7 @@
 
 - **Showed as.** An error from a subquery that no row reaches, if what failed was the key of a join, a test of a full join, or in a view a
   comparison with a further subquery.
+- **Found by.** The developers, before `ea64f08`.
 - **Cause.** A guard holds a test back by making it read the guard's column. Keys were exempt, as they would no longer have been keys, and a
   comparison's bound must have one row.
 - **Fix.** A key that can fail reads copies of its columns, which are computed from rows that are there only while some row reaches the

@@ -1,6 +1,7 @@
 # A folder store kept the files that a crash left half written
 
 - **Showed as.** Files named `objects/<name>#1`, of up to 16 MiB each, stayed for good.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** An object is written under that name and then renamed, and listings leave such names out.
 - **Fix.** The collector takes such a file for its object, and deletes it when it would delete that. So it never touches the file of
   an object that a commit may yet name, however slow its writer is.

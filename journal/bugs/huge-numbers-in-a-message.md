@@ -1,6 +1,7 @@
 # A small message of huge numbers held up its table for minutes
 
 - **Showed as.** An array of 40,000 times `1e100000` took minutes to be rejected as too large.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** All elements were expanded before the array's size was checked.
 - **Fix.** An array of `numeric` is checked as it grows, wherever it is parsed. A Kafka batch counts a number for the digits that it stands
   for.

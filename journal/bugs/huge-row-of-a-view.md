@@ -1,6 +1,7 @@
 # One row of a view could be larger than memory
 
 - **Showed as.** A view with many large values took a worker to gigabytes for one row, and again after each restart.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Each value was limited to 64 MiB, but nothing added them up, and a view's memory was counted only once its rows were made.
 - **Fix.** [Filters and projections are measured as they run](../row-sizes.md). A batch that takes too much is halved, and a single row fails its view.
 - **Also checked.** Batches too small to be sampled, the sample itself, and the conditions of filters and joins. Window functions are not measured yet.

@@ -1,6 +1,7 @@
 # A serializable statement ran without isolation
 
 - **Showed as.** With `default_transaction_isolation = serializable`, two `INSERT ... WHERE NOT EXISTS` both inserted.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The level counted only inside a block.
 - **Fix.** Outside one, a write that reads a relation is refused too. Other writes are applied in one order, to the latest rows.
 - **Also checked.** `SET TRANSACTION ISOLATION LEVEL` after a write or a read was accepted (now `25001`); the modes of a second `BEGIN` were

@@ -1,6 +1,7 @@
 # One Kafka batch took a worker past its memory, at each restart
 
 - **Showed as.** A batch of 400 kB on the broker, and 400 MB unpacked, took a worker of 256 MiB past 400. With zstd, one of over 100 MB left its table `down` for good.
+- **Found by.** The developer of [a related fix](compressed-kafka-backlog.md).
 - **Cause.** librdkafka unpacks a producer's batch whole, and has no setting against that.
 - **Fix.** A batch that would grow over 32 times, or past 1 MiB, reaches the consumer still packed, and is unpacked one message at a time (`connectors/kafka/packed.rs`).
   Refusing it would have stopped the table for good. Unpacking it into a mapped file would have left librdkafka a record in memory for each of its messages.

@@ -1,6 +1,7 @@
 # A Kafka table goes on in another history once its last message has been deleted
 
 - **Showed as.** A topic was restored, or made anew on a broker without ids, and retention passed the table's offset before it looked again. The table kept the rows of one history, and added those of the other.
+- **Found by.** The developer of [a related fix](upstream-gone-back-in-time.md).
 - **Cause.** The offset's only witness is the message at it.
 - **Fix.** None. We built one for a part of it: the witness also had its message's leader epoch, and a later message with a lower one stopped the table. On librdkafka's mock broker, that caught a topic made anew after
   three elections, also behind a gap, and let the same history go on. But that build failed the test of 520 Kafka tables in five runs of seven, with requests timing out, and the one before it in none of three. The machine was

@@ -1,6 +1,7 @@
 # A scan of very large rows, during their merge, took a worker past its memory
 
 - **Showed as.** With rows of 10 MB, a worker of 256 MiB took up to 332 if a query read the table while its runs were being merged.
+- **Found by.** A test of the suite.
 - **Cause.** Each reader held several rows beside the one that it wanted. A page unpacked and sorted its rows just to count them.
   A query's position was as large as a row, and was copied several times. A merge packed up to three such pages at once.
 - **Fix.** A query's position is cut to 64 KiB where it can be, and a page with one row from each block is cut by comparing in place (`store/read/page.rs`).

@@ -1,6 +1,7 @@
 # A large transaction or a TRUNCATE upstream stopped all commits
 
 - **Showed as.** One `INSERT` of 2M rows in PostgreSQL, or the truncation of 4M, left unrelated views over 5 s stale.
+- **Found by.** The audit of `ea64f08`, and in part the developers, before it.
 - **Cause.** The only way to show a transaction of many epochs whole was to commit none of them. A truncation deleted its table's rows in the same way.
 - **Fix.** Its parts are [staged](../sources.md#staging) while commits go on, and the batch with the offsets moves them into the tables. A truncation
   of more than a few thousand rows swaps runs. In both cases only the tables' own readers trail. Sources can no longer hold commits.

@@ -1,6 +1,7 @@
 # The ledger refused reads that fitted
 
 - **Showed as.** `53200` for four medians at once that fit one at a time, and for a small read beside many prepared statements.
+- **Found by.** Not recorded.
 - **Cause.** Two things were charged wrongly. What a step was about to take was added to the resident size, although an idle allocator keeps freed memory and hands that out first.
   Prepared statements were both measured and reserved.
 - **Fix.** A step is added only to the live blocks. What sessions keep counts only towards its own limit.

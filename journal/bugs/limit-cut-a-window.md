@@ -1,6 +1,7 @@
 # A `LIMIT` changed a window's values
 
 - **Showed as.** In a read, on some runs, a row with a sum that the whole result lacks.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** DataFusion's `LimitPushPastWindows` cut each sorted stream of input at the limit, before the rows were dealt out by their
   partition.
 - **Fix.** The rule is off, with `TopKRepartition`, which moves such a cut further down (`sql/read/mod.rs`).

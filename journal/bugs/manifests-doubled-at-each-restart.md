@@ -2,6 +2,7 @@
 
 - **Showed as.** Once a table had had a subscriber, a rolling restart took its manifests from 3 kB to 45 MB, and workers past their memory.
   Restarting all of them didn't help.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A segment spans many partitions. Each heir of any of those took a copy of its entry, even of a copy with no rows for it, and copies
   that met again on one worker stayed apart. Compaction hid this for tables, but a backlog is never compacted.
 - **Fix.** An entry that is split lists the partitions that it keeps, so each partition is in one copy. A worker joins the copies that it

@@ -2,6 +2,7 @@
 
 - **Showed as.** Only in tests, as no way is known to change a [fingerprint](../fingerprints.md). With two such views, recoveries without
   end. With one whose rows had another layout, a panic at each start.
+- **Found by.** Not recorded.
 - **Cause.** An epoch blames one view, and the leader mended it for one generation only. If another stopped that generation's first epoch, the
   mending was undone and forgotten. And a worker took over a view's runs before it compared fingerprints.
 - **Fix.** The leader mends each such view in every generation until a commit is published. A worker takes over nothing of a view whose

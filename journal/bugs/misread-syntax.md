@@ -2,6 +2,7 @@
 
 - **Showed as.** `a ~ b || c`, `NOT EXISTS (...) IS NULL` and `2 ^ -1 ^ 2` bound otherwise; `trim(LEADING a, b)` trimmed both ends; `ONLY`,
   `ROWS '1' PRECEDING` and `extract("year" ...)` were errors.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** `sqlparser` serves many dialects, and has precedences and special cases of its own.
 - **Fix.** One pass changes such tokens into some that it reads rightly (`sql/parse/grammar.rs`). The binder puts signs within a chain of
   `^` in their places.

@@ -2,6 +2,7 @@
 
 - **Showed as.** A replacement that was planned for one view took another's place, and its readers summed another column. If the rename was not yet
   committed, a view was dropped under its reader, and no coordinator could start again.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Commands named their objects without ids, and writes by ids without names. Nothing checked a catalog before it was committed.
 - **Fix.** Each carries its binding, which is checked where it takes effect. The leader validates the catalog after each command and before each
   commit.

@@ -2,6 +2,7 @@
 
 - **Showed as.** Two new enum labels swapped names, and rows kept the old ones. A column that had its unfollowed neighbour's name for one
   update got that neighbour's value.
+- **Found by.** The developers, before `ea64f08`.
 - **Cause.** The log has the names of its time, and was compared only with the catalog of now.
 - **Fix.** A link keeps the names of earlier checks until the slot has passed them. A row whose label or column is ambiguous between then
   and now has the table copied again (`postgres/names.rs`).

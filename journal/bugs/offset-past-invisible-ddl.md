@@ -2,6 +2,7 @@
 
 - **Showed as.** Now and then, a table had reached the log's end after `DROP TABLE` of a partition, and still gave that partition's rows for
   up to a second.
+- **Found by.** Not recorded.
 - **Cause.** A commit is in the log a moment before it is visible. A check waits for the transactions that it was sent, but one that has only
   DDL isn't sent, and a keepalive passed it.
 - **Fix.** If a batch ends where the log does, its check first waits for transactions that hold a lock for DDL on a followed table or type.

@@ -2,6 +2,7 @@
 
 - **Showed as.** While a stopped table was being indexed, the database's other tables stood still and said `running`. A table that couldn't
   be published kept all later ones from being copied.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A session waited for `ALTER PUBLICATION` before it read the log, and tried only its first copy, for ever.
 - **Fix.** A table leaves the publication beside the reading of the log, without waiting for its lock, and that is tried every second.
   Publishing gives up after 3 s, and copies take turns.

@@ -1,6 +1,7 @@
 # An error in one view's work restarted the cluster for ever
 
 - **Showed as.** After a `TRUNCATE` of a broadcast join's small side, a recovery several times a second, and no commit.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A rescan evaluated the join's key for a whole page, and got `54000` for its size. Only `53000` and damage were laid to a view;
   any other error ended the generation, and came again in the next.
 - **Fix.** A rescan evaluates wide keys in slices, and leaves to the probe what it can't evaluate. And any error in a view's work but an

@@ -1,6 +1,7 @@
 # A worker that alone couldn't read some objects stopped all commits for good
 
 - **Showed as.** A proxy answered 503 to one worker's reads of the objects with a table's rows. It stayed `active`, and nothing committed until it was stopped.
+- **Found by.** Not recorded.
 - **Cause.** A failed read led to a probe with an object of the probe's own, which the proxy let through.
 - **Fix.** The worker names the object, and [the probe](../health.md) is to read a byte of that. It is left out if witnesses can while it can't. Commits resumed after 6.5 to 8.2 s in twelve runs of a debug build.
 - **Also checked.** An object that is unreadable or slow for all, a read that soon succeeds, and one that holds up no commit leave nobody out. A worker that has lost the whole store is back as soon as before: a first version

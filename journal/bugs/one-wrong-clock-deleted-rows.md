@@ -2,6 +2,7 @@
 
 - **Showed as.** A leader that was a year ahead for seconds emptied every table with a retention. One that was less than 30 s ahead had
   subscribers' changes forgotten that much too soon.
+- **Found by.** The audit of `ea64f08`, and in part the developers, before it.
 - **Cause.** Both went by the leader's wall clock alone.
 - **Fix.** Rows expire by a time that several nodes confirm, and subscribers' changes age by the cluster's uptime: see [clocks](../clocks.md).
 - **Also checked.** A jump of a clock that all nodes share, and a worker whose clock is behind and which stamps rows with `now()`: both lost rows too, and are

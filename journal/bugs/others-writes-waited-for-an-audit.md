@@ -1,6 +1,7 @@
 # Another client's write to a sink's table stayed for twenty times as long as a scan takes
 
 - **Showed as.** A row that somebody else had put into a large receiving table was still there many epochs later.
+- **Found by.** The developer of [a related fix](receiver-taken-on-trust.md).
 - **Cause.** Only an audit finds it, and audits went by the clock alone.
 - **Fix.** Each transaction begins by reading the receiver's count of all writes to the table. If that has risen by more than the sink's own, the audit is made at once.
 - **Also checked.** The sink's own writes bring no audit forward, whether its connection has reported them or not. Writes to a column of the receiver's own are harmless, and may never end: after an audit that finds them so, the next goes by the clock.

@@ -1,6 +1,7 @@
 # A read after a very large batch took many minutes
 
 - **Showed as.** `test_an_open_stream_survives_an_added_column_with_a_default` took 90 s at best, and at times over 360 s, in a `SELECT` over a million rows.
+- **Found by.** A test of the suite.
 - **Cause.** A batch that is worked on in pieces leaves hundreds of runs, each with a stretch of keys to itself. A page shares its rows out among the runs by
   their average density, so the one run that had rows at that place could give only a few. And each page looks at every run.
 - **Fix.** A page that comes out under an eighth full is found once more, with the shares that the runs really had in it (`Trace::page_of_rows`). That test takes 22 s.

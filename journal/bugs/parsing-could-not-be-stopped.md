@@ -1,6 +1,7 @@
 # Parsing could not be stopped
 
 - **Showed as.** Forty nested `position(`, 570 bytes, kept a thread busy for weeks, beyond any timeout, cancel or disconnection.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** `sqlparser` backtracks. It had no checkpoints, and the gateway awaited it under no interrupt.
 - **Fix.** The parser gets a dialect that answers as PostgreSQL's does, with a checkpoint in each answer, so the cure doesn't depend
   on the form that is slow. A timeout, a cancel or a client that leaves stops parsing, after a grace of 250 ms.

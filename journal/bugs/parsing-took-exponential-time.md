@@ -1,6 +1,7 @@
 # Some short texts took exponential time to parse
 
 - **Showed as.** Forty nested `position(a, b)` kept a thread busy until a timeout or a cancel stopped it.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** `sqlparser` backtracks, and nothing bounded how often.
 - **Fix.** The parser's checkpoints count against a budget of 1,024 for each token, whatever form is slow.
 - **Also checked.** Stored definitions and the search for a syntax error's place are under the same budget. Some thirty ordinary forms, each nested 45 deep,

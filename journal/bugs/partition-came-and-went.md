@@ -1,6 +1,7 @@
 # Epochs lacked the rows of a partition that came and went between two checks
 
 - **Showed as.** While Seamline was down, a partition was attached or created, and later detached or dropped. The epochs of the backlog in between lacked its rows.
+- **Found by.** Not recorded.
 - **Cause.** Rows from before an `ATTACH` aren't sent, and later ones name a table that no check has seen. The parent's rows in `pg_class`, `pg_attribute`, `pg_index` and `pg_partitioned_table` keep their `xmin`;
   only a `DEFAULT` partition changes the last.
 - **Fix.** Upstream's statistics count the rows that are deleted from `pg_inherits`. A partitioned table's shape has that count, and the time when statistics were last reset. When either changes, the log up to its end is

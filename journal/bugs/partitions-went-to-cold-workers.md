@@ -1,6 +1,7 @@
 # A join or a drain gave partitions to workers whose caches were cold
 
 - **Showed as.** With a slow path to the bucket, writes were committed over 5 s late after a worker joined or was drained.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A worker called itself warm once its fetches stopped halving, or failed, and a join went ahead after five minutes anyway. A drain that
   ran out of time kept its even shares, although only the second homes were warm.
 - **Fix.** A worker is warm when a fetch of the latest commit takes under a second. Unless it could fetch all its gain in that time, merges then pause,

@@ -1,6 +1,7 @@
 # Without a secret, the passwords of sources and sinks were stored in the clear
 
 - **Showed as.** After a plain `seamline up`, they could be read in the store and in every backup.
+- **Found by.** The developers, before `ea64f08`.
 - **Cause.** The only key followed from `--secret-file`, and settings were left as they were without one.
 - **Fix.** `Vault::seal` encrypts a password or refuses it. Without a secret the key is `--key-file`, whose default is made for the user, and
   copied by `up` into its folder ([the options](../security.md#a-key-where-there-is-no-secret)).

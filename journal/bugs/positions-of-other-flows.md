@@ -2,6 +2,7 @@
 
 - **Showed as.** 420,452 rows for 400,000, if the new upstream view was deeper. If it was shallower, every worker panicked, and again at
   each start.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Broadcast joins shared a scan only if they ran in the same round, which depends on the upstream views' depth. Positions go by
   the flow's number.
 - **Fix.** Flows are formed by stages, and get their rounds last. State and positions carry a [fingerprint](../fingerprints.md) of their

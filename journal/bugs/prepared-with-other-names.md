@@ -1,6 +1,7 @@
 # A prepared statement gave one column's values under another's name
 
 - **Showed as.** After a column was dropped and one of the same type added, a prepared `SELECT *` returned the new columns under the old names.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Only the types of its result were compared with those that the client had been told.
 - **Fix.** The names are too.
 - **Also checked.** Cursors keep their own commit. A subscriber's columns are compared by name.

@@ -2,6 +2,7 @@
 
 - **Showed as.** 250 clients with one half-second `SELECT` each left a view over 5 s stale. As many slow `SELECT`s as a worker has threads
   kept trailing views from catching up, and new ones from being built.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Pages of reads ran on the epochs' threads, and large or costly ones on the backfills'. They took their turns at the bucket too.
 - **Fix.** Short reads and long ones each have their own threads (`Host::reading`, `Host::long_reading`) and their own turns at the store. A first
   page or a read of a few keys still doesn't queue, but now only for a few milliseconds of work.

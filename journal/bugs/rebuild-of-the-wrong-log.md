@@ -2,6 +2,7 @@
 
 - **Showed as.** Given another cluster's `--meta`, it stopped that cluster. It also gave a second log to a healthy cluster that committed
   seldom.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** It compared only the entries' numbers, and took 4 s without a commit for a cluster that is down.
 - **Fix.** The log must be of the same cluster, lead to the store's last commit, and stand still. A leader that commits nothing writes a
   pulse to the store.

@@ -1,6 +1,7 @@
 # A sink said `running` while its receiver had other rows
 
 - **Showed as.** After a crash had emptied an unlogged table, only later changes arrived. After a column was widened, deletions matched nothing.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Nothing checked that the table still had what was sent, or that a statement had done what it was meant to.
 - **Fix.** The record has a checksum of the table. Each transaction checks the rows that it wrote, and any doubt ends in a whole new copy or in
   `down` ([the design](../sinks.md)).

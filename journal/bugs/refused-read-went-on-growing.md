@@ -2,6 +2,7 @@
 
 - **Showed as.** On a crowded machine a median over a large table took a worker of 256 MiB to 325, and to 406 when it was repeated. Many windows at once took it to 347.
   The session's next statement, even `SELECT 1`, could get `53200` too.
+- **Found by.** Not recorded.
 - **Cause.** A long read's tasks run at the lowest priority, and each was stopped only by its parent. So the last ran on for seconds, while the ledger counted its memory as gone.
   A window gathered up to 5/8 of the memory even if its computation could never fit, and a sum of floats took three times what it asked for. And the ledger overlooked an eighth of the resident size.
 - **Fix.** All tasks of a read stop at once, and none is polled while its account may not grow (`sql/read/effort.rs`). A window fails as soon as its input shows that it can't fit.

@@ -2,6 +2,7 @@
 
 - **Showed as.** `42P01` from a plain view with `'items'::regclass`, once the table had another name; or the OID of a newer table with the
   old one.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A plain view's text is bound by each read, and only names in `FROM` were among the references that follow a rename.
 - **Fix.** Such a string is a reference too.
 - **Also checked.** Within a view, `to_regclass`, `current_schema` and the printing of a `regclass` went by `public`. They now go by the

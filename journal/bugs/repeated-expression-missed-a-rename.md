@@ -2,6 +2,7 @@
 
 - **Showed as.** `42P01` from `SELECT live.orders.id FROM live.orders ORDER BY live.orders.id`, or from a view that repeats a subquery in
   `ORDER BY`, `GROUP BY` or `HAVING`, after a rename. Once another table took the old name, the repeat read that one.
+- **Found by.** Not recorded.
 - **Cause.** A view learns where its text names relations while it is bound. Since [keys go by their words](grouping-keys.md), an
   expression with the words of a key or of an item of the list was not bound.
 - **Fix.** While a view is defined, such a repeat is bound for its names, and the rest of the result is dropped (`refer_by_repeat`).

@@ -1,6 +1,7 @@
 # `RESTART IDENTITY` was ignored
 
 - **Showed as.** After `TRUNCATE ... RESTART IDENTITY` the numbers went on.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The parser dropped the option, from before there were serial columns.
 - **Fix.** The counter goes back to 1, and counts its restarts. A worker's reserved numbers, and a write that has any, hold only for that count.
 - **Also checked.** Other workers' reservations; a block that was numbered before the restart (`40001`); a restart of the cluster.

@@ -1,6 +1,7 @@
 # A subscriber resumed in a cluster that had been created anew
 
 - **Showed as.** `SINCE` an epoch of one cluster was accepted by another, with a relation of the same name. The subscriber kept the first one's rows.
+- **Found by.** Not recorded.
 - **Cause.** Every cluster counted its epochs from 1.
 - **Fix.** A new cluster [starts at a random epoch](../identity.md#epochs-that-clients-hold).
 - **Also checked.** Sinks, backups and logs go by the timeline, and not by a bare epoch.

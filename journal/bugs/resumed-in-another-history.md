@@ -2,6 +2,7 @@
 
 - **Showed as.** In a restored cluster, `SINCE` an epoch after the backup was accepted. The subscriber kept rows that were gone, and missed
   others.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The restored cluster used those epochs again.
 - **Fix.** [Each leader skips epochs](../identity.md#epochs-that-clients-hold), and `SINCE` an epoch outside the commit's lineage gets
   `72000`.

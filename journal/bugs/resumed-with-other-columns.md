@@ -2,6 +2,7 @@
 
 - **Showed as.** After columns were moved or added, `SINCE` retracted rows that the client never had. When a column went that a connected
   subscriber never had, it got `72000`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The history was ended just when a column was dropped. But those who stay read that history too, and one that resumes says only
   its epoch.
 - **Fix.** The history goes on. The lease has the last epoch that anybody may have been told with other columns, and nobody resumes from

@@ -1,6 +1,7 @@
 # A retention deleted the new rows of a session west of UTC
 
 - **Showed as.** JDBC in New York made a table with `at timestamp DEFAULT now()` and a retention of an hour. Its rows were deleted within seconds.
+- **Found by.** Not recorded.
 - **Cause.** Since sessions have [zones](../zones.md), `now()` stores the local time in such a column. The retention still took that for UTC.
 - **Fix.** A retention on a `timestamp` or a `date` has the zones of the sessions that set it or write under it. A row expires once it has in all of them and in UTC, which is what streams mostly send.
   A writer's zone is committed before its write is sent, and a deletion is bound to the zones that it went by. To refuse such writes instead would have shut JDBC out of these tables.

@@ -1,6 +1,7 @@
 # Rights were checked in an old catalog, or on too little
 
 - **Showed as.** A dropped admin created another. A dropped user read on through a cursor, or in a `READ ONLY` transaction. A writer dropped a sink by `CASCADE`.
+- **Found by.** The audit of `ea64f08`, and in part the developers, before it.
 - **Cause.** A role was checked once, in whichever snapshot the statement was planned against, and only for the relation that it named.
 - **Fix.** The role is a premise of every command, write and batch, and the leader checks it for all that a command drops. Reads of an old commit
   confirm their login in the latest. See [security](../security.md#rights-are-checked-where-a-change-takes-effect).

@@ -2,6 +2,7 @@
 
 - **Showed as.** Rows that were gone after a restart: a folder had been unmounted for 3 s, or one worker still named the old copy of a moved
   store.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A process proved its store once, by an entry of the log that a copy has too.
 - **Fix.** [The leader looks](../identity.md#is-it-the-same-store) for a fresh file of each node's in each term, and for each commit's new
   objects. A folder without the cluster's id is out of reach.

@@ -2,6 +2,7 @@
 
 - **Showed as.** Within a subquery over `archive.orders` it was that table's column. A `DELETE` that named another schema's column deleted
   rows, and a join of the two tables got `42712`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Names in scope had no schema, and only the last two parts of a reference were read.
 - **Fix.** One module says which column a name means (`sql/bind/columns.rs`). A view stores where its text names a relation before a column,
   and after a rename those places get an alias that nothing else in the text has.

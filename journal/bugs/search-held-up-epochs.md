@@ -2,6 +2,7 @@
 
 - **Showed as.** After a `DELETE` on a large table, even one that had ended, one inserted row for which its condition was costly
   stopped all commits for a quarter of an hour. Nothing could be cancelled.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A search tests each epoch's new rows within the epoch, and did so under no budget.
 - **Fix.** All searches share a quarter of an edit's budget in each epoch. Rows that are left untested are kept as candidates. The
   statement tests every candidate again under its own budget, and the workers vote on that, so it stays exact.

@@ -3,6 +3,7 @@
 - **Showed as.** A user who may create functions in `public` added `concat(text, xid)`, and the check of the catalog called it as the owner
   of the followed tables. A sink likewise called a stranger's `generate_series` and `<`, and fired the triggers of a `seamline_sinks` that a
   stranger had created first.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Connections kept the user's `search_path`, on which the closest overload wins.
 - **Fix.** `Connection::open` sets the path to `pg_catalog, pg_temp`. The user's path comes back only to look up the names in the options,
   and for the receiver's triggers once a statement is bound. A sink stores its tables' full names, and checks the owner of `seamline_sinks`

@@ -1,6 +1,7 @@
 # A serial number replaced a row
 
 - **Showed as.** One row was given its key by hand and another by `serial`. Both were acknowledged, and one was gone.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Numbers were checked against the statement's snapshot, and then written blindly.
 - **Fix.** The statement's own keys are skipped too, and the epoch refuses a put whose [generated keys](../generated-keys.md) are taken.
 - **Also checked.** Strings, pipelines, blocks, `COPY` and `RETURNING` all come to such a put; so do keys of several columns. With `ON CONFLICT`

@@ -1,6 +1,7 @@
 # Settings were accepted and ignored
 
 - **Showed as.** A time zone in a connection's `options` was dropped, and times were stored as other ones than were meant.
+- **Found by.** The audit of `ea64f08`, and in part the developers, before it.
 - **Cause.** Refusals were swallowed at the start of a connection, and several settings took any value.
 - **Fix.** Each is honoured or refused, wherever it is given. The `TimeZone` that JDBC sends unasked is
   [honoured](zone-of-jdbc-passed-over.md). That driver is known by the `DateStyle` that it always sends too.

@@ -1,6 +1,7 @@
 # Tables said `running` behind a replication stream that had fallen silent
 
 - **Showed as.** When the network dropped what the server sent on that one connection, the tables stood still for good.
+- **Found by.** Not recorded.
 - **Cause.** Only the connection for the catalog had a timeout. The stream can have none, as a server may decode for minutes without a word.
 - **Fix.** After 3 s of silence the session asks whether the sending process is busy. If it is idle or gone twice in a row, the stream is
   opened anew.

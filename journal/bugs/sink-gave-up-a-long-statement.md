@@ -2,6 +2,7 @@
 
 - **Showed as.** With `ALTER ROLE ... SET role`, a statement of more than 5 s never committed, so a large first copy never arrived, and the sink
   said that another wrote to its table. For any user, one failure to connect threw away a long statement's work.
+- **Found by.** Not recorded.
 - **Cause.** The sink looked for its connections under the role that it acted as, while they belong to the one that logs in. And a probe that failed
   counted as a lost answer.
 - **Fix.** It looks for them, and ends them, as the role that has logged in. A probe's error is reported, and only the receiver's word ends the wait.

@@ -1,6 +1,7 @@
 # A sink went on from another history's epoch
 
 - **Showed as.** After the cluster's disk was rolled back, the sink skipped changes until the numbers had caught up, and kept rows that no longer existed.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The receiver recorded a bare epoch, and a later one was taken for a successor's work.
 - **Fix.** It records a position, with its timeline. The sink takes its snapshot after locking the record, and sends all rows unless that
   snapshot's lineage contains the position.

@@ -1,6 +1,7 @@
 # A sink let `money`, `"char"` and `jsonb` cut its text
 
 - **Showed as.** `'1.505'` arrived as `$1.51`, `'ab'` as `a`, and `{"a":1, "a":2}` without its first member, while the sink said `running`.
+- **Found by.** Not recorded.
 - **Cause.** A value is compared in a wider type that reads the same text, and these three have none.
 - **Fix.** What each must keep is compared as text: the significant digits, all of it, or the number of strings (`essence` in `sink/statements.rs`).
 - **Also checked.** Domains, arrays, `json` into `jsonb`, and numbers into `"char"` were wrong too. Spaces, escapes and the order of keys are no loss.

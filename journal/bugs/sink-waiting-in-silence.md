@@ -1,6 +1,7 @@
 # A sink waited an hour for a lost answer, and said `running`
 
 - **Showed as.** Behind a proxy that hung, nothing more arrived, though new connections worked.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** One timeout had to allow for the largest transaction.
 - **Fix.** While a statement is unanswered, a second connection asks every 5 s whether the receiver is at work on it. If not, the sink
   reconnects. After 20 s it is shown as `down` in any case, and goes on waiting.

@@ -1,6 +1,7 @@
 # A worker without the store was taken back during a slow commit
 
 - **Showed as.** A needless recovery in the simulation, after a commit had waited for the store for 7 s.
+- **Found by.** The simulation.
 - **Cause.** The leader renews a stranded worker's exclusion at each tick, but not while a commit is with the log. It lapsed after 3 s,
   and the leader closed the generation to let that worker in.
 - **Fix.** A stranded worker is not eligible until its own probe has been answered.

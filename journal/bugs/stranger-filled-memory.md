@@ -1,6 +1,7 @@
 # A stranger could fill a worker's memory through the Flight port
 
 - **Showed as.** 1,200 connections, each with an unfinished HTTP/2 frame of 1 MiB, took over a gigabyte before any login.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** All connections got the frames and windows that producers need.
 - **Fix.** Frames have HTTP/2's default size of 16 KiB. Until a call on a connection has passed the gate, its socket isn't read while any waits there
   (`gateway/flight/turnstile`).

@@ -2,6 +2,7 @@
 
 - **Showed as.** A worker that had seen no login since the first `CREATE USER` let anyone in without a password, if the log was slow. Tables stayed closed,
   but the stranger could set settings and have text parsed.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A cluster that had been open was taken to be so still.
 - **Fix.** Only the latest commit says that a cluster is open. Until it has, a SQL connection's requests are discarded unread, with `57P03`.
 - **Also checked.** Flight and HTTP had the same flaw, by which `/metrics` gave a stranger the process's own figures.

@@ -2,6 +2,7 @@
 
 - **Showed as.** A worker of 256 MiB took 423 MiB for 4,900 SQL connections that had each sent one byte. With long lists of parameters, or 250 Flight
   calls of 13 bytes on each connection, it passed 512 MiB.
+- **Found by.** Not recorded.
 - **Cause.** What one client could take before its login was bounded, and the sum wasn't. And one read of a Flight socket could hold hundreds of calls.
 - **Fix.** Each port has places for clients that are logging in, in proportion to `--memory` (`gateway/lobby`). Without one, only a connection's first byte
   is read. A SQL session's state and buffer are allocated only after the login, and Flight reads 128 bytes at a time until a call has passed.

@@ -2,6 +2,7 @@
 
 - **Showed as.** The function of a followed table's index, or of a receiving table's trigger, called another without a schema. A user who may create in `public` added a closer
   overload, and it ran as the source's or the sink's user.
+- **Found by.** Not recorded.
 - **Cause.** Statements that use the table ran on the user's whole search path, as leaving it had made [ordinary tables unusable](receivers-functions-off-their-path.md).
 - **Fix.** They run on the schemas of that path in which no stranger may create (`connectors/postgres/path.rs`), chosen anew for each statement.
 - **Also checked.** Rights by `PUBLIC`, by a group that takes `SET ROLE`, and rights that come while a sink is connected. Looking for strangers' objects, instead of their rights, would

@@ -1,6 +1,7 @@
 # A subscriber that came during a replacement was ended by it
 
 - **Showed as.** `42P01` at the swap, though the view had the same name and columns.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A view that nothing reads is replaced by one with another id and key. That is decided when the statement is bound.
 - **Fix.** The subscriber keeps the commit that it was last told while there is a successor. At the swap it gets those rows as going, and
   the successor's as coming.

@@ -1,6 +1,7 @@
 # A transaction read other rows of a trailing view than the view has
 
 - **Showed as.** Two reads of a view with a `LIMIT` differed at one epoch, and neither was what the view held.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Such a read computes the view's query, and did so as any one-off read, which breaks ties by chance.
 - **Fix.** The query of a materialized view breaks ties by all its columns, before the statement around it is planned.
 - **Also checked.** Reads of only some columns, copies of the view in one statement, windows, and a trailing view on another. The query now

@@ -1,6 +1,7 @@
 # The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it
 
 - **Showed as.** The `ALTER TABLE` or the replacement succeeded. The view then put rows in a NULL window, lost them, or summed NULLs.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A view's columns in use were those that its expressions name. The time column is no expression, and the others got new
   variables on their way through the call.
 - **Fix.** Both count as named. And whatever column a view's plan reads is in use, however the binder came to it.

@@ -1,6 +1,7 @@
 # Large objects never got through a narrow link, and dead connections were waited for
 
 - **Showed as.** Over 8 to 32 Mbit/s, a large write, a backup or a restore never ended. After connections had died silently, commits stopped for 12 to 30 s.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A request had 30 s, however well it progressed, and was repeated once, on a pooled connection. A connection to etcd was used until its keep-alive ended it.
 - **Fix.** The first attempt goes on for as long as the store answers probes, and hedges race it on new connections. Uploads in flight are bounded. A connection to etcd on
   which a call has timed out is forgotten. See [bucket-faults](../bucket-faults.md).

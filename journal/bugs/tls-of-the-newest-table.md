@@ -2,6 +2,7 @@
 
 - **Showed as.** A table with `ssl_ca` followed a server without a certificate, once a second table of that database had been created
   without the option.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Tables share their slot's connections, and the slot had the newest table's whole settings.
 - **Fix.** The slot gives only the password. A session's connections meet what each of its tables asks, so a certificate must pass every
   table's authorities (`Database::shared_by`).

@@ -2,6 +2,7 @@
 
 - **Showed as.** A self-join stayed unreadable for minutes after its table was emptied. The readers of a replaced or truncated relation trailed for longer than a backfill
   takes, or failed. A broadcast join whose table had grown tenfold trailed for good.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Catching up was the only way back, and a plan was for life.
 - **Fix.** The view is built again in a [shadow](../shadows.md), whose state it then takes over. A replaced view's readers are built so before the swap.
 - **Also checked.** Drops, renames, replacements and recoveries while a shadow is built; views that have the old state as a seed; a reader that overruns the epoch of its swap.

@@ -2,6 +2,7 @@
 
 - **Showed as.** Two logs committed to one store, and what the old one acknowledged was not in the new. The coordinator had been paused between its
   look at the store and the copy of its next entry, or it woke while `rebuild-log` was checking the objects.
+- **Found by.** Not recorded.
 - **Cause.** Each side looked first and wrote afterwards, so each could miss the other. From its next copy on, the coordinator vouched for itself.
 - **Fix.** Each side now writes, then looks, and only then appends. A coordinator copies its entry, and looks for the one before. A rebuild deletes the
   earlier copies, and looks for new ones. At least one sees the other, and gives up.

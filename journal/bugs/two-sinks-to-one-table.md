@@ -1,6 +1,7 @@
 # Two sinks wrote to one table
 
 - **Showed as.** Every row was there twice, with all sinks `running`: after two `CREATE SINK`s, or after a sink was dropped and created anew during its first load.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A sink locked only its own record, and the table merely had to look empty.
 - **Fix.** A sink's connection holds an advisory lock on its table, and its record names the table (`sink/claim.rs`). `CREATE SINK` refuses a table that
   has a sink in the catalog, ends the connections of dropped ones, and looks for rows only under the lock.

@@ -2,6 +2,7 @@
 
 - **Showed as.** `SELECT *, *, ...`, nested `nullif`, 2,500 savepoints, a few unfinished messages, forty idle connections that had once had a large result, many pipelines, or
   a median of a long series: each took a worker to several times its `--memory`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Memory was counted only where some code reserved an estimate of it, and nothing added up the counts.
 - **Fix.** [One ledger](../ledger.md), kept by the allocator, with an account for each connection and stream. The largest gives way. Planning has checkpoints, a window waits its turn and asks
   before it computes, a connection frees its large buffers, and pipelines write sooner when memory is short.

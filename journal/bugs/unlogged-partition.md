@@ -2,6 +2,7 @@
 
 - **Showed as.** A partition was made unlogged, loaded and made logged again between two checks. The table lacked those rows for good, and
   said `running`.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A new file counted as harmless unless a column had been altered too.
 - **Fix.** A partition whose file is not its first or its known one has the table copied again, unless it has kept its TOAST table, or that
   file provably came from `TRUNCATE`. In that last case the rows may be missing until the truncation, so the log up to it is admitted at once.

@@ -1,6 +1,7 @@
 # One unreadable object stopped all commits
 
 - **Showed as.** After an I/O error, a `403` or a `500` for one object, one `INSERT` stalled every table for good, and `DROP` hung.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Any error but "not found" counted as an outage, which an epoch waits out.
 - **Fix.** An object that the store refuses for 5 s, while it reads another, is damage (`58030`). A `DROP` ends an epoch that has hung for 15 s.
 - **Also checked.** A refusal of all reads, and throttling, stay outages. A followed table is not stopped for `58030`. Listing a folder no longer looks at its files. A read

@@ -2,6 +2,7 @@
 
 - **Showed as.** In a `SQL_ASCII` or `WIN1252` database, PostgreSQL failed at that place in the log on every attempt, even once the row was
   deleted. All tables stayed `down`, and the slot kept the log.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** The server converted the stream, and every error was retried from the same offset.
 - **Fix.** The log of a single-byte encoding is converted here, and such a value is rejected like any that its column can't hold
   (`postgres/encoding.rs`). If the server still can't send something, the tables are copied again on a new slot, and the one whose copy

@@ -2,6 +2,7 @@
 
 - **Showed as.** `53000`, "index out of bounds", from `CREATE MATERIALIZED VIEW` or after a `TRUNCATE`, for a column with NULLs and few
   values.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** A block's dictionary has an empty entry for its NULLs. A batch without NULLs was tested once for each entry, that one too, and
   an empty string is no `jsonb`.
 - **Fix.** A function is shown only values that some row has. The other entries reach it as NULLs (`core/dictionary.rs`, `used_entries`).

@@ -3,6 +3,7 @@
 - **Showed as.** After PostgreSQL was restored from a snapshot of its disk, a table said `running`, kept undone rows, and skipped new
   transactions up to its old offset. A Kafka table did the same with a restored broker, and with a topic that was made anew on a broker
   without topic ids.
+- **Found by.** The audit of `ea64f08`, and in part the developers, before it.
 - **Cause.** An offset was only a number, and the new history issues the same numbers.
 - **Fix.** Each offset commits with a [witness](../sources.md#an-offset-counts-in-one-history). PostgreSQL's log is read from the slot's
   start, and a table whose witness differs, or whose offset is beyond the log's end, is copied again. A Kafka table fetches its last message

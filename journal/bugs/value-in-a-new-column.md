@@ -1,6 +1,7 @@
 # A value in a column that was added between two inserts was lost
 
 - **Showed as.** Both inserts of a block or a pipeline succeeded, but the second one's value became the default.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Their rows were concatenated with the first one's columns.
 - **Fix.** A block gives all its rows the table's latest columns. A pipeline begins another write when the columns change.
 - **Also checked.** A widened column, a `COPY`, and a table that is swapped under a pipeline, whose inserts are now bound again.

@@ -1,6 +1,7 @@
 # Views that didn't fit were let in, and a backfill was never stopped
 
 - **Showed as.** Forty cheap views were created under a steady load. All became ready, and every view then fell behind without end.
+- **Found by.** The audit of `ea64f08`.
 - **Cause.** Admission looked at the length of the last intake, without the newcomer, and no longer after 30 s of backpressure. The governor never went below a sixteenth, and held back only scans.
 - **Fix.** The leader measures the load, and workers what a scanned view costs. It enters only if the sum leaves a fifth of the time free, and a full cluster stops new views altogether: [rules 1, 5 and 6](../five-seconds.md#the-rules).
 - **Also checked.** Loads of statements; a recovery while a view waits; a slow store, a short flood, flushes and a pause, which get no view refused. A load that is too heavy [by itself](../five-seconds.md#what-admission-came-to) still breaks the promise.

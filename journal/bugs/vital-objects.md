@@ -1,6 +1,7 @@
 # One damaged manifest, catalog or built-in row cost all tables
 
 - **Showed as.** No generation could start, or each failed at its tick of `now()`. Or no `count(*)` view and no backup succeeded ever again.
+- **Found by.** The audit of `ea64f08`, and in part the developers, before it.
 - **Cause.** These have no relation to drop and reload, and the built-in rows shared objects with tables' rows.
 - **Fix.** They are stored apart and twice. Each generation makes the clock's row and the unit row anew.
 - **Also checked.** Listings and chapters are manifests too. Backups, restores, `rebuild-log` and the collector know of spares. A followed table without a key has

@@ -1,6 +1,7 @@
 # A view's window function could build values of any size
 
 - **Showed as.** One row of 150 kB under a running `array_agg` over 5,000 rows took a worker of 256 MiB past 512.
+- **Found by.** The developer of [a related fix](huge-row-of-a-view.md).
 - **Cause.** Only a window's input was counted. Its values were bounded by the 256 MiB of a column, whatever the memory.
 - **Fix.** Functions that repeat or join values announce their size before they build them. They run under a limit, and the copies of their values are asked of the ledger.
 - **Also checked.** `first_value`, `min`, `max` and `lag` pick their values in one place, which announces them too.

@@ -1,6 +1,7 @@
 # JDBC's time zone was passed over
 
 - **Showed as.** Times without an offset were taken as UTC, and days began at midnight there. A warning at the start said so.
+- **Found by.** The developer of [a related fix](settings-ignored.md).
 - **Cause.** Sessions had no zone, and JDBC can't be kept from sending one.
 - **Fix.** Such a session is in [that zone](../zones.md).
 - **Also checked.** Literals, parameters, `COPY` both ways, results, casts, comparisons, `UNION`, `USING`, intervals, `date_trunc`, `extract`, `age`, templates, arrays, JSON,
