@@ -433,12 +433,45 @@ def test_no_transaction_commits_whose_rows_the_receiver_has_changed(small, recei
     await_running(small)
 
 
+def await_epoch(cluster, receiver):
+    epoch = cluster.value("SELECT current_epoch()")
+    until(lambda: (receiver.sql("SELECT epoch FROM seamline_sinks")[0][0] or 0) >= epoch, "the sink has caught up")
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", "UNIQUE"])
+def test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it(small, receiver, key):
+    """Without a primary key, a row that changes is another row."""
+    receiver.sql(f"CREATE TABLE report (id int {key}, n int, note text); CREATE TABLE remarks (id int REFERENCES report (id) ON DELETE CASCADE)")
+    small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t VALUES (1, 1), (2, NULL), (3, 3), (4, 4)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("UPDATE report SET note = 'mine'; INSERT INTO remarks SELECT id FROM report")
+    small.sql("UPDATE t SET id = CASE id WHEN 4 THEN 5 ELSE id END, n = 9 WHERE id IN (1, 4)")
+    await_epoch(small, receiver)
+    # Either has all rows sent again.
+    small.sql("ALTER TABLE t ADD COLUMN unsent int")
+    await_epoch(small, receiver)
+    receiver.sql("UPDATE report SET n = 0 WHERE id = 3; INSERT INTO report VALUES (6)")
+    await_equal(small, receiver, "(SELECT id, n FROM report) sent", "(SELECT id, n FROM t) sent")
+    kept = [(1,), (2,), (3,)] if key == "PRIMARY KEY" else [(2,)]
+    assert sorted(receiver.sql("SELECT id FROM report WHERE note = 'mine'")) == sorted(receiver.sql("TABLE remarks")) == kept
+
+
+def test_rows_may_exchange_unique_values_and_change_their_parents(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE, parent int REFERENCES report ON DELETE CASCADE)")
+    small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 2)")
+    small.sql(sink(receiver, "report", "t"))
+    for change in ["rank = 4 - rank", "id = CASE id WHEN 1 THEN 7 ELSE id END, parent = CASE parent WHEN 1 THEN 7 ELSE parent END"]:
+        await_equal(small, receiver, "report", "t")
+        small.sql(f"UPDATE t SET {change}")
+    await_equal(small, receiver, "report", "t")
+
+
 @pytest.fixture
-def slow_to_scan(small, receiver):
+def slow_to_scan(request, small, receiver):
     """A sink whose audits take three seconds, and so are a minute apart. Each takes a number from the sequence `audits`,
     as the planner evaluates the constant part of an expression with statistics."""
     receiver.sql(
-        "CREATE TABLE report (id int PRIMARY KEY, note text); CREATE SEQUENCE audits",
+        f"CREATE TABLE report (id int PRIMARY KEY{getattr(request, 'param', ', note text')}); CREATE SEQUENCE audits",
         """CREATE FUNCTION dawdle() RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
             IF current_query() LIKE '%hashtextextended(ROW(%' THEN PERFORM nextval('public.audits'), pg_sleep(3); END IF;
             RETURN true; END $$""",
@@ -463,6 +496,15 @@ def test_another_clients_write_is_undone_once_the_receiver_has_counted_it(small,
     write_and_report(receiver, "INSERT INTO report VALUES (-1)")
     for id in [2, 3]:
         pass_row(small, receiver, id)
+    assert not receiver.sql("SELECT id FROM report WHERE id = -1")
+
+
+@pytest.mark.parametrize("slow_to_scan", [""], ids=["no column of its own"], indirect=True)
+def test_a_write_that_has_left_nothing_does_not_excuse_the_next(small, receiver, slow_to_scan):
+    for write, ids in [("BEGIN; INSERT INTO report VALUES (-2); ROLLBACK", [2, 3]), ("INSERT INTO report VALUES (-1)", [4, 5])]:
+        write_and_report(receiver, write)
+        for id in ids:
+            pass_row(small, receiver, id)
     assert not receiver.sql("SELECT id FROM report WHERE id = -1")
 
 

@@ -35,6 +35,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(5);
 
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new("53300");
 const UNTRANSLATABLE_CHARACTER: SqlState = SqlState::new("22P05");
+/// A violation of a unique or an exclusion constraint.
+const COLLISIONS: [SqlState; 2] = [SqlState::new("23505"), SqlState::new("23P01")];
 
 /// What the receiver says that its table holds.
 #[derive(Clone, Copy)]
@@ -55,8 +57,10 @@ pub struct Receiver<'a> {
     next_audit: Instant,
     /// What [`Statements::all_writes`] returns if nobody else has written since the last transaction began.
     expected_writes: Option<i128>,
-    /// Whether others' writes were harmless at the last audit, as to a column of the receiver's own. Then more of them don't
-    /// bring the next one forward, or else every epoch could cost a scan.
+    /// Whether the table has columns that the sink doesn't send, which others may write without harm.
+    has_own_columns: bool,
+    /// Whether it has, and others' writes were harmless at the last audit. Then more of them don't bring the next one forward,
+    /// or else every epoch could cost a scan.
     are_others_harmless: bool,
     /// Whether changes have been found not to lead to the right rows, so that all must be sent.
     needs_all: bool,
@@ -74,9 +78,10 @@ impl<'a> Receiver<'a> {
             let key = connection.column(&statements::primary_key(table)).await?;
             let conversions = connection.query(&statements::conversions(table, sink)).await?;
             let statements = Statements::new(table, sink, &key, &conversions);
-            connection.query(&statements.set_up).await.map(|_| (statements, definition))
+            let has_own_columns = connection.column(&statements::columns(table)).await?.len() > sink.columns.len();
+            connection.query(&statements.set_up).await.map(|_| (statements, definition, has_own_columns))
         };
-        let (statements, definition) = within(PATIENCE, prepare).await?;
+        let (statements, definition, has_own_columns) = within(PATIENCE, prepare).await?;
         let (link, types) = (Link { connection, settings, report }, sink.columns.iter().map(Type::of).collect());
         Ok(Self {
             link,
@@ -85,6 +90,7 @@ impl<'a> Receiver<'a> {
             types,
             next_audit: Instant::now(),
             expected_writes: None,
+            has_own_columns,
             are_others_harmless: false,
             needs_all: false,
             has_committed: false,
@@ -107,7 +113,7 @@ impl<'a> Receiver<'a> {
         let is_due = Instant::now() >= self.next_audit || have_others_written && !self.are_others_harmless;
         if !self.needs_all && is_due {
             self.needs_all = !self.audit(checksum).await?;
-            self.are_others_harmless = have_others_written && !self.needs_all;
+            self.are_others_harmless = self.has_own_columns && have_others_written && !self.needs_all;
             if self.needs_all {
                 (self.link.report)(&self.mismatch());
             }
@@ -143,26 +149,22 @@ impl<'a> Receiver<'a> {
         let checksum = from.map_or(0, |record| record.checksum) + change;
         self.link.query(&statements::record(&self.link.settings, to, checksum)).await?;
 
-        let Statements { clear, delete, insert, writes, .. } = &self.statements;
-        let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
         if from.is_none() {
-            let [before, _, after] =
-                self.link.numbers(&format!("{writes}; {clear} {insert} {deferred} {writes}")).await?;
-            self.expected_writes = self.expected_writes.map(|count| count + after - before);
-            if !self.audit(checksum).await? {
+            let mut is_right = self.reconcile(checksum).await?;
+            if !is_right {
+                // What was deleted may have cascaded to rows that were right. A second round puts those back.
+                self.link.query(statements::CLEAR_NET).await?;
+                self.net().await?;
+                is_right = self.reconcile(checksum).await?;
+            }
+            if !is_right {
                 let table = &self.link.settings.table;
                 return Err(DOWN.error(format!(
                     "{table} doesn't keep the rows that are sent: a trigger or a rule changes them, or another client does"
                 )));
             }
-        } else if rows > 0 {
-            let delete = if sent.has_deletions { delete } else { "SELECT 0;" };
-            let [before, deleted, inserted, after] =
-                self.link.numbers(&format!("{writes}; {delete} {insert} {deferred} {writes}")).await?;
-            self.expected_writes = self.expected_writes.map(|count| count + after - before);
-            if (inserted - deleted, after - before) != (change, rows) && !self.audit(checksum).await? {
-                return self.start_over(&self.mismatch()).await;
-            }
+        } else if rows > 0 && self.write(sent.has_deletions).await? != [change, rows] && !self.audit(checksum).await? {
+            return self.start_over(&self.mismatch()).await;
         }
         if !self.has_committed {
             self.link.query(&statements::evict(&self.link.settings)).await?;
@@ -170,6 +172,32 @@ impl<'a> Receiver<'a> {
         self.link.query("COMMIT").await?;
         (self.needs_all, self.has_committed) = (false, true);
         Ok(true)
+    }
+
+    /// Given all rows, writes those in which the table differs. Returns whether it then has this checksum.
+    async fn reconcile(&mut self, checksum: i128) -> Result<bool> {
+        let [deletions] = self.link.numbers(&self.statements.subtract_table).await?;
+        self.write(deletions > 0).await?;
+        self.audit(checksum).await
+    }
+
+    /// Writes the changes to the table. Returns by how much that has changed its checksum, and how many rows were added or removed,
+    /// if an update counts as both.
+    async fn write(&mut self, has_deletions: bool) -> Result<[i128; 2]> {
+        let Statements { insert, delete_and_insert, merge, writes, .. } = &self.statements;
+        let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
+        let first = if has_deletions { merge.as_ref().unwrap_or(delete_and_insert) } else { insert };
+        let [before] = self.link.numbers(&format!("{writes}; SAVEPOINT unchanged")).await?;
+        let [change, updates, after] = match self.link.numbers(&format!("{first} {deferred} {writes}")).await {
+            // A unique index is checked row by row, and so refuses updates that exchange values.
+            Err(error) if Some(first) == merge.as_ref() && COLLISIONS.contains(&error.state) => {
+                within(PATIENCE, self.link.connection.row()).await?;
+                self.link.numbers(&format!("ROLLBACK TO unchanged; {delete_and_insert} {deferred} {writes}")).await?
+            }
+            numbers => numbers?,
+        };
+        self.expected_writes = self.expected_writes.map(|count| count + after - before);
+        Ok([change, after - before + updates])
     }
 
     /// Ends the transaction without a change, and reports why.

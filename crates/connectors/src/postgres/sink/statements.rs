@@ -1,8 +1,11 @@
 //! The SQL that a sink has its receiver run. No I/O.
 //!
 //! Changes come in no order, and may cancel. So they are copied into a temporary table as text, and added up there. What
-//! remains is read as the receiver's types, and applied as one `DELETE` and then one `INSERT`. Rows are told apart by their
-//! text, which every type has, and in which `1.0` is not `1.00`. A table's *checksum* is the sum of the hashes of those texts.
+//! remains is read as the receiver's types, and applied. Rows are told apart by their text, which every type has, and in which
+//! `1.0` is not `1.00`. A table's *checksum* is the sum of the hashes of those texts.
+//!
+//! A row may have columns of the receiver's own, and others may refer to it. So one that stays is left alone, even when all are
+//! sent again, and one whose key stays is updated.
 //!
 //! What reads or writes the receiving table, or makes values of its types, runs [`on_trusted_path`].
 
@@ -17,10 +20,14 @@ use crate::postgres::path::on_trusted_path;
 /// The receiver's table of the position that each sink has brought it to.
 pub const POSITIONS: &str = "seamline_sinks";
 pub const COPY: &str = "COPY pg_temp.seamline_changes FROM STDIN";
+/// Forgets what [`Statements::net`] has added up, but not the changes.
+pub const CLEAR_NET: &str = "DELETE FROM pg_temp.seamline_net";
 
 /// Operators and a type, as they must be named on the user's path.
 const EQUALS: &str = "OPERATOR(pg_catalog.=)";
 const BELOW: &str = "OPERATOR(pg_catalog.<)";
+const PLUS: &str = "OPERATOR(pg_catalog.+)";
+const MINUS: &str = "OPERATOR(pg_catalog.-)";
 const TEXT: &str = "pg_catalog.text";
 
 /// The first key of a table's advisory lock, "seam" in ASCII. The second is the table's OID.
@@ -34,10 +41,13 @@ pub struct Statements {
     pub net: String,
     /// Returns a column, a value of the changes and what the column's type makes of it, if that is another value.
     pub misfit: Option<String>,
-    pub clear: String,
-    /// Each of these two returns the checksum of the rows that it has written.
-    pub delete: String,
+    /// Turns all the rows that the table should have into the changes that lead to them. Returns how many are deletions.
+    pub subtract_table: String,
+    /// Each of these three applies the changes, and returns how much it has changed the checksum, and how many rows it has updated.
+    /// The first is for changes without deletions. The last takes a key, and updates the rows whose keys stay.
     pub insert: String,
+    pub delete_and_insert: String,
+    pub merge: Option<String>,
     /// Returns the checksum of the whole table.
     pub checksum: String,
     /// Returns a count that rises by one with each row that the transaction writes to the table, by way of triggers too.
@@ -53,26 +63,48 @@ impl Statements {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
         let (names, fields) = (list(&name), list(&|index| format!("c{index}")));
-        let text = format!("ROW({})::{TEXT}", list(&|index| format!("t.{}", name(index))));
-        let checksum_of = |write: String| {
-            let sum = sum(&hash("text"));
-            on_trusted_path(table, &format!("WITH done AS ({write} RETURNING {text}) SELECT {sum} FROM done d(text)"))
-        };
-        let key = key.iter().map(|column| sink.position(column)).collect::<Option<Vec<_>>>();
-        let removed = match key.filter(|key| !key.is_empty()) {
-            Some(key) => {
-                let same = key.iter().map(|&index| format!(" AND t.{} {EQUALS} (n.typed).c{index}", name(index)));
-                format!("USING pg_temp.seamline_net n WHERE n.weight {BELOW} 0{}", String::from_iter(same))
-            }
+        let row = format!("ROW({})", list(&|index| format!("t.{}", name(index))));
+        let text = format!("{row}::{TEXT}");
+        let key =
+            key.iter().map(|column| sink.position(column)).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty());
+        let same_key = key.iter().flatten().map(|&index| format!(" AND t.{} {EQUALS} (n.typed).c{index}", name(index)));
+        let same_key = String::from_iter(same_key);
+        let removed = match key {
+            Some(_) => format!("USING n WHERE n.weight {BELOW} 0{same_key}"),
             // A view has no `ctid`, so `t.ctid` would call any function of that name.
             None => format!(
                 "WHERE (tableoid, ctid) {EQUALS} ANY (SELECT part, place FROM (
                     SELECT tableoid AS part, ctid AS place, n.count, pg_catalog.row_number() OVER (PARTITION BY n.text) AS copy
                     FROM {table} t, (SELECT typed::{TEXT}, pg_catalog.sum(pg_catalog.abs(weight))
-                        FROM pg_temp.seamline_net WHERE weight {BELOW} 0 GROUP BY 1) n(text, count) WHERE {text} {EQUALS} n.text
+                        FROM n WHERE weight {BELOW} 0 GROUP BY 1) n(text, count) WHERE {text} {EQUALS} n.text
                 ) copies WHERE NOT count {BELOW} copy)"
             ),
         };
+        let (new_hash, returned) = (hash(&text), sum("hash"));
+        let deleted = format!("deleted(hash) AS (DELETE FROM {table} t {removed} RETURNING {new_hash})");
+        let inserted = format!(
+            "inserted(hash) AS (INSERT INTO {table} AS t ({names}) SELECT (n.typed).*
+                FROM n, pg_catalog.generate_series(1, n.weight) RETURNING {new_hash})"
+        );
+        let [lost, updates, gained] =
+            ["deleted", "updated", "inserted"].map(|it| format!("(SELECT {returned} FROM {it})"));
+        let all = "n AS NOT MATERIALIZED (TABLE pg_temp.seamline_net)";
+        // One statement, so that foreign keys are checked once all rows are in place. A key's deletion and insertion make an
+        // update, and `n` has the other changes.
+        let merge = key.map(|key| {
+            let key = Vec::from_iter(key.iter().map(|index| format!("(typed).c{index}"))).join(", ");
+            format!(
+                "WITH paired AS (SELECT weight, typed, pg_catalog.lag(typed) OVER same AS was,
+                    pg_catalog.count(*) OVER same {EQUALS} 2 AND pg_catalog.sum(weight) OVER same {EQUALS} 0 AS is_update
+                    FROM pg_temp.seamline_net WINDOW same AS
+                        (PARTITION BY {key} ORDER BY weight ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)),
+                n AS (SELECT weight, typed FROM paired WHERE NOT is_update), {deleted},
+                updated(hash) AS (UPDATE {table} t SET ({names}) = ROW((n.typed).*) FROM paired n
+                    WHERE n.is_update AND 0 {BELOW} n.weight{same_key} RETURNING {new_hash} {MINUS} {}), {inserted}
+                SELECT ({MINUS} {lost}) {PLUS} {updates} {PLUS} {gained}, (SELECT pg_catalog.count(*) FROM updated)",
+                hash(&format!("n.was::{TEXT}"))
+            )
+        });
         let misfits = Vec::from_iter(conversions.iter().filter_map(|conversion| misfit(sink, conversion)));
         let count = |prefix| ["inserted", "updated", "deleted"].map(|how| format!("{prefix}_{how}(oid)")).join(" + ");
         let (own, reported) = (count("pg_stat_get_xact_tuples"), count("pg_stat_get_tuples"));
@@ -100,12 +132,23 @@ impl Statements {
                     misfits.join(" UNION ALL ")
                 )
             }),
-            clear: on_trusted_path(table, &format!("DELETE FROM {table}")),
-            delete: checksum_of(format!("DELETE FROM {table} t {removed}")),
-            insert: checksum_of(format!(
-                "INSERT INTO {table} AS t ({names}) SELECT (n.typed).*
-                FROM pg_temp.seamline_net n, pg_catalog.generate_series(1, n.weight)"
+            subtract_table: on_trusted_path(table, &format!(
+                "WITH sent AS (DELETE FROM pg_temp.seamline_net WHERE EXISTS (SELECT FROM {table}) RETURNING weight, typed)
+                INSERT INTO pg_temp.seamline_net (weight, typed) SELECT * FROM (
+                    SELECT DISTINCT ON (text) pg_catalog.sum(weight) OVER (PARTITION BY text), typed FROM (
+                        SELECT weight, typed, typed::{TEXT} COLLATE pg_catalog.\"C\"
+                        FROM (TABLE sent UNION ALL SELECT -1, {row}::pg_temp.seamline_typed FROM {table} t) each_side
+                    ) n(weight, typed, text)
+                ) n(weight, typed) WHERE NOT weight {EQUALS} 0;
+                ANALYZE pg_temp.seamline_net (weight);
+                SELECT pg_catalog.count(*) FROM pg_temp.seamline_net WHERE weight {BELOW} 0"
             )),
+            insert: on_trusted_path(table, &format!("WITH {all}, {inserted} SELECT {gained}, 0")),
+            delete_and_insert: on_trusted_path(
+                table,
+                &format!("WITH {all}, {deleted}, {inserted} SELECT ({MINUS} {lost}) {PLUS} {gained}, 0"),
+            ),
+            merge: merge.map(|merge| on_trusted_path(table, &merge)),
             checksum: on_trusted_path(table, &format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
             writes: format!("SELECT sum({own}) FROM {parts} parts"),
             all_writes: format!(
@@ -192,6 +235,11 @@ pub fn primary_key(table: &str) -> String {
             WHERE indexrelid = conindid AND opcnamespace <> 'pg_catalog'::regnamespace)",
         oid(table)
     )
+}
+
+/// Returns all the columns of a table.
+pub fn columns(table: &str) -> String {
+    format!("SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped", oid(table))
 }
 
 /// Returns a value that changes with the table's columns, key and partitions, and when it is truncated or made again.
