@@ -87,6 +87,32 @@ def test_copy_takes_what_postgresql_writes_in_pieces_of_any_size(cluster, oracle
     oracle.check("t")
 
 
+@pytest.mark.parametrize("rows", [1, 26_213], ids=["short", "ending with a piece"])
+def test_a_binary_copy_that_goes_on_behind_its_trailer_is_refused(cluster, rows):
+    file = b"PGCOPY\n\xff\r\n\0" + bytes(8) + struct.pack(">hii", 1, 4, 7) * rows + b"\xff\xff"
+    cluster.sql("CREATE TABLE t (n int)")
+    with refused("22P04"), cluster.connect() as connection, connection.cursor().copy("COPY t FROM STDIN (FORMAT binary)") as copy:
+        copy.write(file)
+        copy.write(file)
+    assert cluster.value("SELECT count(*) FROM t") == 0
+
+
+def test_no_insert_of_a_pipeline_is_called_skipped_if_it_may_have_been_written(cluster):
+    cluster.sql("CREATE TABLE t (n int)")
+    with cluster.connect() as connection, cluster.commits_held():
+        connection.execute("SET statement_timeout = '5s'")
+        raw, results = connection.pgconn, []
+        raw.enter_pipeline_mode()
+        for statement in [b"SHOW TimeZone", *[b"INSERT INTO t VALUES (1)"] * 3]:
+            raw.send_query_params(statement, None)
+        raw.pipeline_sync()
+        while len(results) < 2:
+            results += filter(None, [raw.get_result()])
+        connection.close()
+    assert results[0].status == psycopg.pq.ExecStatus.TUPLES_OK
+    assert [results[1].error_field(ord(field)) for field in "SC"] == [b"FATAL", b"40003"]
+
+
 def test_a_copy_with_one_bad_line_names_it_and_changes_nothing(cluster):
     good_lines = b"".join(b"%d\t1\tx\n" % n for n in range(100_000))
     with cluster.connect() as connection, connection.cursor() as cursor:

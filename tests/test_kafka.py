@@ -191,6 +191,44 @@ def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, 
     assert cluster.sql("SELECT source_offset FROM t_rejected") == ([] if expected else [(1,)])
 
 
+def test_a_field_in_another_case_does_not_displace_the_one_with_the_columns_name(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, v int) {mock.source('t')}")
+    fields = [{"v": 1, "V": 9}, {"V": 9, "v": 2}, {"v": 3, "V": None}, {"v": None, "V": 9}, {"V": 5}]
+    mock.send("t", [{"id": id} | it for id, it in enumerate(fields)])
+    await_offsets(cluster, {"t/0": 4})
+    assert [row.v for row in cluster.sql("SELECT v FROM t ORDER BY id")] == [1, 2, 3, None, 5]
+
+
+def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
+    """Without a schema, as in the last message, they are microseconds."""
+    columns = "id int PRIMARY KEY, ms timestamp, us timestamp, ns timestamp, list timestamp[], span interval"
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
+    named = lambda name: {"type": "int64", "name": f"io.debezium.time.{name}"}  # noqa: E731
+    types = {"ms": named("Timestamp"), "us": named("MicroTimestamp"), "ns": named("NanoTimestamp")}
+    types |= {"list": {"type": "array", "items": named("Timestamp")}, "span": named("MicroDuration")}
+    schema = {"fields": [{"field": "after", "fields": [{"field": name} | type for name, type in types.items()]}]}
+    ms, span = 1_700_000_000_123, -90_000_000_001
+    wrapped = {"op": "c", "after": {"id": 1, "ms": ms, "us": ms * 1000, "ns": ms * 10**6, "list": [ms], "span": span}}
+    bare = {"op": "c", "after": dict.fromkeys(["ms", "us", "ns"], ms * 1000) | {"id": 2, "list": [ms * 1000], "span": span}}
+    mock.send("t", [{"schema": schema, "payload": wrapped}, bare])
+    await_offsets(cluster, {"t/0": 1})
+    at = datetime.datetime(2023, 11, 14, 22, 13, 20, 123_000)
+    assert cluster.sql("SELECT ms, us, ns, list, span FROM t") == [(at, at, at, [at], datetime.timedelta(microseconds=span))] * 2
+
+
+def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
+    with Relay() as relay, Tansu(tmp_path, relay) as broker:
+        broker.create("t", 1)
+        for n in [1000, 2000]:
+            broker.send("t", [b'{"n": %d}' % n])
+        relay.change = lambda data: data.replace(b'"n": 1000', b'"n": 9000')
+        cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
+        until(lambda: cluster.sql("SELECT n FROM t") or cluster.sql("SELECT 1 FROM seamline.sources WHERE state = 'down'"), "it is met")
+        relay.change = lambda data: data
+        await_offsets(cluster, {"t/0": 1})
+        assert cluster.sql("SELECT n FROM t ORDER BY n") == [(1000,), (2000,)]
+
+
 def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):
     """The padding ends a batch between the two. Its neighbours, which share half of its key, take their updates."""
     cluster.sql(f"CREATE TABLE t (a text, b int, note text, n int, PRIMARY KEY (b, a)) {mock.source('t', format='debezium-json')}")

@@ -456,13 +456,20 @@ def test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it(sm
     assert sorted(receiver.sql("SELECT id FROM report WHERE note = 'mine'")) == sorted(receiver.sql("TABLE remarks")) == kept
 
 
-def test_rows_may_exchange_unique_values_and_change_their_parents(small, receiver):
-    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE, parent int REFERENCES report ON DELETE CASCADE)")
-    small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 2)")
+NEW_ROOT = "id = CASE id WHEN 1 THEN 7 ELSE id END, parent = CASE parent WHEN 1 THEN 7 ELSE parent END"
+
+
+@pytest.mark.parametrize(
+    "key, change",
+    [("PRIMARY KEY", "rank = 5 - rank WHERE id > 1"), ("PRIMARY KEY", NEW_ROOT), ("UNIQUE", "rank = 0 WHERE id = 1")],
+    ids=["values are exchanged", "a parent is replaced", "a deletion cascades"],
+)
+def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, receiver, key, change):
+    receiver.sql(f"CREATE TABLE report (id int {key}, rank int UNIQUE, parent int REFERENCES report (id) ON DELETE CASCADE)")
+    small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 1)")
     small.sql(sink(receiver, "report", "t"))
-    for change in ["rank = 4 - rank", "id = CASE id WHEN 1 THEN 7 ELSE id END, parent = CASE parent WHEN 1 THEN 7 ELSE parent END"]:
-        await_equal(small, receiver, "report", "t")
-        small.sql(f"UPDATE t SET {change}")
+    await_equal(small, receiver, "report", "t")
+    small.sql(f"UPDATE t SET {change}")
     await_equal(small, receiver, "report", "t")
 
 

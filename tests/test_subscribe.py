@@ -309,6 +309,14 @@ def test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_
     assert later.catch_up(cluster) == Counter(cluster.sql("SELECT * FROM totals"))
 
 
+def test_a_subscriber_does_not_resume_once_columns_have_other_names(cluster):
+    away = Subscriber("t")
+    away.catch_up(cluster)
+    cluster.sql("DROP MATERIALIZED VIEW totals", "ALTER TABLE t RENAME n TO old", "ALTER TABLE t RENAME g TO n")
+    with refused("72000"):
+        away.catch_up(cluster)
+
+
 @known_issue("while a subscriber keeps a replaced view's old columns, those that came later can't resume either")
 def test_a_subscriber_with_old_columns_keeps_no_later_one_from_resuming(cluster):
     with staying(cluster, "totals") as (_, rows):

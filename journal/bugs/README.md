@@ -7,6 +7,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
+- [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
@@ -18,6 +19,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
+- [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
@@ -30,6 +32,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
+- [A field in another case displaced the one with a Kafka column's name](kafka-field-in-another-case.md)
 - [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
 - [A flood of idle sessions ended older ones](flood-of-sessions.md)
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
@@ -82,6 +85,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
+- [A subscriber resumed across renamed columns, and wasn't told](resumed-across-renamed-columns.md)
 - [A subscriber resumed from an epoch of another history](resumed-in-another-history.md)
 - [A subscriber resumed in a cluster that had been created anew](resumed-in-another-cluster.md)
 - [A subscriber that came during a replacement was ended by it](subscriber-during-a-replacement.md)
@@ -124,11 +128,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
+- [Debezium's times were read in the wrong units](debezium-units.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
+- [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
 - [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
 - [Large objects never got through a narrow link, and dead connections were waited for](timeouts-for-whole-requests.md)

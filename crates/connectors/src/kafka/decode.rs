@@ -39,6 +39,8 @@ pub struct Decoder {
     columns: Vec<(String, Type)>,
     /// By the column's name, and by that in lower case.
     places: BTreeMap<String, usize>,
+    /// The `schema` of the Debezium event at hand, and the unit of each column for which that has one, in nanoseconds.
+    schema: Option<(String, Vec<Option<i64>>)>,
     rows: Rows,
     origins: Vec<Origin>,
     raw: Vec<u8>,
@@ -60,6 +62,7 @@ impl Decoder {
             settings,
             columns,
             places,
+            schema: None,
             rows,
             origins: Vec::new(),
             raw: Vec::new(),
@@ -162,7 +165,11 @@ impl Decoder {
     }
 
     fn event(&mut self, event: &str, may_be_wrapped: bool) -> Result<(), Reason> {
-        match json::pick(event, ["op", "before", "after", "payload"])? {
+        let [schema, members @ ..] = json::pick(event, ["schema", "op", "before", "after", "payload"])?;
+        if may_be_wrapped && schema != self.schema.as_ref().map(|(text, _)| text.as_str()) {
+            self.schema = schema.and_then(|text| Some((text.to_owned(), self.units(text).ok()?)));
+        }
+        match members {
             [Some(op @ (r#""c""# | r#""r""# | r#""u""#)), before, Some(after), _] => {
                 self.change(before, after, op == r#""u""#)
             }
@@ -170,6 +177,26 @@ impl Decoder {
             [None, None, None, Some(payload)] if may_be_wrapped => self.event(payload, false),
             _ => Err(r#"expected an "op" of c, r or u with an "after", or of d with a "before""#.into()),
         }
+    }
+
+    /// The unit of time that an event's `schema` gives each column, in nanoseconds.
+    fn units(&self, schema: &str) -> Result<Vec<Option<i64>>, Reason> {
+        let mut units = vec![None; self.columns.len()];
+        let fields = |schema| json::pick(schema, ["fields"]).map(|[fields]| fields.unwrap_or("[]"));
+        json::elements(fields(schema)?, |part| {
+            if !matches!(json::pick(part, ["field"])?, [Some(r#""before""# | r#""after""#)]) {
+                return Ok(());
+            }
+            json::elements(fields(part)?, |field| {
+                let [name, items] = json::pick(field, ["field", "items"])?;
+                let [logical_type] = json::pick(items.unwrap_or(field), ["name"])?;
+                if let Some(column) = name.map(json::string).transpose()?.and_then(|name| self.place(&name)) {
+                    units[column] = logical_type.and_then(nanos_per_tick).or(units[column]);
+                }
+                Ok(())
+            })
+        })?;
+        Ok(units)
     }
 
     /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits. Failing that,
@@ -226,17 +253,23 @@ impl Decoder {
         self.set_all(&values, only_key)
     }
 
-    /// The text of each column's member in an object, unless that is missing or null.
+    /// The column that a member's name stands for, in any case.
+    fn place(&self, name: &str) -> Option<usize> {
+        self.places.get(name).or_else(|| self.places.get(&name.to_lowercase())).copied()
+    }
+
+    /// The text of each column's member in an object, unless that is missing or null. One that has the column's very name
+    /// goes before one in another case.
     fn values<'a>(&self, object: &'a str) -> Result<Vec<Option<&'a str>>, Reason> {
         // Members mostly come in the order of the columns.
-        let (mut values, mut next) = (vec![None; self.columns.len()], 0);
+        let (mut values, mut has_exact, mut next) =
+            (vec![None; self.columns.len()], vec![false; self.columns.len()], 0);
         json::members(object, |name, value| {
-            let place = match self.columns.get(next) {
-                Some((expected, _)) if expected == name => Some(&next),
-                _ => self.places.get(name).or_else(|| self.places.get(&name.to_lowercase())),
-            };
-            if let Some(&column) = place {
+            let is_exact = |column: usize| self.columns.get(column).is_some_and(|(own, _)| own == name);
+            let place = if is_exact(next) { Some(next) } else { self.place(name) };
+            if let Some(column) = place.filter(|&column| is_exact(column) || !has_exact[column]) {
                 (values[column], next) = (Some(value).filter(|value| *value != "null"), column + 1);
+                has_exact[column] = is_exact(column);
             }
             Ok(())
         })?;
@@ -254,7 +287,8 @@ impl Decoder {
 
     fn set(&mut self, column: usize, value: &str) -> Result<(), Reason> {
         let (name, ty) = &self.columns[column];
-        let text = as_sql(*ty, value, &self.settings).map_err(|reason| format!("column \"{name}\": {reason}"))?;
+        let unit = self.schema.as_ref().and_then(|(_, units)| units[column]);
+        let text = as_sql(*ty, value, &self.settings, unit).map_err(|reason| format!("column \"{name}\": {reason}"))?;
         if matches!(ty.element().unwrap_or(*ty), Type::Numeric | Type::Decimal { .. }) {
             self.expanded_bytes += exponents(&text);
         }
@@ -285,17 +319,31 @@ fn exponents(text: &str) -> usize {
     text.split(['e', 'E']).skip(1).filter_map(exponent).map(|digits| digits as usize).sum()
 }
 
-/// A JSON value, as SQL would write it for this type.
-fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings) -> Result<Cow<'a, str>, Reason> {
+/// The unit of one of Debezium's or Kafka Connect's types for times and durations, given its name in quotes.
+fn nanos_per_tick(logical_type: &str) -> Option<i64> {
+    match logical_type.trim_matches('"').rsplit('.').next()? {
+        "Timestamp" | "Time" => Some(1_000_000),
+        "MicroTimestamp" | "MicroTime" | "MicroDuration" => Some(1000),
+        "NanoTimestamp" | "NanoTime" | "NanoDuration" => Some(1),
+        _ => None,
+    }
+}
+
+/// A JSON value, as SQL would write it for this type. `unit` is what the message says that a number counts, in nanoseconds.
+fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings, unit: Option<i64>) -> Result<Cow<'a, str>, Reason> {
     let is_debezium = settings.format == Format::Debezium;
     let beyond = || format!("{value} is not a {ty}");
+    let micros = |unit: i64| {
+        let nanos = i128::from(value.parse::<i64>().ok()?) * i128::from(unit);
+        i64::try_from((nanos + 500).div_euclid(1000)).ok()
+    };
     Ok(match (value.as_bytes().first(), ty) {
         // Debezium sends a document as a string.
         (_, Type::Json | Type::Jsonb) if !is_debezium => value.into(),
         (Some(b'['), Type::Array(element)) => {
             let mut items = Vec::new();
             json::elements(value, |item| {
-                let text = (item != "null").then(|| as_sql(element.ty(), item, settings)).transpose()?;
+                let text = (item != "null").then(|| as_sql(element.ty(), item, settings, unit)).transpose()?;
                 items.push(
                     text.map_or("NULL".into(), |it| format!("\"{}\"", it.replace('\\', "\\\\").replace('"', "\\\""))),
                 );
@@ -314,9 +362,12 @@ fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings) -> Result<Cow<'a, s
             value.parse().ok().and_then(NaiveDate::from_epoch_days).ok_or_else(beyond)?.to_string().into()
         }
         (Some(b'-' | b'0'..=b'9'), Type::Timestamp | Type::TimestampTz) => {
-            let unit = settings.micros_per_tick.ok_or("a number is no time, unless the option time_unit says so")?;
-            let micros = value.parse().ok().and_then(|ticks: i64| ticks.checked_mul(unit));
-            micros.and_then(DateTime::from_timestamp_micros).ok_or_else(beyond)?.naive_utc().to_string().into()
+            let unit = unit.or(settings.micros_per_tick.map(|micros| micros * 1000));
+            let unit = unit.ok_or("a number is no time, unless the option time_unit says so")?;
+            micros(unit).and_then(DateTime::from_timestamp_micros).ok_or_else(beyond)?.naive_utc().to_string().into()
+        }
+        (Some(b'-' | b'0'..=b'9'), Type::Interval) if is_debezium => {
+            format!("{} microseconds", micros(unit.unwrap_or(1000)).ok_or_else(beyond)?).into()
         }
         _ => value.into(),
     })

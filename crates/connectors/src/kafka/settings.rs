@@ -95,6 +95,8 @@ impl Settings {
             ("enable.auto.commit", "false"),
             ("enable.auto.offset.store", "false"),
             ("enable.metrics.push", "false"),
+            // A broker hands out batches as they are stored, unchecked.
+            ("check.crcs", "true"),
             ("isolation.level", "read_committed"),
             // Any other way would pass over messages without a word.
             ("auto.offset.reset", "error"),

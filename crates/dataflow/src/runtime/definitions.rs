@@ -13,9 +13,9 @@ impl Dataflow {
     pub(super) fn define(&mut self, definition: &Definition, epoch: Epoch) {
         self.catalog.apply(definition);
         match *definition {
-            // A subscriber resumes by name, and must not be given the changes of what was another relation then.
-            Definition::Rename(id, _) => self.state.end_history(rows_of(id)),
-            Definition::RenameColumn(..) | Definition::Measure(..) | Definition::Retain(..) => {}
+            // A subscriber resumes by name, and must not be given the changes of what was another relation, or column, then.
+            Definition::Rename(id, _) | Definition::RenameColumn(id, ..) => self.state.end_history(rows_of(id)),
+            Definition::Measure(..) | Definition::Retain(..) => {}
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::SetColumns(id, ..) => {
                 // Its older changes are stored in the old layout.

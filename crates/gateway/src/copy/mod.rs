@@ -132,6 +132,11 @@ impl Loader {
             match records::next(&self.copy.style, width, input, is_last, fields)? {
                 Next::Record(len) => *input = &input[len..],
                 Next::Partial => break,
+                // A binary trailer stays in the input until that ends, as nothing may follow it.
+                Next::End if self.copy.style.format == CopyFormat::Binary && input.len() > size_of::<i16>() => {
+                    return Err(malformed("received copy data after EOF marker"));
+                }
+                Next::End if self.copy.style.format == CopyFormat::Binary && !is_last => break,
                 Next::End => {
                     (*input, self.ended) = (&[], true);
                     break;

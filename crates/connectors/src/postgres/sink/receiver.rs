@@ -188,7 +188,7 @@ impl<'a> Receiver<'a> {
         let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
         let first = if has_deletions { merge.as_ref().unwrap_or(delete_and_insert) } else { insert };
         let [before] = self.link.numbers(&format!("{writes}; SAVEPOINT unchanged")).await?;
-        let [change, updates, after] = match self.link.numbers(&format!("{first} {deferred} {writes}")).await {
+        let [lost, gained, updates, after] = match self.link.numbers(&format!("{first} {deferred} {writes}")).await {
             // A unique index is checked row by row, and so refuses updates that exchange values.
             Err(error) if Some(first) == merge.as_ref() && COLLISIONS.contains(&error.state) => {
                 within(PATIENCE, self.link.connection.row()).await?;
@@ -197,7 +197,7 @@ impl<'a> Receiver<'a> {
             numbers => numbers?,
         };
         self.expected_writes = self.expected_writes.map(|count| count + after - before);
-        Ok([change, after - before + updates])
+        Ok([gained - lost, after - before + updates])
     }
 
     /// Ends the transaction without a change, and reports why.

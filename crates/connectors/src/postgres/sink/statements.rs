@@ -43,7 +43,8 @@ pub struct Statements {
     pub misfit: Option<String>,
     /// Turns all the rows that the table should have into the changes that lead to them. Returns how many are deletions.
     pub subtract_table: String,
-    /// Each of these three applies the changes, and returns how much it has changed the checksum, and how many rows it has updated.
+    /// Each of these three applies the changes, and returns how much it has taken from the checksum, how much it has added, and
+    /// how many rows it has updated.
     /// The first is for changes without deletions. The last takes a key, and updates the rows whose keys stay.
     pub insert: String,
     pub delete_and_insert: String,
@@ -101,7 +102,7 @@ impl Statements {
                 n AS (SELECT weight, typed FROM paired WHERE NOT is_update), {deleted},
                 updated(hash) AS (UPDATE {table} t SET ({names}) = ROW((n.typed).*) FROM paired n
                     WHERE n.is_update AND 0 {BELOW} n.weight{same_key} RETURNING {new_hash} {MINUS} {}), {inserted}
-                SELECT ({MINUS} {lost}) {PLUS} {updates} {PLUS} {gained}, (SELECT pg_catalog.count(*) FROM updated)",
+                SELECT {lost}, {updates} {PLUS} {gained}, (SELECT pg_catalog.count(*) FROM updated)",
                 hash(&format!("n.was::{TEXT}"))
             )
         });
@@ -143,10 +144,10 @@ impl Statements {
                 ANALYZE pg_temp.seamline_net (weight);
                 SELECT pg_catalog.count(*) FROM pg_temp.seamline_net WHERE weight {BELOW} 0"
             )),
-            insert: on_trusted_path(table, &format!("WITH {all}, {inserted} SELECT {gained}, 0")),
+            insert: on_trusted_path(table, &format!("WITH {all}, {inserted} SELECT 0, {gained}, 0")),
             delete_and_insert: on_trusted_path(
                 table,
-                &format!("WITH {all}, {deleted}, {inserted} SELECT ({MINUS} {lost}) {PLUS} {gained}, 0"),
+                &format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0"),
             ),
             merge: merge.map(|merge| on_trusted_path(table, &merge)),
             checksum: on_trusted_path(table, &format!("SELECT {} FROM {table} t", sum(&hash(&text)))),

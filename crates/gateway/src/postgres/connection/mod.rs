@@ -3,6 +3,7 @@
 //! A statement waits for its commit, which would make a pipeline of a thousand `INSERT`s wait for a thousand. So a run
 //! of inserts that read nothing is *gathered* into one write. Their answers wait in the output, which is never sent
 //! before that write is settled; if it fails they are taken back, and it is as though the first insert had failed.
+//! But if its outcome is unknown, so is theirs, and the protocol can say that only by ending the connection.
 //! If their table's name has come to mean another meanwhile, they are all bound again.
 
 mod extended;
@@ -57,6 +58,8 @@ pub struct Connection<'a> {
     /// After an error in the extended protocol, messages are skipped until `Sync`.
     skipping: bool,
     gathered: Option<Gathered>,
+    /// Whether inserts may have been written that the client would take for skipped, if the connection went on.
+    has_inserts_in_doubt: bool,
     /// The settings as the client was last told them.
     reported: HashMap<&'static str, String>,
 }
@@ -99,6 +102,7 @@ impl<'a> Connection<'a> {
             request: None,
             skipping: false,
             gathered: None,
+            has_inserts_in_doubt: false,
             reported: HashMap::new(),
         }
     }
@@ -139,6 +143,11 @@ impl<'a> Connection<'a> {
                 self.session.await_client();
                 self.send_notices();
                 if let Err(Failure::Statement(error, place)) = settled.and(handled) {
+                    if self.has_inserts_in_doubt {
+                        let message =
+                            format!("{}; the same goes for the inserts that were sent with it", error.message);
+                        return Err(Failure::Fatal(error.state.error(message)));
+                    }
                     let (state, detail) = (error.state, self.session.fail(&error));
                     self.wire.send_error(error, detail, place);
                     self.skipping = true;
@@ -361,6 +370,8 @@ impl<'a> Connection<'a> {
                 written = self.write_anew(&mut gathered, &interrupt).await;
             }
         }
+        self.has_inserts_in_doubt =
+            gathered.inserts.len() > 1 && written.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN);
         written?;
         self.send_notices();
         self.wire.output.unsplit(answers);
