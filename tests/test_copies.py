@@ -107,3 +107,21 @@ def test_a_cluster_that_was_moved_adopts_its_sources_and_until_then_tells_no_con
         upstream.sql("INSERT INTO t VALUES (3)")
         until(lambda: moved.value("SELECT count(*) FROM t") == 3, "the adoption has outlasted a restart")
         cluster.nodes = []
+
+
+@pytest.mark.parametrize("stopped", ["b", "ab"])
+def test_a_table_that_had_stopped_before_a_move_is_adopted_too_and_can_be_refreshed(cluster, copy_of, upstream, stopped):
+    for table in "ab":
+        mirror(cluster, upstream, table, "id int PRIMARY KEY, n int")
+    for table in stopped:
+        upstream.sql(f"ALTER TABLE {table} RENAME n TO m")
+        await_error(cluster, table, "stopped")
+        upstream.sql(f"ALTER TABLE {table} RENAME m TO n")
+    moved = copy_of(cluster)
+    cluster.nodes = []
+    moved.start()
+    patiently(moved.sql, "ALTER SYSTEM ADOPT SOURCES")
+    assert "ADOPT SOURCES" not in await_error(moved, "b", "stopped")
+    moved.sql(*(f"REFRESH TABLE {table}" for table in stopped))
+    upstream.sql("INSERT INTO a VALUES (1, 1); INSERT INTO b VALUES (1, 2)")
+    agree(moved, upstream, "SELECT a.n + b.n FROM a, b")

@@ -153,6 +153,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Parsing could not be stopped](parsing-could-not-be-stopped.md)
 - [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
 - [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
+- [Refreshing a table that had stopped before a move stopped all tables of its database](stopped-table-was-not-adopted.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)

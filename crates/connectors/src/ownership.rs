@@ -2,7 +2,7 @@
 //!
 //! A copy has the original's catalog, and can't ask upstream whose the slot is: the original may be down. So each source
 //! and slot records the fingerprint of the store that it was created in, which no copy shares. No job is started for
-//! any other, and its table is detached until an admin adopts it.
+//! any other, and its table is detached until an admin adopts it. So is one that has stopped, as it can be refreshed.
 
 use seamline_core::inlet::Inlet;
 use seamline_core::source::SourceState;
@@ -13,14 +13,13 @@ use crate::Vault;
 /// Whether `catalog` has another cluster's source that is yet to be detached. Not if the store can't say.
 pub async fn awaits_detaching(catalog: &Catalog, vault: &Vault) -> bool {
     let sources = catalog.iter().filter_map(|(_, table)| table.source.as_deref());
-    let attached = Vec::from_iter(sources.filter(|source| source.state.failure().is_none()));
+    let attached = Vec::from_iter(sources.filter(|source| !matches!(source.state, SourceState::Detached { .. })));
     !attached.is_empty() && vault.known_owner().await.is_ok_and(|owner| attached.iter().any(|it| it.owner != owner))
 }
 
 /// Detaches the tables that aren't this `owner`'s, and forgets others' slots once no table could be adopted with them.
 pub async fn disown_others(inlet: &dyn Inlet, catalog: &Catalog, owner: &str) -> Result<()> {
-    let sources = catalog.iter().filter_map(|(id, table)| Some((id, table.source.as_deref()?)));
-    let sources = Vec::from_iter(sources.filter(|(_, source)| !matches!(source.state, SourceState::Stopped(_))));
+    let sources = Vec::from_iter(catalog.iter().filter_map(|(id, table)| Some((id, table.source.as_deref()?))));
     for &(id, source) in &sources {
         let is_settled = match &source.state {
             SourceState::Detached { store, .. } => store == owner,
@@ -32,7 +31,7 @@ pub async fn disown_others(inlet: &dyn Inlet, catalog: &Catalog, owner: &str) ->
         }
     }
     for (name, slot) in catalog.slots() {
-        if slot.owner != owner && !sources.iter().any(|(_, source)| source.slot.as_ref() == Some(name)) {
+        if slot.owner != owner && !catalog.is_named(name) {
             tracing::warn!(slot = name, "a slot belongs to another cluster, and is left in its database");
             inlet.forget_slot(name).await?;
         }

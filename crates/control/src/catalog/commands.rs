@@ -63,9 +63,8 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             Ok((Vec::from_iter(moves_on.then_some(Definition::SetSourceState(id, state))), Outcome::default()))
         }
         Command::DetachSource(id, store) => {
-            let source = catalog.get(id).and_then(|table| table.source.as_ref());
-            let can_resume = source.is_some_and(|source| !matches!(source.state, SourceState::Stopped(_)));
-            Ok((Vec::from_iter(can_resume.then_some(Definition::DetachSource(id, store))), Outcome::default()))
+            let exists = catalog.get(id).is_some_and(|table| table.source.is_some());
+            Ok((Vec::from_iter(exists.then_some(Definition::DetachSource(id, store))), Outcome::default()))
         }
         Command::AdoptSources => {
             let detached = catalog.iter().filter(|(_, table)| {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use seamline_core::catalog::{Definition, Relation, name};
-use seamline_core::source::{SourceState, rejects_of};
+use seamline_core::source::rejects_of;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 use super::size;
@@ -58,10 +58,10 @@ fn is_complete(catalog: &Catalog, id: RelationId, relation: &Relation) -> bool {
         && references.all(|it| it.columns.iter().all(|(column, _)| has_column(it.relation, *column)))
         && relation.index().is_none_or(|index| index.columns().into_iter().all(|column| has_column(index.on, column)))
         && relation.expiry.iter().all(|expiry| has_column(id, expiry.column))
-        && relation.source.iter().all(|source| {
-            let is_stopped = matches!(source.state, SourceState::Stopped(_));
-            catalog.get(rejects_of(id)).is_some() && (is_stopped || source.slot.iter().all(has_slot))
-        })
+        && relation
+            .source
+            .iter()
+            .all(|source| catalog.get(rejects_of(id)).is_some() && source.slot.iter().all(has_slot))
 }
 
 #[cfg(test)]

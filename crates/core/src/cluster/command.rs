@@ -30,7 +30,7 @@ pub enum Command {
     },
     /// Moves a source on. One that is gone, or may not move there, is skipped.
     SetSourceState(RelationId, SourceState),
-    /// Stops a source that is another cluster's. The text is this cluster's store's fingerprint. A stopped one is skipped.
+    /// Stops a source that is another cluster's. The text is this cluster's store's fingerprint. One that is gone is skipped.
     DetachSource(RelationId, String),
     /// Resumes all detached sources as this cluster's own. For a cluster that has been moved.
     AdoptSources,
