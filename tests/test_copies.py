@@ -1,6 +1,8 @@
 """A copy of a cluster's folder leaves the original's upstreams alone, and a cluster that was moved can carry on."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -31,6 +33,18 @@ def copy_of(launch):
         return copy
 
     return make
+
+
+@pytest.fixture
+def mounted_twice(tmp_path):
+    """Two paths of one empty folder."""
+    paths = tmp_path / "store", tmp_path / "mount"
+    for path in paths:
+        path.mkdir()
+    if subprocess.run(["mount", "--bind", *paths]).returncode:
+        pytest.skip("needs the right to mount")
+    yield paths
+    subprocess.run(["umount", "--lazy", paths[1]], check=True)
 
 
 def test_a_copy_leaves_the_slot_of_a_running_original_alone_even_if_it_is_adopted(cluster, copy_of, upstream):
@@ -125,3 +139,26 @@ def test_a_table_that_had_stopped_before_a_move_is_adopted_too_and_can_be_refres
     moved.sql(*(f"REFRESH TABLE {table}" for table in stopped))
     upstream.sql("INSERT INTO a VALUES (1, 1); INSERT INTO b VALUES (1, 2)")
     agree(moved, upstream, "SELECT a.n + b.n FROM a, b")
+
+
+def test_a_worker_that_mounts_the_store_at_another_path_reads_its_share_or_says_why_not(mounted_twice, launch):
+    store, other_path = mounted_twice
+    cluster = launch(workers=2, store=store)
+    with Mock() as broker:
+        broker.create("events", 4)
+        cluster.sql(f"CREATE TABLE events (n int) {broker.source('events', format='json')}")
+        for round, worker in enumerate(cluster.workers, 1):
+            cluster.restart(worker.name, store=other_path)
+            until(lambda: len(patiently(cluster.shares)) == 2, "it has its share")
+            for partition in range(4):
+                broker.send("events", [{"n": partition}], partition)
+            until(lambda: patiently(cluster.value, "SELECT count(*) FROM events") == 4 * round, "all partitions are read")
+
+        cluster.restart(cluster.workers[0].name, store=store)
+        until(lambda: len(patiently(cluster.shares)) == 2, "it has its share")
+        # With another marker the store looks like a copy, in which the alias counts for nothing.
+        os.utime(store / "marker", (1, 1))
+        patiently(cluster.sql, "CREATE TABLE IF NOT EXISTS change_of_the_catalog (n int)")
+        await_error(cluster, "events", "stopped")
+        cluster.sql("ALTER SYSTEM ADOPT SOURCES")
+        assert "looks like a copy" in await_error(cluster, "events", "down")

@@ -104,6 +104,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view's window function could build values of any size](window-values-not-counted.md)
 - [A worker that alone couldn't read some objects stopped all commits for good](one-workers-throttled-reads-stopped-commits.md)
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
+- [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)

@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use seamline_core::cluster::Cluster;
 use seamline_core::inlet::Inlet;
-use seamline_core::source::Source;
 use seamline_core::{Epoch, RelationId, Result};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -20,6 +19,8 @@ use crate::vault::Vault;
 use crate::{expiry, kafka, postgres};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const FOREIGN: &str = "to a worker that should read it, the store looks like a copy: restart the workers, and see that the \
+                       store's file `marker` has the same inode number and time for all";
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Work {
@@ -30,6 +31,8 @@ enum Work {
     /// Deleting a table's expired rows.
     Expiry(RelationId),
     Sink(RelationId),
+    /// Saying that a table is down, as this worker would read for it but has another fingerprint than its owner.
+    Foreign(RelationId),
 }
 
 /// Runs a worker's connectors, in one generation after another. Large transactions wait in files under `scratch`.
@@ -55,7 +58,11 @@ async fn supervise(inlet: &Arc<dyn Inlet>, cluster: &Arc<dyn Cluster>, vault: &V
             sleep(LOOK_AGAIN_AFTER).await;
             continue;
         };
-        jobs.retain(|work, _| wanted.contains(work));
+        for (work, _) in jobs.extract_if(.., |work, _| !wanted.contains(work)) {
+            if let Work::Foreign(table) = work {
+                inlet.report(table, None);
+            }
+        }
         for work in wanted {
             jobs.entry(work.clone()).or_insert_with(|| {
                 let job = Job::new(inlet.clone(), vault.clone());
@@ -64,6 +71,10 @@ async fn supervise(inlet: &Arc<dyn Inlet>, cluster: &Arc<dyn Cluster>, vault: &V
                     Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
                     Work::Sink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),
+                    Work::Foreign(table) => {
+                        inlet.report(table, Some(FOREIGN.into()));
+                        tokio::spawn(async {})
+                    }
                 })
             });
         }
@@ -86,12 +97,16 @@ async fn assigned_work(inlet: &dyn Inlet, vault: &Vault) -> Result<(Epoch, Vec<W
     if inlet.is_mine(0) {
         disown_others(inlet, &catalog, &owner).await?;
     }
-    let topics = catalog.iter().filter(|(_, table)| {
-        let is_own_topic = |source: &Source| source.connector == kafka::CONNECTOR && source.owner == owner;
-        table.is_ready() && table.source.as_deref().is_some_and(is_own_topic)
-    });
-    let slots = catalog.slots().iter();
-    let slots = slots.filter(|(name, slot)| slot.owner == owner && inlet.is_mine(name.bytes().map(u64::from).sum()));
-    work.extend(topics.map(|(id, _)| Work::Topic(id)).chain(slots.map(|(name, _)| Work::Slot(name.clone()))));
+    for (id, table) in catalog.iter().filter(|(_, table)| table.is_ready()) {
+        let topic = table.source.as_deref().filter(|source| source.connector == kafka::CONNECTOR);
+        work.extend(topic.map(|source| if source.owner == owner { Work::Topic(id) } else { Work::Foreign(id) }));
+    }
+    for (name, slot) in catalog.slots().iter().filter(|(name, _)| inlet.is_mine(name.bytes().map(u64::from).sum())) {
+        if slot.owner == owner {
+            work.push(Work::Slot(name.clone()));
+        } else {
+            work.extend(catalog.followers(name).map(|(id, _)| Work::Foreign(id)));
+        }
+    }
     Ok((epoch, work))
 }

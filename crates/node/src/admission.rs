@@ -6,6 +6,9 @@
 //! the leader's term and the node's process, so it is younger than any copy that either could have been started on.
 //! It holds for the whole term: what a worker stores after that is looked for at each commit. Once some
 //! of that has been missing, a proof is not enough, and each node must also store an object, as it would for a commit.
+//!
+//! The proof also shows that two locations are one store. So a node that has another than the leader's takes the leader's
+//! [fingerprint](Bucket::fingerprint), and all agree on which sources are the cluster's own.
 
 use std::mem::replace;
 use std::time::Duration;
@@ -28,12 +31,23 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// What a node says first on its link to a leader.
 #[derive(Serialize, Deserialize)]
 enum Plea {
-    /// It has stored its proof. Answered with a `Result<Option<ObjectName>>`: what else it must store and plead with.
-    Proof,
+    /// It has stored its proof, in the store at this location. Answered with a `Result<Verdict>`.
+    Proof(String),
     /// It can't yet, for this reason.
     Trouble(String),
     /// It has been admitted, and its peers will find it so. The link is now for following.
     Admitted,
+}
+
+/// What a leader says to a proof that it doesn't refuse.
+#[derive(Serialize, Deserialize)]
+enum Verdict {
+    /// The node is admitted.
+    Accepted,
+    /// The node must also store this object, and plead again.
+    WantsObject(ObjectName),
+    /// The node is admitted once its location is an alias for this fingerprint.
+    WantsAlias(String),
 }
 
 impl Environment {
@@ -76,9 +90,12 @@ impl Environment {
             }
         }
         loop {
-            link.sender.post(&Plea::Proof);
-            let Some(object) = link.receiver.recv::<Result<_>>().await?? else { return Ok(()) };
-            bucket.put(object, Default::default()).await?;
+            link.sender.post(&Plea::Proof(bucket.location().into()));
+            match link.receiver.recv::<Result<_>>().await?? {
+                Verdict::Accepted => return Ok(()),
+                Verdict::WantsObject(object) => bucket.put(object, Default::default()).await?,
+                Verdict::WantsAlias(fingerprint) => return bucket.alias(fingerprint).await,
+            }
         }
     }
 }
@@ -101,19 +118,27 @@ impl Examiner {
             match link.receiver.recv().await? {
                 Plea::Admitted => return Ok(Ok(())),
                 Plea::Trouble(why) => return Ok(Err(why)),
-                Plea::Proof => link.sender.post(&self.look_for_proof(node, replace(&mut has_asked, true)).await),
+                Plea::Proof(location) => {
+                    link.sender.post(&self.look_for_proof(node, &location, replace(&mut has_asked, true)).await)
+                }
             }
         }
     }
 
-    /// Returns the object that the `node` has yet to store, if it is the first time that it is asked to.
-    async fn look_for_proof(&self, node: Incarnation, has_asked: bool) -> Result<Option<ObjectName>> {
+    /// Judges a `node` whose store is at `location`. It is asked for an object only the first time.
+    async fn look_for_proof(&self, node: Incarnation, location: &str, has_asked: bool) -> Result<Verdict> {
         let object = ObjectName::of_probe(self.timeline.0 ^ node.0);
         let is_found = match (self.wants_object, has_asked) {
             (false, _) => self.mirror.has_proof(self.timeline, node).await?,
-            (true, false) => return Ok(Some(object)),
+            (true, false) => return Ok(Verdict::WantsObject(object)),
             (true, true) => self.mirror.has_proof(self.timeline, node).await? && self.bucket.has(object).await?,
         };
-        if is_found { Ok(None) } else { Err(unavailable("its store is not this cluster's: check --store")) }
+        if !is_found {
+            Err(unavailable("its store is not this cluster's: check --store"))
+        } else if location == self.bucket.location() {
+            Ok(Verdict::Accepted)
+        } else {
+            self.bucket.fingerprint().await.map(Verdict::WantsAlias)
+        }
     }
 }

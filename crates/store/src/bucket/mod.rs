@@ -50,6 +50,8 @@ const SPARES: &str = "spares";
 const PROBE: &str = "probe";
 /// A path outside those folders, of an object that is written once. See [`Bucket::fingerprint`].
 const MARKER: &str = "marker";
+/// A folder with a file for each other location at which nodes reach this store. See [`Bucket::alias`].
+const ALIASES: &str = "aliases";
 /// A folder with one empty file, which is named by the cluster's id.
 const CLUSTER: &str = "cluster";
 
@@ -223,9 +225,32 @@ impl Bucket {
         (at.elapsed() < TROUBLE_SHOWN_FOR).then_some(error.message)
     }
 
-    /// Tells this store from any copy of it: where it is, and when and as which file its marker was made. The contents
-    /// can't tell, as a copy has the same.
+    /// Its URL or canonical path on this node. Another node may mount the same folder elsewhere.
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
+    /// Tells this store from any copy of it. The contents can't tell, as a copy has the same.
     pub async fn fingerprint(&self) -> Result<String> {
+        let local = self.local_fingerprint().await?;
+        let alias = alias_name(&local);
+        if !self.has_file(ALIASES, &alias).await? {
+            return Ok(local);
+        }
+        Ok(String::from_utf8_lossy(&self.get_file(ALIASES, &alias).await?).into())
+    }
+
+    /// Has the store give this `fingerprint` at this location from now on. The caller must have proof that it is the same store.
+    /// A copy has the aliases too, but none of them is named after its own marker.
+    pub async fn alias(&self, fingerprint: String) -> Result<()> {
+        if self.fingerprint().await? == fingerprint {
+            return Ok(());
+        }
+        self.put_file(ALIASES, &alias_name(&self.local_fingerprint().await?), fingerprint.into()).await
+    }
+
+    /// Where the store is for this node, and when and as which file its marker was made.
+    async fn local_fingerprint(&self) -> Result<String> {
         let path = MARKER.into();
         let marker = match self.while_mounted(self.head(&path)).await {
             Err(object_store::Error::NotFound { .. }) => {
@@ -382,6 +407,10 @@ impl Bucket {
         *self.last_failure.lock() = Some((Instant::now(), error.clone()));
         error
     }
+}
+
+fn alias_name(local_fingerprint: &str) -> String {
+    format!("{:08x}", crc32fast::hash(local_fingerprint.as_bytes()))
 }
 
 /// The folder that `location` names. Any other kind of URL names none, and nor does one that lacks a slash, as `s3:/backups`.
