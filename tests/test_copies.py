@@ -162,3 +162,34 @@ def test_a_worker_that_mounts_the_store_at_another_path_reads_its_share_or_says_
         await_error(cluster, "events", "stopped")
         cluster.sql("ALTER SYSTEM ADOPT SOURCES")
         assert "looks like a copy" in await_error(cluster, "events", "down")
+
+
+@pytest.mark.parametrize("is_original_running", [False, True])
+def test_adopted_tables_share_one_slot_with_those_that_were_created_after_the_move(cluster, copy_of, upstream, is_original_running):
+    """Two slots would tear the database's transactions."""
+    for table in "ab":
+        mirror(cluster, upstream, table, "n int PRIMARY KEY", f"INSERT INTO {table} VALUES (1)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM a JOIN b USING (n)")
+    moved = copy_of(cluster)
+    if is_original_running:
+        cluster.start()
+    else:
+        cluster.nodes = []
+    upstream.sql("UPDATE a SET n = 2; UPDATE b SET n = 2")
+    moved.start()
+    await_error(moved, "a", "stopped")
+    mirror(moved, upstream, "c", "n int PRIMARY KEY")
+    if is_original_running:
+        agree(cluster, upstream, "SELECT * FROM a")
+    moved.sql("ALTER SYSTEM ADOPT SOURCES")
+    [(slot,)] = moved.sql("SELECT DISTINCT slot FROM seamline.sources")
+
+    upstream.sql("INSERT INTO a VALUES (3); INSERT INTO b VALUES (3); INSERT INTO c VALUES (3)")
+    until(lambda: moved.value("SELECT count(*) FROM seamline.sources WHERE state = 'running'") == 3, "all are copied")
+    agree(moved, upstream, "SELECT a.n AS a, b.n AS b, c.n AS c FROM a, b, c")
+    assert moved.sql("SELECT n FROM v ORDER BY n") == [(2,), (3,)]
+    if is_original_running:
+        until(lambda: moved.logged("is left in its database"), "the copy has forgotten the slot")
+        agree(cluster, upstream, "SELECT * FROM a")
+    else:
+        until(lambda: leftovers(upstream) == [(slot,), (slot,)], "the old slot and publication are gone")

@@ -108,6 +108,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
+- [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)

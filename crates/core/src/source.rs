@@ -187,6 +187,8 @@ pub struct Slot {
     pub owner: String,
     /// How to log in to that, as the newest of its tables does. Each table keeps its own demands for TLS.
     pub settings: Secret,
+    /// Whether its tables joined another slot as they were adopted. This cluster has then never read it.
+    pub is_superseded: bool,
 }
 
 /// Text that may hold a password, and so prints as nothing.

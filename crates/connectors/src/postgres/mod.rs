@@ -72,6 +72,7 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
             database: database.identity(),
             owner,
             settings: vault.seal(&database, database.has_password())?,
+            is_superseded: false,
         }),
         notices,
     })

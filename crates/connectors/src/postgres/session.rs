@@ -73,11 +73,14 @@ pub async fn run(job: Job, slot: String, scratch: PathBuf) {
 async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet<RelationId>) -> Result<()> {
     let catalog = job.settled().await?.catalog().clone();
     let owner = job.vault.owner().await?;
-    let own = catalog.slots().get(slot).filter(|slot| slot.owner == owner);
-    let Some(settings) = own.map(|slot| &slot.settings) else { return pending().await };
+    let Some(own) = catalog.slots().get(slot).filter(|slot| slot.owner == owner) else { return pending().await };
     *concerned = followers(&catalog, slot);
     let sources = catalog.followers(slot).filter_map(|(_, table)| table.source.as_deref());
-    let database = job.vault.open::<Database>(settings)?.shared_by(sources)?;
+    let database = job.vault.open::<Database>(&own.settings)?.shared_by(sources)?;
+    if own.is_superseded && within(CHECK_PATIENCE, position_in_use(&database, slot)).await?.is_some() {
+        tracing::warn!(slot, "a slot is in use by another cluster, and is left in its database");
+        return job.inlet.forget_slot(slot).await;
+    }
     check_not_in_others_use(job, slot, &database).await?;
     let mut keeper = within(CHECK_PATIENCE, Keeper::take_over(&database, slot)).await?;
 

@@ -66,12 +66,7 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some());
             Ok((Vec::from_iter(exists.then_some(Definition::DetachSource(id, store))), Outcome::default()))
         }
-        Command::AdoptSources => {
-            let detached = catalog.iter().filter(|(_, table)| {
-                table.source.as_ref().is_some_and(|source| matches!(source.state, SourceState::Detached { .. }))
-            });
-            Ok((detached.map(|(id, _)| Definition::AdoptSource(id)).collect(), Outcome::default()))
-        }
+        Command::AdoptSources => Ok(adopt_sources(catalog)),
         Command::SetSourceSettings(id, settings, types) => {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some());
             let definitions =
@@ -432,10 +427,7 @@ fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_
     let rejects = table.rejects();
     let mut set_slot = None;
     if let Some((name, slot)) = table.source.as_mut().and_then(|source| source.slot.as_mut()).zip(slot) {
-        let is_shared = |(name, other): &(&String, &Slot)| {
-            (&other.database, &other.owner) == (&slot.database, &slot.owner) && catalog.is_named(name)
-        };
-        if let Some((shared, _)) = catalog.slots().iter().find(is_shared) {
+        if let Some(shared) = shared_slot(catalog, &slot.database, &slot.owner) {
             name.clone_from(shared);
         }
         set_slot = Some(Definition::SetSlot(name.clone(), Some(slot)));
@@ -451,6 +443,42 @@ fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_
         definitions.extend([Definition::Create(rejects_of(id), rejects)].into_iter().chain(set_slot));
     }
     Ok((definitions, outcome))
+}
+
+/// The slot that all of `owner`'s tables in `database` name. With two, they would see its transactions at different epochs.
+fn shared_slot<'a>(catalog: &'a Catalog, database: &str, owner: &str) -> Option<&'a String> {
+    let mut slots = catalog.slots().iter();
+    slots
+        .find(|(name, it)| it.database == database && it.owner == owner && catalog.is_named(name))
+        .map(|(name, _)| name)
+}
+
+/// Resumes the detached sources. One whose database has a newer slot of this cluster's joins that, and is copied again.
+fn adopt_sources(catalog: &Catalog) -> Decision {
+    let (mut draft, mut definitions, mut notices) = (catalog.clone(), Vec::new(), Vec::new());
+    for (id, table) in catalog.iter().rev() {
+        let Some(source) = &table.source else { continue };
+        let SourceState::Detached { store, was } = &source.state else { continue };
+        let old = source.slot.as_ref().map(|name| (name, &catalog.slots()[name]));
+        let new =
+            old.and_then(|(name, slot)| shared_slot(&draft, &slot.database, store).filter(|it| *it != name)).cloned();
+        let mut define = |draft: &mut Catalog, definition| {
+            draft.apply(&definition);
+            definitions.push(definition);
+        };
+        define(&mut draft, Definition::AdoptSource(id, new.clone()));
+        let Some((name, slot)) = old.filter(|_| new.is_some()) else { continue };
+        if was.failure().is_none() {
+            let reason = "it joins the slot of the newer tables of its database".to_owned();
+            notices.push(format!("\"{}\" is copied again, as {reason}", table.name));
+            define(&mut draft, Definition::SetSourceState(id, SourceState::Recopying { reason, has_copy: false }));
+        }
+        if !draft.is_named(name) {
+            let superseded = Slot { owner: store.clone(), is_superseded: true, ..slot.clone() };
+            define(&mut draft, Definition::SetSlot(name.clone(), Some(superseded)));
+        }
+    }
+    (definitions, Outcome { relations: Vec::new(), notices })
 }
 
 fn drop_named(catalog: &Catalog, names: Vec<String>, noun: Noun, if_exists: bool, cascade: bool) -> Result<Decision> {

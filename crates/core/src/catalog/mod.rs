@@ -78,8 +78,8 @@ pub enum Definition {
     SetSourceState(RelationId, SourceState),
     /// Leaves a source and its slot without an owner. The text is the fingerprint of the store that may adopt them.
     DetachSource(RelationId, String),
-    /// Makes a detached source and its slot this cluster's own, and resumes it.
-    AdoptSource(RelationId),
+    /// Makes a detached source and its slot this cluster's own, and resumes it. If a slot is given, that replaces its own first.
+    AdoptSource(RelationId, Option<String>),
     /// Adds, replaces or removes the slot with this name.
     SetSlot(String, Option<Slot>),
     /// Adds, replaces or removes the user with this name.
@@ -397,9 +397,12 @@ impl Catalog {
                 };
                 source.state = SourceState::Detached { store: store.clone(), was };
             }
-            Definition::AdoptSource(id) => {
-                let state = self.relations[id].source.as_ref().map(|source| source.state.clone());
-                let Some(SourceState::Detached { store, was }) = state else { panic!("{id:?} isn't detached") };
+            Definition::AdoptSource(id, slot) => {
+                let source = self.relation_mut(*id).source.as_mut().expect("a table with a source");
+                let SourceState::Detached { store, was } = source.state.clone() else {
+                    panic!("{id:?} isn't detached")
+                };
+                source.slot = slot.clone().or(source.slot.take());
                 self.set_owner(*id, &store).state = *was;
             }
             Definition::Retype(id, column, sql_type) => {

@@ -55,7 +55,7 @@ impl Dataflow {
             }
             Definition::SetSourceState(..)
             | Definition::DetachSource(..)
-            | Definition::AdoptSource(_)
+            | Definition::AdoptSource(..)
             | Definition::SetSourceSettings(..)
             | Definition::RefreshSource(..)
             | Definition::SetUpstreamTypes(..)
