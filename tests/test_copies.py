@@ -1,6 +1,8 @@
 """A copy of a cluster's folder leaves the original's upstreams alone, and a cluster that was moved can carry on."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -31,6 +33,18 @@ def copy_of(launch):
         return copy
 
     return make
+
+
+@pytest.fixture
+def mounted_twice(tmp_path):
+    """Two paths of one empty folder."""
+    paths = tmp_path / "store", tmp_path / "mount"
+    for path in paths:
+        path.mkdir()
+    if subprocess.run(["mount", "--bind", *paths]).returncode:
+        pytest.skip("needs the right to mount")
+    yield paths
+    subprocess.run(["umount", "--lazy", paths[1]], check=True)
 
 
 def test_a_copy_leaves_the_slot_of_a_running_original_alone_even_if_it_is_adopted(cluster, copy_of, upstream):
@@ -107,3 +121,75 @@ def test_a_cluster_that_was_moved_adopts_its_sources_and_until_then_tells_no_con
         upstream.sql("INSERT INTO t VALUES (3)")
         until(lambda: moved.value("SELECT count(*) FROM t") == 3, "the adoption has outlasted a restart")
         cluster.nodes = []
+
+
+@pytest.mark.parametrize("stopped", ["b", "ab"])
+def test_a_table_that_had_stopped_before_a_move_is_adopted_too_and_can_be_refreshed(cluster, copy_of, upstream, stopped):
+    for table in "ab":
+        mirror(cluster, upstream, table, "id int PRIMARY KEY, n int")
+    for table in stopped:
+        upstream.sql(f"ALTER TABLE {table} RENAME n TO m")
+        await_error(cluster, table, "stopped")
+        upstream.sql(f"ALTER TABLE {table} RENAME m TO n")
+    moved = copy_of(cluster)
+    cluster.nodes = []
+    moved.start()
+    patiently(moved.sql, "ALTER SYSTEM ADOPT SOURCES")
+    assert "ADOPT SOURCES" not in await_error(moved, "b", "stopped")
+    moved.sql(*(f"REFRESH TABLE {table}" for table in stopped))
+    upstream.sql("INSERT INTO a VALUES (1, 1); INSERT INTO b VALUES (1, 2)")
+    agree(moved, upstream, "SELECT a.n + b.n FROM a, b")
+
+
+def test_a_worker_that_mounts_the_store_at_another_path_reads_its_share_or_says_why_not(mounted_twice, launch):
+    store, other_path = mounted_twice
+    cluster = launch(workers=2, store=store)
+    with Mock() as broker:
+        broker.create("events", 4)
+        cluster.sql(f"CREATE TABLE events (n int) {broker.source('events', format='json')}")
+        for round, worker in enumerate(cluster.workers, 1):
+            cluster.restart(worker.name, store=other_path)
+            until(lambda: len(patiently(cluster.shares)) == 2, "it has its share")
+            for partition in range(4):
+                broker.send("events", [{"n": partition}], partition)
+            until(lambda: patiently(cluster.value, "SELECT count(*) FROM events") == 4 * round, "all partitions are read")
+
+        cluster.restart(cluster.workers[0].name, store=store)
+        until(lambda: len(patiently(cluster.shares)) == 2, "it has its share")
+        # With another marker the store looks like a copy, in which the alias counts for nothing.
+        os.utime(store / "marker", (1, 1))
+        patiently(cluster.sql, "CREATE TABLE IF NOT EXISTS change_of_the_catalog (n int)")
+        await_error(cluster, "events", "stopped")
+        cluster.sql("ALTER SYSTEM ADOPT SOURCES")
+        assert "looks like a copy" in await_error(cluster, "events", "down")
+
+
+@pytest.mark.parametrize("is_original_running", [False, True])
+def test_adopted_tables_share_one_slot_with_those_that_were_created_after_the_move(cluster, copy_of, upstream, is_original_running):
+    """Two slots would tear the database's transactions."""
+    for table in "ab":
+        mirror(cluster, upstream, table, "n int PRIMARY KEY", f"INSERT INTO {table} VALUES (1)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM a JOIN b USING (n)")
+    moved = copy_of(cluster)
+    if is_original_running:
+        cluster.start()
+    else:
+        cluster.nodes = []
+    upstream.sql("UPDATE a SET n = 2; UPDATE b SET n = 2")
+    moved.start()
+    await_error(moved, "a", "stopped")
+    mirror(moved, upstream, "c", "n int PRIMARY KEY")
+    if is_original_running:
+        agree(cluster, upstream, "SELECT * FROM a")
+    moved.sql("ALTER SYSTEM ADOPT SOURCES")
+    [(slot,)] = moved.sql("SELECT DISTINCT slot FROM seamline.sources")
+
+    upstream.sql("INSERT INTO a VALUES (3); INSERT INTO b VALUES (3); INSERT INTO c VALUES (3)")
+    until(lambda: moved.value("SELECT count(*) FROM seamline.sources WHERE state = 'running'") == 3, "all are copied")
+    agree(moved, upstream, "SELECT a.n AS a, b.n AS b, c.n AS c FROM a, b, c")
+    assert moved.sql("SELECT n FROM v ORDER BY n") == [(2,), (3,)]
+    if is_original_running:
+        until(lambda: moved.logged("is left in its database"), "the copy has forgotten the slot")
+        agree(cluster, upstream, "SELECT * FROM a")
+    else:
+        until(lambda: leftovers(upstream) == [(slot,), (slot,)], "the old slot and publication are gone")

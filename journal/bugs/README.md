@@ -109,9 +109,11 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view's window function could build values of any size](window-values-not-counted.md)
 - [A worker that alone couldn't read some objects stopped all commits for good](one-workers-throttled-reads-stopped-commits.md)
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
+- [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
+- [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
@@ -161,6 +163,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Parsing could not be stopped](parsing-could-not-be-stopped.md)
 - [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
 - [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
+- [Refreshing a table that had stopped before a move stopped all tables of its database](stopped-table-was-not-adopted.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
