@@ -40,6 +40,20 @@ If any is missing the leader steps down, and claims the log again: all nodes the
 cluster's id before and after each write, listing and deletion, and any store before an object is called missing. So an unmounted folder is an outage, and
 not a store that has lost everything.
 
+## An empty mount point
+
+A process that starts while the folder is unmounted has no id to check it for, and would take it for a new store.
+
+| option | why not |
+| --- | --- |
+| found a cluster only on a command or a flag, as `initdb` does | every deployment needs one more step, and a flag stays in the unit's file |
+| never make a missing folder | the mount point is there |
+| `up` remembers | nodes are also run without it |
+| bind a node's folder to its cluster for good | that folder may be stale, and a store may be restored in place |
+| **a node notes its cluster and the store's path, and that only keeps it from founding another there** | chosen |
+
+These options were reasoned about; only the chosen one was built.
+
 ## Epochs that clients hold
 
 `SUBSCRIBE ... SINCE` takes a bare number, which can't name a timeline.

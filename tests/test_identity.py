@@ -54,32 +54,79 @@ def rows_in_the_store(cluster):
     return patiently(cluster.value, "SELECT count(v) FROM t")
 
 
+def swap_store(cluster, away, back):
+    with cluster.paused(*cluster.nodes):
+        time.sleep(0.2)
+        (cluster.folder / "store").rename(cluster.folder / away)
+        (cluster.folder / back).rename(cluster.folder / "store")
+
+
+def unmount(cluster):
+    (cluster.folder / "mount-point").mkdir()
+    swap_store(cluster, "volume", "mount-point")
+
+
+def mount_again(cluster):
+    swap_store(cluster, "mount-point", "volume")
+
+
 @pytest.mark.parametrize("has_own_log", [False, True], ids=["with its log", "without its log"])
 def test_a_store_folder_that_is_away_for_a_moment_loses_nothing(launch, tmp_path, has_own_log):
     """Unmounting leaves an empty folder at its path. That is an outage: nothing is written there, and no node gives up."""
     cluster = launch(barrier_interval="250ms", **({"meta": tmp_path / "log"} if has_own_log else {}))
     cluster.sql(TABLE)
-    store, stream = cluster.folder / "store", Stream(cluster, "t", SCHEMA)
-
-    def remount(away, back):
-        with cluster.paused(*cluster.nodes):
-            time.sleep(0.2)
-            store.rename(cluster.folder / away)
-            (cluster.folder / back).rename(store)
+    stream = Stream(cluster, "t", SCHEMA)
 
     stream.send(1, [(0, "first")])
     stream.await_offset(1)
-    (cluster.folder / "mount-point").mkdir()
-    remount("volume", "mount-point")
+    unmount(cluster)
     stream.send(2, [(key, os.urandom(16).hex()) for key in range(1, 200)])
     time.sleep(3)
-    remount("mount-point", "volume")
+    mount_again(cluster)
     counts = [2, 201]
     with contextlib.suppress(flight.FlightUnavailableError):
         stream.await_offset(2)
         counts = [201]
     assert seconds_until(lambda: cluster.sql("INSERT INTO t VALUES (-1, 'last')"), RESUME_S) is not None
     assert rows_in_the_store(cluster) in counts
+
+
+@pytest.mark.parametrize("case", ["with its log", "without its log", "with a wiped coordinator"])
+def test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it(launch, tmp_path, case):
+    """A coordinator that has lost its own folder founds a cluster, but no worker joins that."""
+    cluster = launch(workers=1, restart=True, **({"meta": tmp_path / "log"} if case == "without its log" else {}))
+    cluster.sql(TABLE, UPSERT)
+    until(lambda: all(os.path.exists(f"{node.dir}/served") for node in cluster.nodes), "the nodes have noted their cluster")
+    if case == "with a wiped coordinator":
+        os.remove(cluster.folder / "coordinator-0/served")
+    unmount(cluster)
+    for node in cluster.nodes:
+        os.kill(node.pid, signal.SIGKILL)
+    until(lambda: cluster.logged("no longer holds the cluster"), "a node says what it waits for")
+    until(lambda: len(cluster.logged(" port=")) == 4, "both nodes have their ports again")
+    with pytest.raises(psycopg.OperationalError, match="still starting|no longer holds"):
+        cluster.sql(TABLE)
+
+    cluster.nodes = cluster.listed()
+    mount_again(cluster)
+    patiently(cluster.sql, "FLUSH")
+    assert cluster.value("SELECT count(*) FROM t") == 100
+    cluster.nodes = cluster.listed()
+
+
+def test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed(launch):
+    cluster = launch(workers=1)
+    cluster.sql(TABLE)
+    cluster.kill()
+    shutil.rmtree(store := cluster.folder / "store")
+    store.mkdir()
+    with pytest.raises(AssertionError, match="has exited"):
+        cluster.start()
+    assert cluster.logged("mount it again") and not list(store.iterdir())
+
+    store.rmdir()
+    cluster.start()
+    cluster.sql(TABLE)
 
 
 def launch_with_a_replica(launch, tmp_path, part):

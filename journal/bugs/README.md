@@ -25,6 +25,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
 - [A coordinator on a crowded machine started 512 threads](coordinator-took-hundreds-of-threads.md)
 - [A coordinator that held little took hundreds of MiB](coordinator-took-huge-pages.md)
+- [A coordinator that restarted while its store was unmounted founded a new cluster](cluster-founded-on-a-mount-point.md)
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)

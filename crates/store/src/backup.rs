@@ -125,7 +125,7 @@ pub async fn restore(
     // No name of an object that an interrupted restore of a later epoch has left is used again.
     let used = store.list().await?.iter().map(|object| object.generation).fold(entry.generation, Generation::max);
     let entry = Entry { number: 1, cluster, generation: Generation(used.0 + 1), commit: Some(commit), ..entry };
-    mirror.copy(&entry).await?;
+    futures::try_join!(mirror.copy(&entry), store.label(cluster))?;
     if !log.append(&entry).await {
         return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
     }

@@ -39,7 +39,7 @@ pub use batch::loose::Loose;
 pub use batch::partitioner::RadixPartitioner;
 pub use batch::sorted::Sorted;
 pub use block::Block;
-pub use bucket::{Bucket, folder_at};
+pub use bucket::{Bucket, folder_at, forget_store};
 pub use layout::Layout;
 pub use order::{Key, Rows, Sorting, sort};
 pub use pool::Pool;

@@ -159,6 +159,7 @@ impl Coordinator {
                 Entry { number: 1, cluster, timeline, generation: Generation(1), leader, partition_count, commit: None }
             }
         };
+        self.bucket.check_cluster(entry.cluster, entry.commit.is_some())?;
         let mut catalogs = Catalogs::default();
         let layers = entry.commit.as_ref().map_or(&[][..], |commit| &commit.catalog);
         if let Err(error) = futures::try_join!(is_mirrored(), catalogs.read(&self.bucket, layers)) {
@@ -171,7 +172,7 @@ impl Coordinator {
         if is_mirrored().await.is_err() || !log.append(&entry).await {
             return Ok(None);
         }
-        self.bucket.bind(entry.cluster)?;
+        self.bucket.bind(entry.cluster, entry.commit.is_some())?;
         self.environment.credentials.admit_to(timeline);
         Ok(Some((entry, catalogs)))
     }

@@ -43,6 +43,10 @@ impl Coordinator {
     pub(super) async fn stand_by(&self, has_led: bool) -> Result<Option<Entry>> {
         loop {
             let Some(entry) = self.environment.log.latest().await? else { return Ok(None) };
+            // The store may have been mounted over a cluster that this process had founded. Only a restart helps then.
+            if entry.commit.is_some() {
+                self.bucket.check_cluster(entry.cluster, true)?;
+            }
             // That was this coordinator before it stepped down or restarted; or a twin, to whom it will yield next time.
             if entry.leader == self.me || entry.leader.name == self.me.name && !has_led {
                 return Ok(Some(entry));

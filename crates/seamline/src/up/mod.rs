@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use listing::{Entry, Listing};
 use seamline_client::Target;
-use seamline_store::folder_at;
+use seamline_store::{Bucket, folder_at, forget_store};
 use supervised::Supervised;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
@@ -83,6 +83,7 @@ pub fn run(mut options: Options) -> Result<()> {
 
     // On this one thread, because a node is killed when the thread that started it ends.
     let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        options.check_store(&dir, &nodes).await?;
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             biased;
@@ -97,10 +98,30 @@ pub fn run(mut options: Options) -> Result<()> {
 }
 
 impl Options {
+    fn store(&self, dir: &Path) -> Result<String> {
+        self.store.as_deref().map_or_else(|| Ok(dir.join("store").display().to_string()), location)
+    }
+
+    /// Fails if the nodes would wait for their store to be mounted, as only their logs would say so.
+    async fn check_store(&self, dir: &Path, nodes: &[Supervised]) -> Result<()> {
+        let store = self.store(dir)?;
+        // Unmounting would have left the mount point, so the default store has been removed to start afresh.
+        if self.store.is_none() && !Path::new(&store).is_symlink() && !Path::new(&store).try_exists()? {
+            nodes.iter().for_each(|node| forget_store(&node.entry.dir));
+        }
+        // The nodes say why a store can't be opened.
+        if let Ok(bucket) = Bucket::open(&store) {
+            for node in nodes {
+                bucket.clone().remembered_in(&node.entry.dir).check_label().await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The workers, and then the coordinators.
     fn entries(&self, dir: &Path) -> Result<Vec<Entry>> {
         let program = std::env::current_exe()?.display().to_string();
-        let store = self.store.as_deref().map_or_else(|| Ok(dir.join("store").display().to_string()), location)?;
+        let store = self.store(dir)?;
         let meta = self.meta.as_deref().map(location).transpose()?;
         let workers = (0..self.workers).map(|number| ("worker", number));
         let nodes = workers.chain((0..self.coordinators).map(|number| ("coordinator", number)));

@@ -4,7 +4,8 @@
 //! the [`Extent`] that led to it, so a damaged object is an error and never wrong rows.
 //!
 //! A folder can be unmounted, which leaves another at its path. So a node [binds](Bucket::bind) its bucket to its cluster,
-//! and from then on a store that lacks the cluster's file is out of reach, rather than empty.
+//! and from then on a store that lacks the cluster's file is out of reach, rather than empty. A node that has restarted
+//! [remembers](Bucket::remembered_in) enough to know the same.
 //!
 //! A few small objects lead to all others, or belong to no relation that could be dropped: manifests, catalogs and the rows of
 //! built-in tables. Each of these *vital* objects has a *spare*, a second copy in another folder, which is read if it is damaged, and then repairs it.
@@ -14,6 +15,7 @@ mod hangs;
 mod hedge;
 mod probe;
 mod reserve;
+mod served;
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -38,6 +40,8 @@ use tokio::time::Instant;
 use self::damage::Unreadable;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
+use self::served::Served;
+pub use self::served::forget_store;
 use crate::budget::Budget;
 use crate::watch::Watch;
 
@@ -82,6 +86,8 @@ pub struct Bucket {
     watch: Arc<Watch>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
+    /// See [`Self::remembered_in`].
+    served: Option<Arc<Served>>,
     /// Its URL or canonical path, if it was opened by one.
     location: Arc<str>,
     /// If that is what it is.
@@ -108,6 +114,7 @@ impl Bucket {
             last_failed_read: Arc::default(),
             watch: Arc::default(),
             cluster: Arc::default(),
+            served: None,
             location: Arc::default(),
             folder: None,
             traffic: Arc::default(),
@@ -150,27 +157,57 @@ impl Bucket {
         self.put_file(CLUSTER, &cluster.to_string(), Bytes::new()).await
     }
 
-    /// Takes it for the store of `cluster` from now on. That is for life, as a process caches objects by their names.
-    pub fn bind(&self, cluster: ClusterId) -> Result<()> {
-        if *self.cluster.get_or_init(|| cluster) != cluster {
-            return Err(SqlState::INVALID_ARGUMENT.error("this process has served another cluster: restart it"));
+    /// If it is a folder, notes in a node's own folder which cluster it gets bound to. After a restart it is then out of reach
+    /// for as long as it has no label, and the node takes no part in founding another cluster in it.
+    pub fn remembered_in(self, node_folder: &std::path::Path) -> Self {
+        Self { served: self.folder.is_some().then(|| Arc::new(Served::read(node_folder, &self.location))), ..self }
+    }
+
+    /// Fails if this node must not serve `cluster` from it. One that `has_committed` may have been restored or moved here.
+    pub fn check_cluster(&self, cluster: ClusterId, has_committed: bool) -> Result<()> {
+        match (self.cluster.get(), self.remembered()) {
+            (Some(bound), _) if *bound != cluster => {
+                Err(SqlState::INVALID_ARGUMENT.error("this process has served another cluster: restart it"))
+            }
+            (None, Some(served)) if !has_committed && served.cluster != Some(cluster.to_string()) => {
+                Err(unavailable(served.advice()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes it for the store of `cluster` from now on, if it [may](Self::check_cluster). That is for life, as a process
+    /// caches objects by their names.
+    pub fn bind(&self, cluster: ClusterId, has_committed: bool) -> Result<()> {
+        self.check_cluster(cluster, has_committed)?;
+        if let (Ok(()), Some(served)) = (self.cluster.set(cluster), &self.served) {
+            served.note(cluster);
         }
         Ok(())
     }
 
-    /// Fails unless it is still the store of the cluster that it is bound to, if any.
-    pub(crate) async fn check_label(&self) -> Result<()> {
+    /// The node's note, if that shows that it served a cluster from this store before it last started.
+    fn remembered(&self) -> Option<&Served> {
+        self.served.as_deref().filter(|served| served.cluster.is_some())
+    }
+
+    /// Fails unless it is still the store of the cluster that it is bound to; or, if it only remembers one, of any.
+    pub async fn check_label(&self) -> Result<()> {
         self.find_label().await.map_err(unavailable)
     }
 
     async fn find_label(&self) -> object_store::Result<()> {
-        let Some(cluster) = self.cluster.get() else { return Ok(()) };
+        let absent = |reason: String| Err(object_store::Error::Generic { store: "identity", source: reason.into() });
+        let Some(cluster) = self.cluster.get() else {
+            let Some(served) = self.remembered() else { return Ok(()) };
+            let labels = self.objects.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;
+            return if labels.is_empty() { absent(served.advice()) } else { Ok(()) };
+        };
         let path = Path::from_iter([CLUSTER, &cluster.to_string()]);
         let found = if self.folder.is_some() { self.objects.head(&path).await } else { self.head(&path).await };
         match found {
             Err(object_store::Error::NotFound { .. }) => {
-                let reason = format!("it has no {path}: mount it again, or restart this node if it has been replaced");
-                Err(object_store::Error::Generic { store: "identity", source: reason.into() })
+                absent(format!("it has no {path}: mount it again, or restart this node if it has been replaced"))
             }
             found => found.map(drop),
         }
