@@ -50,3 +50,19 @@ cluster, since the cause may as well be a wrong `--meta`, and `seamline rebuild-
 Reads don't pay for this. A worker that hears the leader announce commits compares the log with those; only one without a leader lists
 the copies, of which about twenty are kept. What we gave up: a leader now needs the bucket for every commit and not only for DDL, and a
 worker with neither leader nor bucket no longer serves cached rows. These options were reasoned about; only the chosen one was built.
+
+## Readers of a log that was given up
+
+**Problem.** A site that is cut off from the bucket sees just what it sees in an outage of the bucket, and nobody can tell it that its log has been
+rebuilt elsewhere. So either it stops reading in both cases, or a rebuild lets it serve old epochs.
+
+| option | why not |
+| --- | --- |
+| the rebuild also writes to the old log | that is out of reach when it matters |
+| the operator vouches that the old site is down | the same |
+| each read asks the store | a request for each read, and none in the shortest outage |
+| trust the log for a while after a commit is announced | the announcement may be held up for any time after the leader's look at the store |
+| **a lease, from the barrier of the last commit or the start of the worker's own look; a rebuild waits it out** | chosen |
+
+The lease is 10 s, so that a sound cluster never asks the store for it. It rests on the rates of monotonic clocks, and not on their readings. A rebuild can't tell
+whether its log is the old one, so it always waits. These options were reasoned about; only the chosen one was built.

@@ -168,6 +168,26 @@ def test_a_coordinator_that_slept_over_the_copy_of_an_entry_is_fenced_by_a_rebui
         assert cluster.value("SELECT sum(n) FROM t") == 1
 
 
+def test_a_site_that_is_cut_off_from_the_bucket_serves_no_old_epoch_after_a_rebuild_elsewhere():
+    """To that site it is an outage of the store, so it still shows its status."""
+    with Bucket() as bucket, Relay(bucket.port) as path:
+        flags = bucket.flags()
+        with Cluster(workers=1, **flags | {"environment": flags["environment"] | {"AWS_ENDPOINT": path.endpoint}}) as old:
+            old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "SELECT * FROM t")
+            path.drops = lambda *_: True
+            flags["meta"] += "-2"
+            argv = ["rebuild-log", "--store", flags["store"], "--meta", flags["meta"]]
+            # A write that was already on its way to the bucket is taken for a sign of life.
+            until(lambda: seamline(*argv, env=os.environ | flags["environment"]).returncode == 0, "the log is rebuilt")
+            with Cluster(workers=1, **flags) as new:
+                patiently(new.sql, "INSERT INTO t VALUES (2)")
+                patiently(new.sql, "CREATE TABLE u (n int)")
+                for query in ["SELECT * FROM t", "SELECT * FROM u", "SELECT current_epoch()"]:
+                    with refused("57P03", "store"):
+                        old.sql(query)
+            assert "store" in old.value("SELECT error FROM seamline.nodes WHERE is_leader")
+
+
 def test_a_rebuild_elsewhere_gives_up_if_the_old_leader_wakes_meanwhile():
     with Bucket() as bucket, Cluster(workers=1, **bucket.flags()) as cluster, Relay(bucket.port) as relay:
         cluster.sql("CREATE TABLE t (n int)")

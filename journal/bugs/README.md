@@ -74,6 +74,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
+- [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)

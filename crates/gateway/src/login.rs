@@ -71,7 +71,7 @@ impl Gate {
 
     /// None if the cluster is open.
     pub async fn challenge(&self, name: &str) -> Result<Option<Challenge>> {
-        let snapshot = self.cluster.snapshot().await?;
+        let snapshot = self.cluster.unconfirmed_snapshot().await?;
         let users = snapshot.catalog().users();
         if users.is_empty() && self.may_be_open() {
             return Ok(None);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use seamline_store::Bucket;
-use seamline_store::log::{CommitLog, Entry, Mirror, Rebuilt};
+use seamline_store::log::{CommitLog, Entry, LEASE, Mirror, Rebuilt};
 
 use crate::access::Access;
 
@@ -42,7 +42,9 @@ pub async fn run(Options { store, meta, access }: Options) -> Result<()> {
         "a cluster with another store is committing to this log: check --store and --meta; nothing was changed"
     );
 
-    let Rebuilt { before, after } = mirror.rebuild().await.context("the log was not rebuilt")?;
+    // A tenth longer, as clocks differ in their rates.
+    let leases_lapse = async { tokio::time::sleep(LEASE + LEASE / 10).await };
+    let Rebuilt { before, after } = mirror.rebuild(leases_lapse).await.context("the log was not rebuilt")?;
     let Some(after) = after else {
         println!("The log has lost nothing. It is at {}.", describe(before.as_ref()));
         return Ok(());

@@ -35,6 +35,17 @@ pub trait Cluster: Send + Sync {
     /// Pins the latest commit, as learnt after this call began.
     async fn snapshot(&self) -> Result<Arc<dyn Snapshot>>;
 
+    /// The same, unless the commit log has been rebuilt elsewhere. Only the store can rule that out, so this is for logins
+    /// and the cluster's status, which are needed most while the store is down; or else it must be confirmed.
+    async fn unconfirmed_snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+        self.snapshot().await
+    }
+
+    /// Fails unless all snapshots so far were the latest when they were asked for.
+    async fn confirm_snapshots(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Applies a statement. Returns how many rows it wrote, once its epoch is committed.
     async fn write(&self, write: Write) -> Result<u64>;
 

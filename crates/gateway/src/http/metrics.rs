@@ -35,7 +35,7 @@ pub(super) async fn scrape(
     metrics.of_process();
     metrics.of_caches(cluster.cache_stats());
     let (snapshot, status, costs) = tokio::join!(
-        timeout(PROBE_TIMEOUT, cluster.snapshot()),
+        timeout(PROBE_TIMEOUT, cluster.unconfirmed_snapshot()),
         timeout(PROBE_TIMEOUT, cluster.status()),
         cluster.costs()
     );

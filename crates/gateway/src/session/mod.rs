@@ -182,7 +182,7 @@ impl Session {
 
     /// Fails unless the client has `role` as of the latest commit. For what goes on reading an earlier one.
     pub async fn confirm(&mut self, role: Role) -> Result<()> {
-        self.login.require(self.cluster.snapshot().await?.catalog(), role)
+        self.login.require(self.cluster.unconfirmed_snapshot().await?.catalog(), role)
     }
 
     /// The types of a statement's parameters and results.
@@ -198,7 +198,11 @@ impl Session {
         }
         let (snapshot, parsed) = (self.snapshot().await?, parsed.clone());
         let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
-        self.in_context(catalog, &*snapshot, move |context| parsed.describe(context, &given)).await
+        let described = self.in_context(catalog, &*snapshot, move |context| parsed.describe(context, &given)).await;
+        if described.is_err() {
+            self.cluster.confirm_snapshots().await?;
+        }
+        described
     }
 
     /// Runs a statement. One that fails because DDL overtook it has done nothing, and is planned again.
@@ -456,6 +460,7 @@ impl Session {
         self.transaction().held.admit(parsed)
     }
 
+    /// The snapshot for a statement. It is confirmed once the statement is planned, and known to need that.
     async fn snapshot(&mut self) -> Result<Arc<dyn Snapshot>> {
         if let Some(pin) = &self.transaction().pin {
             let pinned = pin.snapshot()?;
@@ -463,7 +468,7 @@ impl Session {
         }
         let snapshot = match self.recent.take() {
             Some(recent) => recent,
-            None => self.cluster.snapshot().await?,
+            None => self.cluster.unconfirmed_snapshot().await?,
         };
         if self.transaction().reads_one_epoch() {
             self.transaction().pin = Some(Pin::new(snapshot.clone(), self.settings.transaction_timeout()));

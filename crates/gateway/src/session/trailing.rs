@@ -41,7 +41,12 @@ impl Session {
         loop {
             let snapshot = self.snapshot().await?;
             let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
-            let mut planned = self.in_context(catalog.clone(), &*snapshot, planning(None)).await?;
+            let planned = self.in_context(catalog.clone(), &*snapshot, planning(None)).await;
+            // An error too, such as that a table is missing, is an answer from the snapshot.
+            if !planned.as_ref().is_ok_and(|planned| planned.statement.reads_only_status()) {
+                self.cluster.confirm_snapshots().await?;
+            }
+            let mut planned = planned?;
             self.login.require(&catalog, planned.statement.role(self.login.name()))?;
             self.transaction().held.admit_planned(&planned.statement)?;
             if planned.statement.concerns_detached_sources()

@@ -159,6 +159,9 @@ impl Shared {
             FromLeader::Start(terms) => self.take_seat(Some(Seat::start(self, terms, line.sender.clone()))),
             FromLeader::Barrier(generation, barrier) => {
                 if let Some(seat) = seat_in(generation) {
+                    if barrier.commit {
+                        self.lease.hear_of_barrier(barrier.epoch);
+                    }
                     seat.queue(barrier);
                 }
             }
@@ -168,6 +171,7 @@ impl Shared {
                 self.snapshots.hear_of(epoch);
                 self.snapshots.hears_leader.store(true, Ordering::Relaxed);
                 if let Some(seat) = seat_in(generation) {
+                    self.lease.hear_of_commit(epoch);
                     seat.hear_of(epoch);
                 }
             }

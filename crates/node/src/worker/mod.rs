@@ -13,6 +13,7 @@ mod follow;
 mod grid;
 mod inbox;
 mod inlet;
+mod lease;
 mod peers;
 mod prefetch;
 mod probes;
@@ -53,6 +54,7 @@ use calls::Calls;
 use clock::WorkerClock;
 use costs::LatestCosts;
 use follow::LeaderLink;
+use lease::Lease;
 use seat::Seat;
 use snapshots::Snapshots;
 
@@ -81,6 +83,7 @@ struct Shared {
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
+    lease: Lease,
     calls: Arc<Calls>,
     costs: LatestCosts,
     /// Its own SQL sessions, once it has a gateway.
@@ -133,6 +136,7 @@ impl Worker {
             seat: watch::Sender::new(None),
             left_out: watch::Sender::new(None),
             announced: Notify::new(),
+            lease: Lease::default(),
             calls,
             costs: LatestCosts::default(),
             sessions: OnceLock::new(),
@@ -218,6 +222,13 @@ impl Shared {
                 result => return result,
             }
         }
+    }
+
+    /// The same for a read. An attempt may take seconds, so the last is cut short.
+    async fn read_patiently<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        let failure = Mutex::new(unavailable("the commit log or the store doesn't answer"));
+        let attempt = || attempt().inspect_err(|error| *failure.lock() = error.clone());
+        timeout(PATIENCE, self.patiently(attempt)).await.unwrap_or_else(|_| Err(failure.lock().clone()))
     }
 
     async fn listen(self: Arc<Self>) {
@@ -317,10 +328,17 @@ impl Shared {
 #[async_trait]
 impl Cluster for Worker {
     async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
-        // An attempt may take seconds, so the last is cut short.
-        let failure = Mutex::new(unavailable("the commit log or the store doesn't answer"));
-        let attempt = || self.0.snapshots.latest().inspect_err(|error| *failure.lock() = error.clone());
-        Ok(timeout(PATIENCE, self.0.patiently(attempt)).await.unwrap_or_else(|_| Err(failure.lock().clone()))?)
+        let snapshot = self.unconfirmed_snapshot().await?;
+        self.confirm_snapshots().await.map(|()| snapshot)
+    }
+
+    async fn unconfirmed_snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+        Ok(self.0.read_patiently(|| self.0.snapshots.latest()).await?)
+    }
+
+    async fn confirm_snapshots(&self) -> Result<()> {
+        let Shared { lease, environment, host, .. } = &*self.0;
+        self.0.read_patiently(|| lease.confirm(&environment.log, host.store.bucket())).await
     }
 
     async fn write(&self, mut write: Write) -> Result<u64> {

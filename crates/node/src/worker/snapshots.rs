@@ -4,7 +4,8 @@
 //! even on a worker that has been paused or cut off. All who ask during one read of the log share the next.
 //!
 //! The log itself may have been restored from a backup. A worker that hears the leader announce commits would notice
-//! that, and one that doesn't checks the log against its [`Mirror`] in the bucket.
+//! that, and one that doesn't checks the log against its [`Mirror`] in the bucket. Or another log may have taken
+//! its place, which only the worker's [lease](super::lease) rules out.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

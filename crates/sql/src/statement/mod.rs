@@ -92,6 +92,14 @@ impl Statement {
         self.scanned().into_iter().filter_map(relation).collect()
     }
 
+    /// Whether it is a query of system views alone, and of those that tell an operator how the cluster fares.
+    pub fn reads_only_status(&self) -> bool {
+        use SystemView::{SourceOffsets, Users};
+        let is_status = |source: &&Source| matches!(source, Source::System(it) if !matches!(it, SourceOffsets | Users));
+        let scanned = self.scanned();
+        matches!(self, Self::Query(_)) && !scanned.is_empty() && scanned.iter().all(is_status)
+    }
+
     /// The command that must be committed before it runs in a `zone` other than UTC, if it may give local times to a table
     /// that doesn't yet have that zone among its writers'.
     pub fn zone_to_add(&self, catalog: &Catalog, zone: &str) -> Option<Command> {

@@ -16,11 +16,14 @@
 //! looks for the copy of the one before, and only then appends; and a rebuild deletes the earlier copies, *then* looks for
 //! new ones, and only then appends. Whatever their timing, at least one sees what the other has done, and gives up.
 //!
+//! Readers of the old log are fenced by a [`LEASE`]. They trust their log for that long from a moment after which somebody
+//! found its latest entry's copy. A rebuild deletes those copies, *then* waits for as long, and only then appends.
+//!
 //! The bucket also shows who shares it. Its contents can't, as a copy of it has the same. So a node writes a *proof* that
 //! no copy can have yet, for the leader to find; and a leader that commits nothing writes a *pulse*, for a rebuild to see.
 
 use std::collections::BTreeSet;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -35,6 +38,9 @@ const FOLDER: &str = "commits";
 
 /// How many numbers are kept behind the latest, so that a listing that overlaps a trim still finds recent copies.
 const KEPT: u64 = 8;
+
+/// How long a reader may trust a log without the bucket. That outlasts any commit of a sound cluster, and adds to each rebuild.
+pub const LEASE: Duration = Duration::from_secs(10);
 
 /// The bucket's folder for proofs, which are empty. Each is named by a leader's timeline and a node's incarnation.
 const PROOFS: &str = "proofs";
@@ -215,7 +221,8 @@ impl Mirror {
     }
 
     /// Brings a log that has lost entries up to the bucket's last commit, once all that commit's objects are found.
-    pub async fn rebuild(&self) -> Result<Rebuilt> {
+    /// `leases_lapse` must take longer than a [`LEASE`] from its first poll, unless there can be no other log.
+    pub async fn rebuild(&self, leases_lapse: impl Future<Output = ()>) -> Result<Rebuilt> {
         let (highest, files) = self.newest_files().await?;
         let before = self.log.latest().await?;
         let last = before.as_ref().map_or(0, |entry| entry.number);
@@ -245,6 +252,7 @@ impl Mirror {
         let entry = Entry { number: highest + 1, generation: Generation(used.0 + 1), ..newest };
         self.copy(&entry).await?;
         self.fence(&entry).await?;
+        leases_lapse.await;
         if !self.log.append_after(last, &entry).await {
             return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
         }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::folder_at;
 use crate::watch::{Symptom, Watch, any_attempt};
 pub use memory::Memory;
-pub use mirror::{Mirror, Rebuilt};
+pub use mirror::{LEASE, Mirror, Rebuilt};
 
 /// Opens every entry, ahead of its checksum. The digits are the version of its format.
 const FORMAT: &[u8; 8] = b"SLOG0018";

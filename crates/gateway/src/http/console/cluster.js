@@ -34,7 +34,7 @@ async function select(...queries) {
 
 export async function overview() {
   const [[{ now }], commits, nodes, views, indexes, edges, sources] = await select(
-    "SELECT extract(epoch FROM clock_timestamp()) AS now",
+    "SELECT extract(epoch FROM clock_timestamp()) AS now FROM seamline.nodes LIMIT 1",
     `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count
      FROM seamline.commits ORDER BY epoch`,
     "SELECT * FROM seamline.nodes ORDER BY role, length(name), name",
