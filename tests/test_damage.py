@@ -766,6 +766,23 @@ def test_a_backup_to_a_full_disk_ends_with_an_error(small_disk, launch):
         assert done.returncode != 0 and "No space" in done.stderr
 
 
+def test_a_backup_to_a_destination_that_fails_from_the_start_ends_with_that_error(launch, tmp_path):
+    """Meanwhile the leader deletes the copy of the pinned commit's entry."""
+    cluster = launch(workers=1)
+    (tmp_path / "origin").touch()
+    done = seamline("backup", "--dir", cluster.folder, "--to", tmp_path)
+    assert done.returncode != 0 and "Not a directory" in done.stderr
+
+
+def test_a_full_store_can_have_its_first_backup(small_disk, launch, tmp_path):
+    cluster = launch(workers=1, store=small_disk / "store", meta=tmp_path / "log")
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    with cluster.paused(cluster.leader()):  # It would delete garbage.
+        fill(small_disk)
+        done = seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups")
+    assert done.returncode == 0, done.stderr
+
+
 def test_an_object_that_a_crash_left_half_written_is_collected(launch):
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE t (word text)")

@@ -18,6 +18,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
+- [A backup to a destination that failed from the start was silent for minutes](backup-blamed-its-pin.md)
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)

@@ -51,25 +51,30 @@ pub struct Copied {
 /// Adds the commit of `epoch` and `time` to the backups in `to`. It must be a recent one, and the caller must keep it from
 /// being collected.
 pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) -> Result<Copied> {
-    let (entry, known) = persevere_for(PATIENCE, || prepare(store, epoch, time, to)).await?;
-    let copied = copy(store, entry.commit.as_ref().expect("found by its commit"), to, &known).await?;
+    // No pin keeps this copy, so it is read first, and not again when a later step is repeated.
+    let entry = persevere_for(PATIENCE, || Mirror::copy_of(store, epoch, time)).await?;
+    let commit = entry.commit.as_ref().expect("found by its commit");
+    // The first fingerprint writes a small file, and a store that is full may need a backup most.
+    let origin = match store.fingerprint().await {
+        Ok(origin) => origin,
+        Err(_) => store.drawing_on_reserve(persevere_for(PATIENCE, || store.fingerprint())).await?,
+    };
+    let known = persevere_for(PATIENCE, || prepare(&origin, commit, to)).await?;
+    let copied = copy(store, commit, to, &known).await?;
     let name = epoch.0.to_string();
     persevere_for(PATIENCE, || to.put_file(ENTRIES, &name, encode(&entry).into())).await.map(|()| copied)
 }
 
-/// Checks that `to` can take that commit. Returns its entry, and the extents that `to` is known to have.
-async fn prepare(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) -> Result<(Entry, Extents)> {
-    let entry = Mirror::copy_of(store, epoch, time).await?;
-    let origin = store.fingerprint().await?;
+/// Checks that `to` can take a `commit` of the store with the fingerprint `origin`. Returns the extents that `to` is known to have.
+async fn prepare(origin: &str, commit: &Commit, to: &Bucket) -> Result<Extents> {
     if !to.has_file(ORIGIN.0, ORIGIN.1).await? {
         check_empty(to, "the destination is neither empty nor a backup").await?;
-        to.put_file(ORIGIN.0, ORIGIN.1, origin.into()).await?;
+        to.put_file(ORIGIN.0, ORIGIN.1, origin.to_owned().into()).await?;
     } else if to.get_file(ORIGIN.0, ORIGIN.1).await? != origin {
         return Err(
             SqlState::INVALID_ARGUMENT.error("the destination has backups of another store; choose an empty one")
         );
     }
-    let commit = entry.commit.as_ref().expect("found by its commit");
     to.delete_abandoned(ABANDONED_AFTER).await?;
     let mut known = Extents::new();
     if let Some(&latest) = epochs(to).await?.last() {
@@ -77,13 +82,13 @@ async fn prepare(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) ->
         // Another backup of this cluster may have overtaken this one.
         let has_led_to =
             |it: &Commit, later: &Commit| it.lineage.position().is_some_and(|it| later.lineage.contains(it));
-        if latest.epoch >= epoch && !has_led_to(commit, &latest) {
+        if latest.epoch >= commit.epoch && !has_led_to(commit, &latest) {
             return Err(of_another_history());
         }
         // If that backup is damaged, nothing is taken on its word.
         known = extents_of(to, &latest).await.unwrap_or_default();
     }
-    Ok((entry, known))
+    Ok(known)
 }
 
 /// The epochs that have a whole backup.
