@@ -201,32 +201,55 @@ def test_a_field_in_another_case_does_not_displace_the_one_with_the_columns_name
 
 def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
     """Without a schema, as in the last message, they are microseconds."""
-    columns = "id int PRIMARY KEY, ms timestamp, us timestamp, ns timestamp, list timestamp[], span interval"
+    columns = "id int PRIMARY KEY, ms timestamp, us timestamp, ns timestamp, list timestamp[], span interval, day timestamp"
     cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
     named = lambda name: {"type": "int64", "name": f"io.debezium.time.{name}"}  # noqa: E731
     types = {"ms": named("Timestamp"), "us": named("MicroTimestamp"), "ns": named("NanoTimestamp")}
     types |= {"list": {"type": "array", "items": named("Timestamp")}, "span": named("MicroDuration")}
+    types |= {"day": named("Date"), "MS": named("MicroTimestamp")}
     schema = {"fields": [{"field": "after", "fields": [{"field": name} | type for name, type in types.items()]}]}
     ms, span = 1_700_000_000_123, -90_000_000_001
-    wrapped = {"op": "c", "after": {"id": 1, "ms": ms, "us": ms * 1000, "ns": ms * 10**6, "list": [ms], "span": span}}
+    wrapped = {"op": "c", "after": {"id": 1, "ms": ms, "us": ms * 1000, "ns": ms * 10**6, "list": [ms], "span": span, "day": 19675}}
     bare = {"op": "c", "after": dict.fromkeys(["ms", "us", "ns"], ms * 1000) | {"id": 2, "list": [ms * 1000], "span": span}}
     mock.send("t", [{"schema": schema, "payload": wrapped}, bare])
     await_offsets(cluster, {"t/0": 1})
     at = datetime.datetime(2023, 11, 14, 22, 13, 20, 123_000)
     assert cluster.sql("SELECT ms, us, ns, list, span FROM t") == [(at, at, at, [at], datetime.timedelta(microseconds=span))] * 2
+    assert cluster.value("SELECT day FROM t WHERE id = 1") == datetime.datetime(2023, 11, 14)
 
 
 def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
+    """librdkafka goes on parsing within the batch, where the padding reads as a message of no length."""
     with Relay() as relay, Tansu(tmp_path, relay) as broker:
         broker.create("t", 1)
+        producer = Producer(broker.settings)
         for n in [1000, 2000]:
-            broker.send("t", [b'{"n": %d}' % n])
+            producer.produce("t", b'{"n": %d}' % n, headers={"padding": bytes(256)})
+            producer.flush()
         relay.change = lambda data: data.replace(b'"n": 1000', b'"n": 9000')
         cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
         until(lambda: cluster.sql("SELECT n FROM t") or cluster.sql("SELECT 1 FROM seamline.sources WHERE state = 'down'"), "it is met")
         relay.change = lambda data: data
         await_offsets(cluster, {"t/0": 1})
         assert cluster.sql("SELECT n FROM t ORDER BY n") == [(1000,), (2000,)]
+
+
+@known_issue("a Kafka batch whose offset is damaged, which no checksum covers, is taken at its word")
+def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
+    """The first of two says that it is the second."""
+
+    def damage(data):
+        head = re.search(b"\0{8}(?=.{35}\xff{14}\0\0\0\x01)", data, re.S)
+        return data[: head.end() - 1] + b"\x01" + data[head.end() :] if head else data
+
+    with Relay() as relay, Tansu(tmp_path, relay) as broker:
+        broker.create("t", 1)
+        for n in [1, 2]:
+            broker.send("t", [{"n": n}])
+        relay.change = damage
+        cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
+        await_offsets(cluster, {"t/0": 1})
+        assert cluster.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
 def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):

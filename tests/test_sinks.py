@@ -438,38 +438,82 @@ def await_epoch(cluster, receiver):
     until(lambda: (receiver.sql("SELECT epoch FROM seamline_sinks")[0][0] or 0) >= epoch, "the sink has caught up")
 
 
-@pytest.mark.parametrize("key", ["PRIMARY KEY", "UNIQUE"])
-def test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it(small, receiver, key):
-    """Without a primary key, a row that changes is another row."""
-    receiver.sql(f"CREATE TABLE report (id int {key}, n int, note text); CREATE TABLE remarks (id int REFERENCES report (id) ON DELETE CASCADE)")
-    small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t VALUES (1, 1), (2, NULL), (3, 3), (4, 4)", sink(receiver, "report", "t"))
-    await_epoch(small, receiver)
+def annotate(cluster, receiver):
+    await_epoch(cluster, receiver)
     receiver.sql("UPDATE report SET note = 'mine'; INSERT INTO remarks SELECT id FROM report")
-    small.sql("UPDATE t SET id = CASE id WHEN 4 THEN 5 ELSE id END, n = 9 WHERE id IN (1, 4)")
+
+
+def annotated(receiver):
+    """The ids of the rows that still have their notes, and so their remarks."""
+    noted, remarked = (sorted(id for [id] in receiver.sql(it)) for it in ["SELECT id FROM report WHERE note = 'mine'", "TABLE remarks"])
+    assert noted == remarked
+    return noted
+
+
+@pytest.mark.parametrize("type, key", [("text", "PRIMARY KEY"), ("citext", "PRIMARY KEY"), ("text", "UNIQUE")])
+def test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it(small, receiver, type, key):
+    receiver.sql(f"""CREATE EXTENSION citext; CREATE TABLE report (id {type} {key}, n int, note text);
+        CREATE TABLE remarks (id {type} REFERENCES report (id) ON DELETE CASCADE)""")
+    small.sql("CREATE TABLE t (id text, n int)", "INSERT INTO t VALUES ('a', 1), ('b', NULL), ('c', 3), ('d', 4)")
+    small.sql(sink(receiver, "report", "t"))
+    annotate(small, receiver)
+    small.sql("UPDATE t SET id = replace(id, 'd', 'e'), n = 9 WHERE id IN ('a', 'd')")
+    if key == "UNIQUE":
+        small.sql("INSERT INTO t VALUES (NULL, 1)")
+        await_epoch(small, receiver)
+        small.sql("UPDATE t SET n = 2 WHERE id IS NULL")
     await_epoch(small, receiver)
     # Either has all rows sent again.
     small.sql("ALTER TABLE t ADD COLUMN unsent int")
     await_epoch(small, receiver)
-    receiver.sql("UPDATE report SET n = 0 WHERE id = 3; INSERT INTO report VALUES (6)")
-    await_equal(small, receiver, "(SELECT id, n FROM report) sent", "(SELECT id, n FROM t) sent")
-    kept = [(1,), (2,), (3,)] if key == "PRIMARY KEY" else [(2,)]
-    assert sorted(receiver.sql("SELECT id FROM report WHERE note = 'mine'")) == sorted(receiver.sql("TABLE remarks")) == kept
+    receiver.sql("UPDATE report SET n = 0 WHERE id = 'c'; INSERT INTO report VALUES ('f')")
+    await_equal(small, receiver, "(SELECT id::text, n FROM report) sent", "(SELECT id, n FROM t) sent")
+    assert annotated(receiver) == ["a", "b", "c"]
+
+
+def test_updates_that_collide_lose_nothing_of_the_receivers(small, receiver):
+    """Each row takes the value of the next. If two exchange theirs, no order will do, until the constraint can be deferred."""
+    receiver.sql("""CREATE TABLE report (id int PRIMARY KEY, n int CONSTRAINT one UNIQUE, note text);
+        CREATE TABLE remarks (id int REFERENCES report ON DELETE CASCADE)""")
+    small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t SELECT n, n FROM generate_series(1, 5) n", sink(receiver, "report", "t"))
+    annotate(small, receiver)
+    small.sql("UPDATE t SET n = n + 1")
+    await_equal(small, receiver, "(SELECT id, n FROM report) sent", "t")
+    await_running(small)
+    small.sql("UPDATE t SET n = 5 - n WHERE id < 3")
+    await_down(small, "unique constraint")
+    receiver.sql("ALTER TABLE report DROP CONSTRAINT one, ADD UNIQUE (n) DEFERRABLE")
+    await_equal(small, receiver, "(SELECT id, n FROM report) sent", "t")
+    assert annotated(receiver) == [1, 2, 3, 4, 5]
 
 
 NEW_ROOT = "id = CASE id WHEN 1 THEN 7 ELSE id END, parent = CASE parent WHEN 1 THEN 7 ELSE parent END"
 
 
 @pytest.mark.parametrize(
-    "key, change",
-    [("PRIMARY KEY", "rank = 5 - rank WHERE id > 1"), ("PRIMARY KEY", NEW_ROOT), ("UNIQUE", "rank = 0 WHERE id = 1")],
-    ids=["values are exchanged", "a parent is replaced", "a deletion cascades"],
+    "own, change",
+    [
+        ("", "rank = 5 - rank WHERE id > 1"),
+        ("", "rank = 0 WHERE id = 1"),
+        (", note text", NEW_ROOT),
+        (", own serial PRIMARY KEY", "rank = 0 WHERE id = 1"),
+    ],
+    ids=["values are exchanged", "a deletion cascades", "a parent is replaced", "a parent is updated"],
 )
-def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, receiver, key, change):
-    receiver.sql(f"CREATE TABLE report (id int {key}, rank int UNIQUE, parent int REFERENCES report (id) ON DELETE CASCADE)")
+def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, receiver, own, change):
+    receiver.sql(f"CREATE TABLE report (id int UNIQUE, rank int UNIQUE, parent int REFERENCES report (id) ON DELETE CASCADE{own})")
     small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 1)")
     small.sql(sink(receiver, "report", "t"))
-    await_equal(small, receiver, "report", "t")
+    await_epoch(small, receiver)
     small.sql(f"UPDATE t SET {change}")
+    await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
+
+
+def test_a_table_with_nothing_of_its_own_is_not_held_up_by_a_trigger_for_updates(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, n int)", trigger("touch", "BEFORE UPDATE ON report", "NEW.n = 0; RETURN NEW"))
+    small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t VALUES (1, 1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    small.sql("UPDATE t SET n = 2")
     await_equal(small, receiver, "report", "t")
 
 

@@ -231,15 +231,15 @@ def test_a_retention_keeps_its_writers_zones_until_it_is_lifted(cluster, session
 
 def test_a_retention_keeps_what_was_written_in_another_zone_before_it(cluster, sessions):
     ours, _ = sessions
-    ours.execute("CREATE TABLE u (id int, at timestamp)")
+    ours.execute("CREATE TABLE u (id int, at timestamp); CREATE TABLE widened (id int, at timestamp)")
     cluster.sql(f"CREATE TABLE lifted (id int, at timestamp) WITH {RETENTION}", "CREATE TABLE instants (id int, at timestamptz, day date)")
-    for table in ["u", "lifted", "instants"]:
+    for table in ["u", "lifted", "instants", "widened"]:
         ours.execute(f"INSERT INTO {table} VALUES (1, now()), (2, now() - interval '3 hours')")
     ours.execute("CREATE TABLE made AS SELECT 1 AS id, now()::timestamp AS at")
-    cluster.sql("ALTER TABLE lifted RESET (retention)", "ALTER TABLE u RENAME TO renamed")
+    cluster.sql("ALTER TABLE lifted RESET (retention)", "ALTER TABLE u RENAME TO renamed", "ALTER TABLE widened ALTER at TYPE timestamptz")
     cluster.kill()
     cluster.start()
-    tables = ["renamed", "lifted", "instants", "made"]
+    tables = ["renamed", "lifted", "instants", "made", "widened"]
     for table in tables:
         patiently(cluster.sql, f"ALTER TABLE {table} SET {RETENTION}")
     assert {table: after_a_pass(cluster, table) for table in tables} == dict.fromkeys(tables, {1})

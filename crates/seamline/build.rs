@@ -2,7 +2,13 @@
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    for function in ["kafka_metadata_update_op", "gz_decompress", "kafka_lz4_decompress", "kafka_zstd_decompress"] {
+    for function in [
+        "kafka_metadata_update_op",
+        "slice_narrow_copy_relative",
+        "gz_decompress",
+        "kafka_lz4_decompress",
+        "kafka_zstd_decompress",
+    ] {
         println!("cargo::rustc-link-arg=-Wl,--wrap=rd_{function}");
     }
 }

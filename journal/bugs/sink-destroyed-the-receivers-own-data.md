@@ -3,8 +3,10 @@
 - **Showed as.** An `UPDATE` here emptied that row's other columns in the receiver, and deleted the rows that referred to it with `ON DELETE CASCADE`. An `ALTER TABLE` here did so to every row.
 - **Found by.** A tester of clients and connectors.
 - **Cause.** An update was sent as a `DELETE` and an `INSERT`, and sending all rows again began by deleting all.
-- **Fix.** A deletion and an insertion with one primary key are an `UPDATE`. When all rows are sent, the table's present rows are subtracted from them, and only the difference is written.
-- **Also checked.** Tables without a key; a table that refers to itself, for which a keyed table's writes are one statement; deletions that cascade to rows that were right, which a second round puts back.
-  Updates that exchange the values of a unique index are refused row by row, and so are still made as deletions and insertions. To stay `down` instead would have broken the promise about the sent columns.
-- **Cost.** The sink's user needs the right to `UPDATE`, and triggers see updates. A transaction has a savepoint and one more round trip, and sorts its changes by key. To send all rows again sorts both sides, and writes fewer.
-- **Tests.** `test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it`, `test_a_receivers_constraints_hold_up_no_change_that_ends_within_them`.
+- **Fix.** In a table with such data, a deletion and an insertion with one key are an `UPDATE`. When all rows are sent, the table's present rows are subtracted from them, and only the difference is written.
+- **Also checked.** A second tester broke the first form of this fix. That updated every table, which stopped sinks whose receivers had triggers or rules for updates, or referred to themselves; and it still deleted rows with a `citext` key,
+  and all of an epoch's if two updates collided in a unique index. Now a table without data of its own is written as before, any plain unique index serves as a key, and updates that collide are made one at a time, in rounds.
+- **Cost.** For a table with data of its own: the right to `UPDATE`, and a sort of each epoch's changes. A collision has all rows compared. Rows that exchange unique values, and a trigger that changes a sent column in an update,
+  keep the sink `down`; the only way past them would be to delete the receiver's data.
+- **Tests.** `test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it`, `test_a_receivers_constraints_hold_up_no_change_that_ends_within_them`,
+  `test_updates_that_collide_lose_nothing_of_the_receivers`, `test_a_table_with_nothing_of_its_own_is_not_held_up_by_a_trigger_for_updates`.

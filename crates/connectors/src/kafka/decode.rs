@@ -181,8 +181,9 @@ impl Decoder {
 
     /// The unit of time that an event's `schema` gives each column, in nanoseconds.
     fn units(&self, schema: &str) -> Result<Vec<Option<i64>>, Reason> {
-        let mut units = vec![None; self.columns.len()];
         let fields = |schema| json::pick(schema, ["fields"]).map(|[fields]| fields.unwrap_or("[]"));
+        // As an object, so that its names go to the same columns as a row's.
+        let mut logical_types = Vec::new();
         json::elements(fields(schema)?, |part| {
             if !matches!(json::pick(part, ["field"])?, [Some(r#""before""# | r#""after""#)]) {
                 return Ok(());
@@ -190,13 +191,12 @@ impl Decoder {
             json::elements(fields(part)?, |field| {
                 let [name, items] = json::pick(field, ["field", "items"])?;
                 let [logical_type] = json::pick(items.unwrap_or(field), ["name"])?;
-                if let Some(column) = name.map(json::string).transpose()?.and_then(|name| self.place(&name)) {
-                    units[column] = logical_type.and_then(nanos_per_tick).or(units[column]);
-                }
+                logical_types.extend(name.map(|name| format!("{name}:{}", logical_type.unwrap_or("null"))));
                 Ok(())
             })
         })?;
-        Ok(units)
+        let object = format!("{{{}}}", logical_types.join(","));
+        Ok(self.values(&object)?.into_iter().map(|name| name.and_then(nanos_per_tick)).collect())
     }
 
     /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits. Failing that,
@@ -253,11 +253,6 @@ impl Decoder {
         self.set_all(&values, only_key)
     }
 
-    /// The column that a member's name stands for, in any case.
-    fn place(&self, name: &str) -> Option<usize> {
-        self.places.get(name).or_else(|| self.places.get(&name.to_lowercase())).copied()
-    }
-
     /// The text of each column's member in an object, unless that is missing or null. One that has the column's very name
     /// goes before one in another case.
     fn values<'a>(&self, object: &'a str) -> Result<Vec<Option<&'a str>>, Reason> {
@@ -266,7 +261,10 @@ impl Decoder {
             (vec![None; self.columns.len()], vec![false; self.columns.len()], 0);
         json::members(object, |name, value| {
             let is_exact = |column: usize| self.columns.get(column).is_some_and(|(own, _)| own == name);
-            let place = if is_exact(next) { Some(next) } else { self.place(name) };
+            let place = match is_exact(next) {
+                true => Some(next),
+                false => self.places.get(name).or_else(|| self.places.get(&name.to_lowercase())).copied(),
+            };
             if let Some(column) = place.filter(|&column| is_exact(column) || !has_exact[column]) {
                 (values[column], next) = (Some(value).filter(|value| *value != "null"), column + 1);
                 has_exact[column] = is_exact(column);
@@ -322,6 +320,7 @@ fn exponents(text: &str) -> usize {
 /// The unit of one of Debezium's or Kafka Connect's types for times and durations, given its name in quotes.
 fn nanos_per_tick(logical_type: &str) -> Option<i64> {
     match logical_type.trim_matches('"').rsplit('.').next()? {
+        "Date" => Some(86_400_000_000_000),
         "Timestamp" | "Time" => Some(1_000_000),
         "MicroTimestamp" | "MicroTime" | "MicroDuration" => Some(1000),
         "NanoTimestamp" | "NanoTime" | "NanoDuration" => Some(1),
@@ -358,6 +357,9 @@ fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings, unit: Option<i64>) 
             hex.into()
         }
         (Some(b'"'), _) => json::string(value)?,
+        (Some(b'-' | b'0'..=b'9'), Type::Date) if let Some(unit) = unit => {
+            micros(unit).and_then(DateTime::from_timestamp_micros).ok_or_else(beyond)?.date_naive().to_string().into()
+        }
         (Some(b'-' | b'0'..=b'9'), Type::Date) => {
             value.parse().ok().and_then(NaiveDate::from_epoch_days).ok_or_else(beyond)?.to_string().into()
         }

@@ -25,6 +25,7 @@ extern "C" fn __wrap_rd_kafka_metadata_update_op(_client: *mut c_void, _hints: *
 }
 
 unsafe extern "C" {
+    fn __real_rd_slice_narrow_copy_relative(whole: *const c_void, part: *mut c_void, bytes: usize) -> c_int;
     fn __real_rd_gz_decompress(packed: *const u8, length: c_int, out_length: *mut u64) -> *mut c_void;
     fn __real_rd_kafka_lz4_decompress(
         broker: *mut c_void,
@@ -42,6 +43,19 @@ unsafe extern "C" {
         out: *mut *mut c_void,
         out_length: *mut usize,
     ) -> c_int;
+}
+
+/// Says that a buffer is too short for a negative length, at which librdkafka would abort the process.
+///
+/// After a batch has failed its checksum, librdkafka goes on parsing in the middle of it, and so meets any lengths.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_slice_narrow_copy_relative(
+    whole: *const c_void,
+    part: *mut c_void,
+    bytes: usize,
+) -> c_int {
+    // SAFETY: librdkafka's own arguments.
+    if bytes.cast_signed() < 0 { 0 } else { unsafe { __real_rd_slice_narrow_copy_relative(whole, part, bytes) } }
 }
 
 #[unsafe(no_mangle)]

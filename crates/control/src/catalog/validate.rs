@@ -14,10 +14,13 @@ use super::size;
 /// Fails unless a command's definitions leave the catalog sound, and within `max_bytes` if they add to it. What the cluster
 /// notes by itself, such as a source's state, can't be refused for its size, and is bounded for each relation.
 pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_bytes: usize) -> Result<()> {
-    use Definition::{Create, SetColumns, SetSchema, SetUser};
+    use Definition::{AddWriterZone, Create, SetColumns, SetSchema, SetUser};
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
-    if definitions.iter().any(|it| matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..))) {
+    if definitions
+        .iter()
+        .any(|it| matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..) | AddWriterZone(..)))
+    {
         size::check_change(size::of(&definitions), max_bytes)?;
         let bytes = size::of(&after);
         if bytes > max_bytes && bytes > size::of(catalog) {

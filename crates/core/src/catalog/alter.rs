@@ -82,6 +82,9 @@ impl Relation {
     /// Gives a column the type of `wider`.
     pub fn widen_column(&mut self, index: usize, wider: Column) {
         self.set_visible(self.visible());
+        if self.columns[index].has_local_times() && !wider.has_local_times() {
+            self.evolution.once_local.push(index);
+        }
         (self.columns[index].data_type, self.columns[index].sql_type) = (wider.data_type, wider.sql_type);
     }
 

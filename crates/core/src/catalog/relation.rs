@@ -149,12 +149,12 @@ impl Relation {
         }
     }
 
-    /// Gives it a retention, or none. One on local times also goes by its [writers' zones](Self::writer_zones).
+    /// Gives it a retention, or none. One on a column that has or had local times also goes by its [writers' zones](Self::writer_zones).
     pub(super) fn set_expiry(&mut self, expiry: Option<Expiry>) {
-        self.expiry = expiry.map(|expiry| match self.columns.get(expiry.column).is_some_and(Column::has_local_times) {
-            true => expiry.with_zones(&self.writer_zones),
-            false => expiry,
-        });
+        let is_local = |column: usize| {
+            self.columns.get(column).is_some_and(Column::has_local_times) || self.evolution.once_local.contains(&column)
+        };
+        self.expiry = expiry.map(|it| if is_local(it.column) { it.with_zones(&self.writer_zones) } else { it });
     }
 
     /// Notes a writer's zone, and has its retention go by that too.

@@ -30,6 +30,8 @@ use crate::postgres::wire::violation;
 
 /// The pause after an audit, as a multiple of the time that it took.
 const AUDIT_PAUSE: u32 = 20;
+/// How often a transaction that has all rows compares the table with them and writes it, at most.
+const MAX_ROUNDS: usize = 16;
 /// How often a second connection asks whether the receiver is still at work on a statement.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 
@@ -75,10 +77,11 @@ impl<'a> Receiver<'a> {
             connection.query(&statements::succeed(&settings)).await?;
             claim::lock(&mut connection, table).await?;
             let definition = connection.column(&statements::definition(table)).await?;
-            let key = connection.column(&statements::primary_key(table)).await?;
+            let keys = connection.query(&statements::unique_keys(table)).await?;
             let conversions = connection.query(&statements::conversions(table, sink)).await?;
-            let statements = Statements::new(table, sink, &key, &conversions);
             let has_own_columns = connection.column(&statements::columns(table)).await?.len() > sink.columns.len();
+            let has_own_data = has_own_columns || !connection.column(&statements::references(table)).await?.is_empty();
+            let statements = Statements::new(table, sink, &keys, &conversions, has_own_data);
             connection.query(&statements.set_up).await.map(|_| (statements, definition, has_own_columns))
         };
         let (statements, definition, has_own_columns) = within(PATIENCE, prepare).await?;
@@ -112,7 +115,7 @@ impl<'a> Receiver<'a> {
         let (Ok(position), Ok(checksum)) = (record[0].parse(), record[1].parse()) else { return Ok(None) };
         let is_due = Instant::now() >= self.next_audit || have_others_written && !self.are_others_harmless;
         if !self.needs_all && is_due {
-            self.needs_all = !self.audit(checksum).await?;
+            self.needs_all = self.audit().await? != checksum;
             self.are_others_harmless = self.has_own_columns && have_others_written && !self.needs_all;
             if self.needs_all {
                 (self.link.report)(&self.mismatch());
@@ -150,21 +153,13 @@ impl<'a> Receiver<'a> {
         self.link.query(&statements::record(&self.link.settings, to, checksum)).await?;
 
         if from.is_none() {
-            let mut is_right = self.reconcile(checksum).await?;
-            if !is_right {
-                // What was deleted may have cascaded to rows that were right. A second round puts those back.
-                self.link.query(statements::CLEAR_NET).await?;
-                self.net().await?;
-                is_right = self.reconcile(checksum).await?;
+            self.write_all(checksum).await?;
+        } else if rows > 0 {
+            match self.write(sent.has_deletions).await? {
+                Err(collision) => return self.start_over(&collision).await,
+                Ok(made) if made == [change, rows] || self.audit().await? == checksum => {}
+                Ok(_) => return self.start_over(&self.mismatch()).await,
             }
-            if !is_right {
-                let table = &self.link.settings.table;
-                return Err(DOWN.error(format!(
-                    "{table} doesn't keep the rows that are sent: a trigger or a rule changes them, or another client does"
-                )));
-            }
-        } else if rows > 0 && self.write(sent.has_deletions).await? != [change, rows] && !self.audit(checksum).await? {
-            return self.start_over(&self.mismatch()).await;
         }
         if !self.has_committed {
             self.link.query(&statements::evict(&self.link.settings)).await?;
@@ -174,30 +169,56 @@ impl<'a> Receiver<'a> {
         Ok(true)
     }
 
-    /// Given all rows, writes those in which the table differs. Returns whether it then has this checksum.
-    async fn reconcile(&mut self, checksum: i128) -> Result<bool> {
-        let [deletions] = self.link.numbers(&self.statements.subtract_table).await?;
-        self.write(deletions > 0).await?;
-        self.audit(checksum).await
+    /// Given all rows, brings the table to them and their checksum. One round may not do: a deletion can cascade to rows that
+    /// were right, and an update may need a unique value that another has yet to give up.
+    async fn write_all(&mut self, checksum: i128) -> Result<()> {
+        let (mut last_found, mut collision) = (None, None);
+        for round in 0..MAX_ROUNDS {
+            if round > 0 {
+                self.link.query(statements::CLEAR_NET).await?;
+                self.net().await?;
+            }
+            let Statements { make_way, writes, .. } = &self.statements;
+            let [before, deletions, after] = self.link.numbers(&format!("{writes}; {make_way} {writes}")).await?;
+            self.expected_writes = self.expected_writes.map(|count| count + after - before);
+            self.link.query("SAVEPOINT round").await?;
+            collision = self.write(deletions > 0).await?.err();
+            if let Some(singly) = self.statements.apply_singly.as_ref().filter(|_| collision.is_some()) {
+                self.link.query(&format!("ROLLBACK TO round; {singly}")).await?;
+                self.expected_writes = None;
+            }
+            let found = self.audit().await?;
+            if found == checksum {
+                return Ok(());
+            } else if last_found.replace(found) == Some(found) {
+                break;
+            }
+        }
+        let table = &self.link.settings.table;
+        Err(collision.unwrap_or_else(|| {
+            DOWN.error(format!(
+                "{table} doesn't keep the rows that are sent: a trigger or a rule changes them, or another client does"
+            ))
+        }))
     }
 
     /// Writes the changes to the table. Returns by how much that has changed its checksum, and how many rows were added or removed,
-    /// if an update counts as both.
-    async fn write(&mut self, has_deletions: bool) -> Result<[i128; 2]> {
-        let Statements { insert, delete_and_insert, merge, writes, .. } = &self.statements;
+    /// if an update counts as both; or else the violation of a unique constraint that other orders of the updates may avoid.
+    async fn write(&mut self, has_deletions: bool) -> Result<Result<[i128; 2]>> {
+        let Statements { insert, apply, apply_singly, writes, .. } = &self.statements;
         let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
-        let first = if has_deletions { merge.as_ref().unwrap_or(delete_and_insert) } else { insert };
-        let [before] = self.link.numbers(&format!("{writes}; SAVEPOINT unchanged")).await?;
-        let [lost, gained, updates, after] = match self.link.numbers(&format!("{first} {deferred} {writes}")).await {
-            // A unique index is checked row by row, and so refuses updates that exchange values.
-            Err(error) if Some(first) == merge.as_ref() && COLLISIONS.contains(&error.state) => {
-                within(PATIENCE, self.link.connection.row()).await?;
-                self.link.numbers(&format!("ROLLBACK TO unchanged; {delete_and_insert} {deferred} {writes}")).await?
+        let write = if has_deletions { apply } else { insert };
+        match self.link.numbers(&format!("{writes}; {write} {deferred} {writes}")).await {
+            Ok([before, lost, gained, updates, after]) => {
+                self.expected_writes = self.expected_writes.map(|count| count + after - before);
+                Ok(Ok([gained - lost, after - before + updates]))
             }
-            numbers => numbers?,
-        };
-        self.expected_writes = self.expected_writes.map(|count| count + after - before);
-        Ok([gained - lost, after - before + updates])
+            Err(error) if has_deletions && apply_singly.is_some() && COLLISIONS.contains(&error.state) => {
+                // Reads to the end of the statement that has failed.
+                within(PATIENCE, self.link.connection.row()).await.map(|_| Err(error))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Ends the transaction without a change, and reports why.
@@ -239,12 +260,12 @@ impl<'a> Receiver<'a> {
         )))
     }
 
-    /// Whether the whole table has this checksum.
-    async fn audit(&mut self, checksum: i128) -> Result<bool> {
+    /// The checksum of the whole table.
+    async fn audit(&mut self) -> Result<i128> {
         let began = Instant::now();
         let [found] = self.link.numbers(&self.statements.checksum).await?;
         self.next_audit = Instant::now() + began.elapsed() * AUDIT_PAUSE;
-        Ok(found == checksum)
+        Ok(found)
     }
 }
 

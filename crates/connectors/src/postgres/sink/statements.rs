@@ -4,8 +4,9 @@
 //! remains is read as the receiver's types, and applied. Rows are told apart by their text, which every type has, and in which
 //! `1.0` is not `1.00`. A table's *checksum* is the sum of the hashes of those texts.
 //!
-//! A row may have columns of the receiver's own, and others may refer to it. So one that stays is left alone, even when all are
-//! sent again, and one whose key stays is updated.
+//! A table may have *data of its own*: further columns, or rows in other tables that refer to its rows. Then a row that stays
+//! is left alone, even when all are sent again, and one whose key stays is updated. Otherwise rows are only deleted and
+//! inserted, which no constraint or trigger for updates can hold up.
 //!
 //! What reads or writes the receiving table, or makes values of its types, runs [`on_trusted_path`].
 
@@ -41,14 +42,16 @@ pub struct Statements {
     pub net: String,
     /// Returns a column, a value of the changes and what the column's type makes of it, if that is another value.
     pub misfit: Option<String>,
-    /// Turns all the rows that the table should have into the changes that lead to them. Returns how many are deletions.
-    pub subtract_table: String,
-    /// Each of these three applies the changes, and returns how much it has taken from the checksum, how much it has added, and
-    /// how many rows it has updated.
-    /// The first is for changes without deletions. The last takes a key, and updates the rows whose keys stay.
+    /// Given all the rows that the table should have, deletes its present ones; or, if it has data of its own, subtracts them from
+    /// those. Returns how many deletions that leaves to be made.
+    pub make_way: String,
+    /// Applies changes that have no deletions. Returns how much it has taken from the checksum, how much it has added, and how
+    /// many rows it has updated.
     pub insert: String,
-    pub delete_and_insert: String,
-    pub merge: Option<String>,
+    /// The same for any changes.
+    pub apply: String,
+    /// If that updates rows: makes those updates and deletions that the constraints allow one at a time.
+    pub apply_singly: Option<String>,
     /// Returns the checksum of the whole table.
     pub checksum: String,
     /// Returns a count that rises by one with each row that the transaction writes to the table, by way of triggers too.
@@ -58,20 +61,46 @@ pub struct Statements {
     pub all_writes: String,
 }
 
+/// The columns of a unique index, as places among the sink's.
+struct Key {
+    columns: Vec<usize>,
+    is_primary: bool,
+    /// Whether they are compared by PostgreSQL's own operators, and not by an extension's.
+    is_built_in: bool,
+}
+
+impl Key {
+    /// The first of the [`unique_keys`] that has only columns of the sink.
+    fn choose(sink: &Relation, keys: &[Vec<String>]) -> Option<Self> {
+        keys.chunk_by(|one, next| one[0] == next[0]).find_map(|rows| {
+            let columns = rows.iter().map(|row| sink.position(&row[1])).collect::<Option<_>>()?;
+            Some(Self { columns, is_primary: rows[0][2] == "t", is_built_in: rows[0][3] == "t" })
+        })
+    }
+}
+
 impl Statements {
-    /// `key` has the rows of [`primary_key`], and `conversions` those of [`conversions`].
-    pub fn new(table: &str, sink: &Relation, key: &[String], conversions: &[Vec<String>]) -> Self {
+    /// `keys` has the rows of [`unique_keys`], and `conversions` those of [`conversions`].
+    pub fn new(
+        table: &str,
+        sink: &Relation,
+        keys: &[Vec<String>],
+        conversions: &[Vec<String>],
+        has_own_data: bool,
+    ) -> Self {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
         let (names, fields) = (list(&name), list(&|index| format!("c{index}")));
         let row = format!("ROW({})", list(&|index| format!("t.{}", name(index))));
         let text = format!("{row}::{TEXT}");
-        let key =
-            key.iter().map(|column| sink.position(column)).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty());
-        let same_key = key.iter().flatten().map(|&index| format!(" AND t.{} {EQUALS} (n.typed).c{index}", name(index)));
-        let same_key = String::from_iter(same_key);
-        let removed = match key {
-            Some(_) => format!("USING n WHERE n.weight {BELOW} 0{same_key}"),
+        let key = Key::choose(sink, keys);
+        let has_key_of = |key: &Key, row: &str| {
+            let cast = if key.is_built_in { String::new() } else { format!("::{TEXT}") };
+            let same = key.columns.iter().map(|&it| format!("t.{}{cast} {EQUALS} ({row}).c{it}{cast}", name(it)));
+            Vec::from_iter(same).join(" AND ")
+        };
+        let removed = match key.as_ref().filter(|key| key.is_primary && key.is_built_in) {
+            Some(key) => format!("USING n WHERE n.weight {BELOW} 0 AND {}", has_key_of(key, "n.typed")),
             // A view has no `ctid`, so `t.ctid` would call any function of that name.
             None => format!(
                 "WHERE (tableoid, ctid) {EQUALS} ANY (SELECT part, place FROM (
@@ -90,22 +119,34 @@ impl Statements {
         let [lost, updates, gained] =
             ["deleted", "updated", "inserted"].map(|it| format!("(SELECT {returned} FROM {it})"));
         let all = "n AS NOT MATERIALIZED (TABLE pg_temp.seamline_net)";
-        // One statement, so that foreign keys are checked once all rows are in place. A key's deletion and insertion make an
-        // update, and `n` has the other changes.
-        let merge = key.map(|key| {
-            let key = Vec::from_iter(key.iter().map(|index| format!("(typed).c{index}"))).join(", ");
-            format!(
-                "WITH paired AS (SELECT weight, typed, pg_catalog.lag(typed) OVER same AS was,
-                    pg_catalog.count(*) OVER same {EQUALS} 2 AND pg_catalog.sum(weight) OVER same {EQUALS} 0 AS is_update
-                    FROM pg_temp.seamline_net WINDOW same AS
-                        (PARTITION BY {key} ORDER BY weight ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)),
-                n AS (SELECT weight, typed FROM paired WHERE NOT is_update), {deleted},
-                updated(hash) AS (UPDATE {table} t SET ({names}) = ROW((n.typed).*) FROM paired n
-                    WHERE n.is_update AND 0 {BELOW} n.weight{same_key} RETURNING {new_hash} {MINUS} {}), {inserted}
-                SELECT {lost}, {updates} {PLUS} {gained}, (SELECT pg_catalog.count(*) FROM updated)",
-                hash(&format!("n.was::{TEXT}"))
-            )
-        });
+        let (apply, apply_singly) = match key.filter(|_| has_own_data) {
+            None => (format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0"), None),
+            Some(key) => {
+                let paired = paired(&key);
+                let update = format!("UPDATE {table} t SET ({names}) = ROW((n.typed).*)");
+                let [is_old, is_same] = ["n.was", "n.typed"].map(|row| has_key_of(&key, row));
+                // One statement, so that foreign keys are checked once all rows are in place.
+                let merge = format!(
+                    "WITH paired AS ({paired}), n AS (SELECT weight, typed FROM paired WHERE NOT is_update), {deleted},
+                    updated(hash) AS ({update} FROM paired n WHERE n.is_update AND 0 {BELOW} n.weight AND {is_old}
+                        RETURNING {new_hash} {MINUS} {}), {inserted}
+                    SELECT {lost}, {updates} {PLUS} {gained}, (SELECT pg_catalog.count(*) FROM updated)",
+                    hash(&format!("n.was::{TEXT}"))
+                );
+                let singly = format!(
+                    "DECLARE n record; BEGIN FOR n IN SELECT * FROM ({paired}) paired
+                        WHERE is_update {EQUALS} (0 {BELOW} weight) ORDER BY is_update DESC
+                    LOOP BEGIN
+                        IF n.is_update THEN {update} WHERE {is_old}; ELSE DELETE FROM {table} t WHERE {is_same}; END IF;
+                    EXCEPTION WHEN integrity_constraint_violation THEN NULL; END; END LOOP; END"
+                );
+                (merge, Some(format!("DO {}", escape_literal(&singly))))
+            }
+        };
+        let make_way = match has_own_data {
+            true => subtraction(table, &row),
+            false => format!("DELETE FROM {table}; SELECT 0"),
+        };
         let misfits = Vec::from_iter(conversions.iter().filter_map(|conversion| misfit(sink, conversion)));
         let count = |prefix| ["inserted", "updated", "deleted"].map(|how| format!("{prefix}_{how}(oid)")).join(" + ");
         let (own, reported) = (count("pg_stat_get_xact_tuples"), count("pg_stat_get_tuples"));
@@ -133,23 +174,10 @@ impl Statements {
                     misfits.join(" UNION ALL ")
                 )
             }),
-            subtract_table: on_trusted_path(table, &format!(
-                "WITH sent AS (DELETE FROM pg_temp.seamline_net WHERE EXISTS (SELECT FROM {table}) RETURNING weight, typed)
-                INSERT INTO pg_temp.seamline_net (weight, typed) SELECT * FROM (
-                    SELECT DISTINCT ON (text) pg_catalog.sum(weight) OVER (PARTITION BY text), typed FROM (
-                        SELECT weight, typed, typed::{TEXT} COLLATE pg_catalog.\"C\"
-                        FROM (TABLE sent UNION ALL SELECT -1, {row}::pg_temp.seamline_typed FROM {table} t) each_side
-                    ) n(weight, typed, text)
-                ) n(weight, typed) WHERE NOT weight {EQUALS} 0;
-                ANALYZE pg_temp.seamline_net (weight);
-                SELECT pg_catalog.count(*) FROM pg_temp.seamline_net WHERE weight {BELOW} 0"
-            )),
+            make_way: on_trusted_path(table, &make_way),
             insert: on_trusted_path(table, &format!("WITH {all}, {inserted} SELECT 0, {gained}, 0")),
-            delete_and_insert: on_trusted_path(
-                table,
-                &format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0"),
-            ),
-            merge: merge.map(|merge| on_trusted_path(table, &merge)),
+            apply: on_trusted_path(table, &apply),
+            apply_singly: apply_singly.map(|it| on_trusted_path(table, &it)),
             checksum: on_trusted_path(table, &format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
             writes: format!("SELECT sum({own}) FROM {parts} parts"),
             all_writes: format!(
@@ -157,6 +185,32 @@ impl Statements {
             ),
         }
     }
+}
+
+/// Selects the changes. A deletion and an insertion with one key make an update, and the insertion has the row as it `was`.
+fn paired(key: &Key) -> String {
+    let key = Vec::from_iter(key.columns.iter().map(|index| format!("(typed).c{index}"))).join(", ");
+    format!(
+        "SELECT weight, typed, pg_catalog.lag(typed) OVER same AS was, ROW({key}) IS NOT NULL
+            AND pg_catalog.count(*) OVER same {EQUALS} 2 AND pg_catalog.sum(weight) OVER same {EQUALS} 0 AS is_update
+        FROM pg_temp.seamline_net
+        WINDOW same AS (PARTITION BY {key} ORDER BY weight ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)"
+    )
+}
+
+/// Subtracts each `row` of the table, which it calls `t`, from the changes. Returns how many deletions they then have.
+fn subtraction(table: &str, row: &str) -> String {
+    format!(
+        "WITH sent AS (DELETE FROM pg_temp.seamline_net WHERE EXISTS (SELECT FROM {table}) RETURNING weight, typed)
+        INSERT INTO pg_temp.seamline_net (weight, typed) SELECT * FROM (
+            SELECT DISTINCT ON (text) pg_catalog.sum(weight) OVER (PARTITION BY text), typed FROM (
+                SELECT weight, typed, typed::{TEXT} COLLATE pg_catalog.\"C\"
+                FROM (TABLE sent UNION ALL SELECT -1, {row}::pg_temp.seamline_typed FROM {table} t) each_side
+            ) n(weight, typed, text)
+        ) n(weight, typed) WHERE NOT weight {EQUALS} 0;
+        ANALYZE pg_temp.seamline_net (weight);
+        SELECT pg_catalog.count(*) FROM pg_temp.seamline_net WHERE weight {BELOW} 0"
+    )
 }
 
 fn hash(text: &str) -> String {
@@ -228,13 +282,25 @@ fn scalar_type(oid: &str) -> String {
     )
 }
 
-/// Returns the columns of a table's primary key, unless one of them is compared by an extension's operator.
-pub fn primary_key(table: &str) -> String {
+/// Returns the columns of a table's plain unique indexes, the primary key's first. Each has its index, its name, and the two
+/// flags of a [`Key`].
+pub fn unique_keys(table: &str) -> String {
     format!(
-        "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY(conkey)
-        WHERE conrelid = {} AND contype = 'p' AND NOT EXISTS (SELECT FROM pg_index JOIN pg_opclass o ON o.oid = ANY(indclass)
-            WHERE indexrelid = conindid AND opcnamespace <> 'pg_catalog'::regnamespace)",
+        "SELECT indexrelid, attname, indisprimary,
+            NOT EXISTS (SELECT FROM pg_opclass o WHERE o.oid = ANY(indclass) AND opcnamespace <> 'pg_catalog'::regnamespace)
+        FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])
+        WHERE indrelid = {} AND indisunique AND indisvalid AND indexprs IS NULL AND indpred IS NULL
+        ORDER BY indisprimary DESC, indexrelid",
         oid(table)
+    )
+}
+
+/// Returns the foreign keys by which other tables refer to this one's rows.
+pub fn references(table: &str) -> String {
+    let parts = with_descendants(table);
+    format!(
+        "SELECT oid FROM pg_constraint WHERE confrelid IN {} AND conrelid NOT IN {parts} ORDER BY oid",
+        overlapping(table)
     )
 }
 
@@ -243,7 +309,7 @@ pub fn columns(table: &str) -> String {
     format!("SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped", oid(table))
 }
 
-/// Returns a value that changes with the table's columns, key and partitions, and when it is truncated or made again.
+/// Returns a value that changes with the table's columns, keys, [`references`] and partitions, and when it is truncated or made again.
 pub fn definition(table: &str) -> String {
     let (oid, parts) = (oid(table), with_descendants(table));
     let lock = on_trusted_path(table, &format!("SELECT FROM {table} LIMIT 0"));
@@ -251,7 +317,9 @@ pub fn definition(table: &str) -> String {
         "{lock} SELECT hashtextextended(concat(
             ARRAY(SELECT (oid, relfilenode) FROM pg_class JOIN {parts} parts USING (oid) ORDER BY oid),
             ARRAY(SELECT (attname, atttypid, atttypmod) FROM pg_attribute WHERE attrelid = {oid} ORDER BY attnum),
-            ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {oid} AND indisprimary)) COLLATE \"C\", 0)"
+            ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {oid} AND indisunique AND indisvalid ORDER BY 1),
+            ARRAY({})) COLLATE \"C\", 0)",
+        references(table)
     )
 }
 

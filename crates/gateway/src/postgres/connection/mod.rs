@@ -146,6 +146,7 @@ impl<'a> Connection<'a> {
                     if self.has_inserts_in_doubt {
                         let message =
                             format!("{}; the same goes for the inserts that were sent with it", error.message);
+                        self.wire.flush().await?;
                         return Err(Failure::Fatal(error.state.error(message)));
                     }
                     let (state, detail) = (error.state, self.session.fail(&error));
