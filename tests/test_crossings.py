@@ -98,7 +98,7 @@ FITTING = {"MATERIALIZED": "m", "VIEW": "v", "INDEX": "rm", "rate": "mi", "INTO"
 def is_fair(error):
     """Whether a client may have brought this on itself, while no node fails."""
     if error.sqlstate == "40003":
-        return "statement timeout" in str(error)
+        return "statement timeout" in str(error) or "dropped while the statement waited for it" in str(error)
     return error.sqlstate in ("57014", "53000", "40001") or (error.sqlstate or "")[:2] in "0A 22 23 25 2B 42 55".split()
 
 

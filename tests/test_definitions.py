@@ -192,6 +192,31 @@ def test_a_replacement_that_is_cancelled_or_refused_keeps_the_old_view(cluster, 
     assert cluster.sql("SELECT name FROM seamline.views") == []
 
 
+def test_a_cancelled_replacement_that_has_displaced_another_doesnt_say_that_nothing_happened(cluster, replaced):
+    cluster.sql("SET background_ddl = on", "SET backfill_rate_limit = 0", replaced)
+    first = successor(cluster)
+    with cluster.connect() as connection:
+        connection.execute("SET backfill_rate_limit = 0")
+        replacing = in_background(connection.execute, replaced)
+        until(lambda: successor(cluster) != first, "the second has displaced the first")
+        connection.cancel()
+        with refused("40003", "unfinished replacement has been dropped"):
+            replacing.result()
+    assert cluster.value("SELECT n FROM v") == 1000
+
+
+def test_a_replacement_that_was_read_and_replaced_again_doesnt_say_that_nothing_happened(cluster, replaced):
+    """Its worker is paused, and so sees none of the commits that have it."""
+    replacing = in_background(cluster.sql, "SET backfill_rate_limit = 0", replaced)
+    lift = f"ALTER MATERIALIZED VIEW {successor(cluster)} SET backfill_rate_limit = DEFAULT"
+    with cluster.paused(cluster.workers[0]):
+        patiently(lambda: cluster.sql(lift.replace("VIEW", "VIEW IF EXISTS"), worker=1))
+        until(lambda: patiently(cluster.value, "SELECT n FROM v", 1) == 500_500, "the swap")
+        patiently(lambda: cluster.sql(replaced.replace("sum", "max"), worker=1))
+    error = replacing.exception()
+    assert error is None or error.sqlstate == "40003", error
+
+
 def test_views_of_the_elements_of_arrays_and_documents_follow_their_rows(oracle):
     oracle.run(
         "CREATE TABLE docs (k int PRIMARY KEY, tags text[], d jsonb)",

@@ -356,8 +356,12 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
     let (mut definitions, _) = remove(catalog, doomed.into_iter().collect(), false, Vec::new())?;
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
-    let (created, outcome) = create(&after, view, false)?;
+    let (created, mut outcome) = create(&after, view, false)?;
     definitions.extend(created);
+    if let Some((id, earlier)) = catalog.successor(old) {
+        outcome.relations.push(id);
+        outcome.notices.push(format!("drop cascades to {} {}, an earlier replacement", earlier.noun(), earlier.name));
+    }
     Ok((definitions, outcome))
 }
 

@@ -238,7 +238,7 @@ impl Command {
 /// What a [`Command`] did.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outcome {
-    /// The relations that it created or dropped.
+    /// The relations that it created or dropped. A `Replace` lists the new view, then any unfinished replacement that it displaced.
     pub relations: Vec<RelationId>,
     /// What the user should be told, such as what was skipped.
     pub notices: Vec<String>,

@@ -8,11 +8,11 @@ use seamline_connectors::Defined;
 use seamline_core::binding::Binding;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
-use seamline_core::source::Secret;
+use seamline_core::source::{Secret, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
-use super::create_view::{CANCEL_PATIENCE, persist};
+use super::create_view::{CANCEL_PATIENCE, persist, undone};
 use super::transaction::unless_refused;
 use super::{Interrupt, Session};
 
@@ -45,18 +45,21 @@ impl Session {
         }
         let Err(cause) = interrupt.guard(self.until_copied(table, &name)).await else { return Ok(()) };
         let cancel = async {
-            persist(|| self.cluster.command(Command::Cancel(table))).await?;
-            persist(|| self.cluster.snapshot()).await
+            let outcome = persist(|| self.cluster.command(Command::Cancel(table))).await?;
+            Result::<_>::Ok((outcome, persist(|| self.cluster.snapshot()).await?))
         };
-        let Ok(snapshot) = timeout(CANCEL_PATIENCE, cancel).await else {
+        let Ok(cancelled) = timeout(CANCEL_PATIENCE, cancel).await else {
             let message = format!("{}, but the drop of table \"{name}\" is not confirmed", cause.message);
             return Err(SqlState::OUTCOME_UNKNOWN.error(message));
         };
-        if snapshot?.catalog().get(table).is_some() {
+        let (outcome, snapshot) = cancelled?;
+        if snapshot.catalog().get(table).is_some() {
             return Ok(());
         }
-        self.transaction().applied -= 1;
-        Err(cause)
+        outcome.notices.into_iter().for_each(|notice| self.notice(notice));
+        let error = undone(cause, &format!("table \"{name}\""), &[table, rejects_of(table)], &outcome.relations, false);
+        self.transaction().applied -= usize::from(error.state != SqlState::OUTCOME_UNKNOWN);
+        Err(error)
     }
 
     /// An interrupt only ends the wait: the table's old rows may be partly replaced by then.
@@ -80,7 +83,8 @@ impl Session {
         let mut told = None;
         loop {
             let snapshot = persist(|| self.cluster.snapshot()).await?;
-            let dropped = || SqlState::CANCELLED.error(format!("table \"{name}\" was dropped before it was copied"));
+            let dropped =
+                || SqlState::CANCELLED.error(format!("table \"{name}\" was dropped while the statement waited for it"));
             let (table, epoch) = (snapshot.catalog().get(id).ok_or_else(dropped)?.clone(), snapshot.epoch());
             drop(snapshot);
             if let Some(reason) = table.failure() {

@@ -2,7 +2,7 @@
 //!
 //! The cluster builds the view whether or not anyone waits, so the wait changes nothing and can be abandoned, as it is
 //! when the connection is lost. Only an interrupt drops the view. How the wait ends is read from a committed catalog,
-//! so no recovery can take the answer back.
+//! so no recovery can take the answer back. Any error but `40003` says that nothing happened, which [`undone`] decides.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cancelled statement tries to drop its view: enough to see a recovery through.
 pub(super) const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
-/// The errors that end the wait for a view, and say that it was not created.
+/// The errors that end the wait for a view, and have it dropped.
 const UNDOING: [SqlState; 3] = [SqlState::CANCELLED, SqlState::REFUSED, SqlState::OUT_OF_MEMORY];
 
 impl Session {
@@ -34,7 +34,9 @@ impl Session {
         let Some(&view) = created.first() else { return Ok(()) };
         let result = match interrupt.guard(self.await_backfill(view, &name)).await {
             // The client hears the reason here, so nothing needs to stay behind to show it.
-            Err(cause) if UNDOING.contains(&cause.state) => self.cancel_view(view, &name, cause).await,
+            Err(cause) if UNDOING.contains(&cause.state) => {
+                self.cancel_view(view, &name, cause, created.len() > 1).await
+            }
             result => result,
         };
         if result.as_ref().is_err_and(|error| UNDOING.contains(&error.state)) {
@@ -83,7 +85,7 @@ impl Session {
                 // The timeout is for a worker that hears of no commits, as when it is cut off.
                 Some(_) => drop(timeout(PROGRESS_INTERVAL, self.cluster.commit_after(epoch)).await),
                 None => {
-                    let message = format!("{name} was dropped before it was ready");
+                    let message = format!("{name} was dropped while the statement waited for it");
                     return Err(SqlState::CANCELLED.error(message));
                 }
             }
@@ -109,14 +111,14 @@ impl Session {
 
     /// Drops the view and fails with `cause`; or succeeds, if the view became ready first. The view stays if the client may
     /// not drop it, as when an admin has put a sink on it.
-    async fn cancel_view(&self, view: RelationId, name: &str, cause: Error) -> Result<()> {
+    async fn cancel_view(&self, view: RelationId, name: &str, cause: Error, has_displaced: bool) -> Result<()> {
         let command = Command::Cancel(view).bound(Binding::to_role(&self.login, Role::Writer));
         let cancel = async {
             loop {
-                persist(|| self.cluster.command(command.clone())).await?;
+                let outcome = persist(|| self.cluster.command(command.clone())).await?;
                 // A view that had just become ready is skipped, and may have failed since.
-                if let committed @ (_, None | Some(ViewState::Ready { .. })) = self.committed_state(view).await? {
-                    return Result::<_>::Ok(committed);
+                if let (_, state @ (None | Some(ViewState::Ready { .. }))) = self.committed_state(view).await? {
+                    return Result::<_>::Ok((outcome, state));
                 }
             }
         };
@@ -127,11 +129,32 @@ impl Session {
         let stays = |error: Error| {
             SqlState::OUTCOME_UNKNOWN.error(format!("{}, but {name} stays: {}", cause.message, error.message))
         };
-        match committed.map_err(stays)? {
-            (_, Some(ViewState::Ready { .. })) => Ok(()),
-            _ => Err(cause),
-        }
+        let (outcome, None) = committed.map_err(stays)? else { return Ok(()) };
+        outcome.notices.into_iter().for_each(|notice| self.notice(notice));
+        Err(undone(cause, name, &[view], &outcome.relations, has_displaced))
     }
+}
+
+/// The error of a `CREATE` whose `own` relations are gone, after its `Cancel` has `dropped` these. It is `cause` only if the statement has
+/// left no trace: it displaced nothing, and itself dropped just its own. A wait doesn't see every commit, so what another
+/// statement has dropped may have been readable first.
+pub(super) fn undone(
+    cause: Error,
+    name: &str,
+    own: &[RelationId],
+    dropped: &[RelationId],
+    has_displaced: bool,
+) -> Error {
+    let trace = if dropped.is_empty() {
+        "is gone, but may have been read or built on first"
+    } else if dropped.iter().any(|id| !own.contains(id)) {
+        "is dropped, and so is all that had been created on it meanwhile"
+    } else if has_displaced {
+        "is as it was, but its earlier, unfinished replacement has been dropped"
+    } else {
+        return cause;
+    };
+    SqlState::OUTCOME_UNKNOWN.error(format!("{}; {name} {trace}", cause.message))
 }
 
 /// Repeats a call that is safe to repeat, for as long as the cluster is recovering.

@@ -23,7 +23,7 @@ async fn create_reports_progress_and_outlasts_a_recovery() {
 #[tokio::test]
 async fn create_says_when_its_view_fails_or_is_dropped() {
     let ends: [(fn(_) -> _, _); 2] = [
-        (Definition::Drop, "57014"),
+        (Definition::Drop, "40003"),
         (|id| Definition::SetState(id, ViewState::Failed(seamline_core::SqlState::REFUSED.error("no"))), "53000"),
     ];
     for (end, state) in ends {

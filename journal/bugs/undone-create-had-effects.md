@@ -1,0 +1,12 @@
+# A `CREATE` that said that nothing had happened had dropped others' views, or had been read
+
+- **Showed as.** `57014` from a replacement that had displaced an acknowledged one; from a `CREATE` whose cancel took along the views that another session
+  had put on it; and from a replacement that had been swapped in, read and replaced again while its worker was paused.
+- **Found by.** A tester of the promises.
+- **Cause.** The session took "my view is not in the latest catalog" for "nothing happened".
+- **Fix.** One function, `undone`, gives the plain error only if the statement displaced nothing, and its own `Cancel` dropped just its own relations.
+  All else is `40003`, with what happened. Tables with a source go by it too.
+- **Not chosen.** Keeping a cancelled view that has dependents breaks the promise that a cancel drops it. Keeping the first replacement until the second
+  is ready needs several successors of one view, each with shadows.
+- **Cost.** `40003` also where a view that another statement dropped had never been readable, or where the answer to the `Cancel` was lost.
+- **Tests.** The three whose names end in `doesnt_say_that_nothing_happened`, in `test_backfills.py` and `test_definitions.py`.
