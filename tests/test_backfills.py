@@ -218,6 +218,28 @@ def test_losing_the_connection_leaves_the_view_to_finish(cluster, oracle):
     oracle.check_at_rest()
 
 
+@pytest.mark.parametrize("create", ["MATERIALIZED VIEW IF NOT EXISTS v AS SELECT n FROM t", "INDEX IF NOT EXISTS v ON t (n)"])
+def test_if_not_exists_waits_for_an_unfinished_namesake_and_never_drops_it(cluster, create):
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    cluster.sql("SET background_ddl = on", "SET backfill_rate_limit = 0", f"CREATE {create}", f"CREATE {create}")
+    with cluster.connect() as connection:
+        notices = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        for ends_well in (False, True):
+            notices.clear()
+            creation = in_background(connection.execute, f"CREATE {create}")
+            until(lambda: creation.done() or any("waiting for its backfill" in it for it in notices), "it waits")
+            assert not creation.done()
+            if ends_well:
+                cluster.set_rate("DEFAULT", "v")
+                creation.result(PATIENCE_S)
+            else:
+                connection.cancel_safe()
+                with refused("57014"):
+                    creation.result(PATIENCE_S)
+    assert cluster.view("v").state == "ready"
+
+
 def test_dropping_a_view_ends_the_create_that_waits_for_it(cluster, oracle):
     oracle.load(ORDERS)
     _, creation = begin_creating(cluster, rate=10)

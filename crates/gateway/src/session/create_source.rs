@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use seamline_connectors::Defined;
 use seamline_core::binding::Binding;
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::source::{Secret, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
@@ -31,14 +31,18 @@ impl Session {
         let catalog = self.cluster.snapshot().await?.catalog().clone();
         if if_not_exists && catalog.find(&name).is_some() {
             self.notice(format!("relation \"{name}\" already exists, skipping"));
-            return Ok(());
+            return interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
         }
         let Defined { relation, slot, notices } =
             interrupt.guard(seamline_connectors::define(relation, options, &catalog, &self.vault)).await?;
         let is_ready = relation.is_ready();
         let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists }.bound(binding);
         // This can't be interrupted: until it returns, there is no id to drop.
-        let Some(&table) = self.command(command, &Interrupt::default()).await?.first() else { return Ok(()) };
+        let Some(&table) = self.command(command, &Interrupt::default()).await?.first() else {
+            let result = interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
+            self.transaction().applied -= usize::from(result.is_err());
+            return result;
+        };
         notices.into_iter().for_each(|notice| self.notice(notice));
         if is_ready || self.settings.background_ddl() {
             return Ok(());
@@ -79,7 +83,7 @@ impl Session {
         interrupt.guard(self.until_copied(id, &table.name)).await.map_err(unless_refused)
     }
 
-    async fn until_copied(&self, id: RelationId, name: &str) -> Result<()> {
+    pub(super) async fn until_copied(&self, id: RelationId, name: &str) -> Result<()> {
         let mut told = None;
         loop {
             let snapshot = persist(|| self.cluster.snapshot()).await?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::binding::Binding;
-use seamline_core::catalog::{Kind, Relation, ViewState};
+use seamline_core::catalog::{Kind, Noun, Relation, ViewState};
 use seamline_core::cluster::{Command, Snapshot, ViewStatus};
 use seamline_core::user::Role;
 use seamline_core::{Error, RelationId, Result, SqlState};
@@ -28,10 +28,15 @@ impl Session {
     pub(super) async fn create_view(&mut self, mut command: Command, interrupt: &Interrupt) -> Result<()> {
         let relation = command.created_mut().expect("a command that creates a view");
         self.apply_settings(relation);
-        let name = format!("{} \"{}\"", relation.noun(), relation.name);
+        let (noun, bare_name) = (relation.noun(), relation.name.clone());
+        let name = format!("{noun} \"{bare_name}\"");
         // This can't be interrupted: until it returns, there is no id to drop.
         let created = self.command(command, &Interrupt::default()).await?;
-        let Some(&view) = created.first() else { return Ok(()) };
+        let Some(&view) = created.first() else {
+            let result = interrupt.guard(self.await_namesake(noun, &bare_name)).await;
+            self.transaction().applied -= usize::from(result.is_err());
+            return result;
+        };
         let result = match interrupt.guard(self.await_backfill(view, &name)).await {
             // The client hears the reason here, so nothing needs to stay behind to show it.
             Err(cause) if UNDOING.contains(&cause.state) => {
@@ -43,6 +48,25 @@ impl Session {
             self.transaction().applied -= 1;
         }
         result
+    }
+
+    /// Waits for the relation that `IF NOT EXISTS` has found, as for a new one. It is another statement's, so no error drops it.
+    pub(super) async fn await_namesake(&self, noun: Noun, name: &str) -> Result<()> {
+        if self.settings.background_ddl() {
+            return Ok(());
+        }
+        let snapshot = persist(|| self.cluster.snapshot()).await?;
+        let gone = || SqlState::CONFLICT.error(format!("\"{name}\" has just been dropped or renamed"));
+        let (id, found) = snapshot.catalog().find(name).ok_or_else(gone)?;
+        let is_readable = found.is_ready() && !snapshot.trailing().is_some_and(|it| it.was_never_whole(id));
+        if is_readable || found.noun() != noun {
+            return Ok(());
+        }
+        drop(snapshot);
+        match noun {
+            Noun::Table => self.until_copied(id, name).await,
+            _ => self.await_backfill(id, &format!("{noun} \"{name}\"")).await,
+        }
     }
 
     pub(super) fn apply_settings(&self, view: &mut Relation) {
