@@ -292,3 +292,17 @@ def test_only_the_pairs_that_match_count_toward_a_join_s_limit(cluster, conditio
     cluster.sql(f"CREATE MATERIALIZED VIEW pairs AS SELECT x.n FROM many x JOIN many y ON x.k = y.k AND {condition}")
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM pairs")
     assert cluster.sql("SELECT * FROM v") == [(pairs * (250 * 5000) ** 2,)]
+
+
+@pytest.mark.parametrize("kind", ["float8", "real", "numeric"])
+def test_a_range_with_an_infinite_offset_has_postgresqls_rows(oracle, kind):
+    oracle.run(f"CREATE TABLE t (id int PRIMARY KEY, x {kind})", "INSERT INTO t VALUES (1, '-inf'), (2, 0), (3, 'inf'), (4, 'NaN'), (5, NULL)")
+    ends = [("PRECEDING", "PRECEDING"), ("PRECEDING", "FOLLOWING"), ("FOLLOWING", "FOLLOWING")]
+    frames = [f"ORDER BY x {way} RANGE BETWEEN 'inf' {start} AND 'inf' {end}" for way in ("ASC", "DESC") for start, end in ends]
+    query = f"SELECT id, {', '.join(f'sum(id) OVER ({frame}) AS s{n}' for n, frame in enumerate(frames))} FROM t"
+    oracle.create_views({"v": query})
+    oracle.check_at_rest()
+    for write in ["INSERT INTO t VALUES (10, 5), (20, 'inf'), (40, '-inf')", "DELETE FROM t WHERE id IN (1, 3)"]:
+        oracle.run(write, query)
+        oracle.check()
+    assert oracle.same("SELECT count(*) OVER (ORDER BY x RANGE 'NaN' PRECEDING) FROM t").sqlstate == "22013"

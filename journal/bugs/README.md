@@ -14,6 +14,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
+- [A `RANGE` frame with an infinite offset had the wrong rows](infinite-range-offset.md)
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
 - [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)

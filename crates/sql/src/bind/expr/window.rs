@@ -244,7 +244,7 @@ impl Binder<'_> {
             ty => return Err(unsupported(format!("RANGE with an offset, for type {ty},"))),
         };
         let mut ends = vec![Value::from(value.clone().cast(wide)); 3];
-        for (bound, end) in bounds.into_iter().zip(&mut ends[1..]) {
+        for ((bound, end), is_start) in bounds.into_iter().zip(&mut ends[1..]).zip([true, false]) {
             let (Preceding(Some(offset)) | Following(Some(offset))) = bound else { continue };
             let offset = self.expr(offset)?;
             let is_misfit = |ty: Type| wider(ty, offset_type) != Some(offset_type);
@@ -253,11 +253,22 @@ impl Binder<'_> {
             refuse([(offset.as_literal().flatten().is_none(), "RANGE with an offset that is NULL or no constant")])?;
             if offset.clone().key().compare(Comparison::Less, Scalar::literal(offset_type, 0).key())
                 == Scalar::boolean(true)
+                || offset.as_literal() == Some(Some("NaN"))
             {
                 return Err(INVALID_FRAME_SIZE.error("invalid preceding or following size in window function"));
             }
-            let operator = if matches!(bound, Preceding(_)) == descending { "+" } else { "-" };
-            *end = self.operator(operator, end.clone(), offset.into())?.into();
+            let (operator, opposite) = if matches!(bound, Preceding(_)) == descending { ("+", "-") } else { ("-", "") };
+            let is_infinite = offset.as_literal() == Some(Some("Infinity"));
+            let mut moved = self.operator(operator, end.clone(), offset.into())?;
+            // Opposite infinities add up to NaN. As in PostgreSQL, such an end excludes no number.
+            if is_infinite {
+                let infinity = |sign| Scalar::literal(offset_type, format!("{sign}Infinity"));
+                let cancels =
+                    value.clone().cast(offset_type).key().compare(Comparison::Equal, infinity(opposite).key());
+                moved =
+                    cancels.choose(infinity(if is_start == descending { "" } else { "-" }), moved.cast(offset_type));
+            }
+            *end = moved.into();
         }
         let [start, end] = bounds.map(|bound| (!matches!(bound, Preceding(None) | Following(None))).then_some(0));
         let ends = self.unify(ends, "RANGE")?.into_iter().map(Scalar::key).collect();
