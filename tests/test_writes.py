@@ -46,6 +46,20 @@ def test_a_serial_number_never_replaces_a_row(cluster, way):
     assert cluster.sql("SELECT what FROM t ORDER BY 1") == expected
 
 
+def test_copy_numbers_only_the_serial_columns_that_it_leaves_out(cluster):
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, n serial, x int)")
+
+    def copy(columns, line):
+        with cluster.connect() as connection, connection.cursor().copy(f"COPY t {columns} FROM STDIN") as stream:
+            stream.write(line)
+
+    for columns, line in [("", "\\N\t2\t2\n"), ("", "3\t\\N\t3\n"), ("(n)", "\\N\n")]:
+        with pytest.raises(psycopg.errors.NotNullViolation):
+            copy(columns, line)
+    copy("(n, x)", "7\t8\n")
+    assert cluster.sql("SELECT * FROM t") == [(1, 7, 8)]
+
+
 @pytest.mark.parametrize("hand_worker", [0, 1])
 def test_serial_numbers_give_way_to_keys_that_have_yet_to_commit(cluster, hand_worker):
     cluster.sql("CREATE TABLE t (kind text, id serial, what text, PRIMARY KEY (kind, id))")

@@ -204,6 +204,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
 - [`CASE` didn't guard a subquery by an outer join's pairs, or late in a chain](guards-by-pairs-and-in-chains.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
+- [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)

@@ -33,8 +33,8 @@ pub struct Target {
     pub binding: Binding,
     /// The values of those other columns that are not to be NULL.
     pub(crate) defaults: Vec<(usize, Scalar)>,
-    /// Whether a NULL in a serial column is left for [`Serials`] to replace. A stream's is an error.
-    pub(crate) defers_serials: bool,
+    /// Whether a NULL that is given for a serial column stands for `DEFAULT`, as in an `INSERT`. That of a `COPY` or a stream is an error.
+    pub(crate) null_means_default: bool,
     /// Whether the added columns that are left out get their missing values, as its puts are applied.
     pub(crate) lacks_added: bool,
 }
@@ -59,7 +59,7 @@ impl Target {
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
         let (columns, binding) = (relation.visible(), Binding::default());
-        Self { table, columns, relation, binding, defaults: Vec::new(), defers_serials: false, lacks_added: false }
+        Self { table, columns, relation, binding, defaults: Vec::new(), null_means_default: false, lacks_added: false }
     }
 
     /// The same table, for a stream that lacks some of the columns that were added to it. Its puts lack them too.
@@ -97,14 +97,17 @@ impl Target {
         let rows = arrays.first().map_or(0, |array| array.len());
         let columns = self.relation.columns.iter().enumerate().map(|(index, column)| {
             let given = self.columns.iter().position(|&given| given == index);
-            let array = match (given, self.defaults.iter().find(|default| default.0 == index)) {
+            let default = self.defaults.iter().find(|default| default.0 == index);
+            let array = match (given, default) {
                 (Some(given), _) => arrays[given].clone(),
                 (None, _) if self.lacks(index) => return Ok(new_null_array(&DataType::Null, rows)),
                 (None, Some((_, default))) => default.evaluate(&[], rows).map_err(|error| (0, error))?,
                 (None, None) => new_null_array(&column.data_type, rows),
             };
             let (ty, is_key) = (Type::of(column), self.key().contains(&index));
-            if column.not_null && array.null_count() > 0 && !(self.defers_serials && is_serial(column)) {
+            // The default of a serial column is a NULL, which `Serials` replaces.
+            let awaits_numbers = is_serial(column) && (default.is_some() || self.null_means_default);
+            if column.not_null && array.null_count() > 0 && !awaits_numbers {
                 let is_missing = |&row: &usize| array.is_null(row) && (is_key || deletes.get(row) != Some(&true));
                 if let Some(row) = (0..rows).find(is_missing) {
                     return Err((row, SqlState::NOT_NULL_VIOLATION.error(self.null_message(index))));

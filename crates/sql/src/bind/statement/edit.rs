@@ -126,7 +126,6 @@ impl Binder<'_> {
 
     /// Gives a target the defaults of the columns that it leaves out.
     pub(in crate::bind) fn add_defaults(&mut self, target: &mut Target) -> Result<()> {
-        target.defers_serials = true;
         for (index, column) in target.relation.columns.iter().enumerate() {
             if column.default.is_some() && !target.columns.contains(&index) {
                 target.defaults.push((index, self.default(column)?));
@@ -190,6 +189,7 @@ impl Binder<'_> {
             return Err(SqlState::SYNTAX_ERROR.error("INSERT has more target columns than expressions"));
         }
         target.columns.truncate(table.columns.len());
+        target.null_means_default = true;
         self.add_defaults(&mut target)?;
         let alias = insert.table_alias.as_ref().map(|alias| fold(&alias.alias));
         let on_conflict = match &insert.on {
