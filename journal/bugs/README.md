@@ -174,6 +174,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
 - [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
+- [Some valid SQL that is lacking was called a mistake](lacking-syntax-called-wrong.md)
 - [Sound objects were called unreadable while new connections to the bucket stalled](stalled-connections-taken-for-damage.md)
 - [Stalled commits were not explained](stalled-commits-were-not-explained.md)
 - [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)

@@ -117,6 +117,8 @@ impl Adapter {
             ) if ends_operand(self.last()) && !matches!(keyword(next), ANY | ALL | SOME) => {
                 token = CustomBinaryOperator(token.to_string());
             }
+            // It would take the name of an argument before `:=` for a column's.
+            (Assignment, _) => token = RArrow,
             // No table inherits from another.
             (Word(word), [.., before])
                 if word.keyword == ONLY

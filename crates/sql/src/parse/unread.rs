@@ -18,6 +18,9 @@ const CLAUSES: &[(&str, &str)] = &[
     ("join _ ... cross join _ ... on", "a CROSS JOIN before the ON of an earlier join"),
     ("? any (", "this operator before ANY"),
     ("<> all (", "this operator before ALL"),
+    ("( variadic ?", "VARIADIC"),
+    (", variadic ?", "VARIADIC"),
+    ("rows from (", "ROWS FROM"),
     (") collate _", "COLLATE after a type's modifier"),
     ("insert into _ ... table _", "TABLE as a query"),
     ("insert into _ ... ( values (", "INSERT of VALUES in parentheses"),
@@ -39,11 +42,27 @@ pub fn clause_at(parser: &Parser, at: Location) -> Option<&'static str> {
     // The end of the text has no place, and is laid to the last token.
     let blamed =
         if at.line == 0 { indices.last() } else { indices.find(|&index| parser.token_at(index).span.start == at) }?;
+    if follows_nested_subquery(parser, blamed) {
+        return Some("a set operation in an expression, if its first query is in parentheses,");
+    }
     let covers = |pattern: &str| {
         let pattern = Vec::from_iter(pattern.split(' '));
         (blamed.saturating_sub(MAX_CLAUSE_TOKENS)..=blamed).any(|start| end_of(&pattern, parser, start) > Some(blamed))
     };
     CLAUSES.iter().find(|(pattern, _)| covers(pattern)).map(|(_, name)| *name)
+}
+
+/// Whether the token at this index is the set operator of `((SELECT ...) UNION`, however long that query is.
+fn follows_nested_subquery(parser: &Parser, index: usize) -> bool {
+    let is_at = |index, pattern: &[&str]| end_of(pattern, parser, index).is_some();
+    let mut depth = 0;
+    let open = (0..index).rev().find(|&before| {
+        depth += i32::from(is_at(before, &[")"])) - i32::from(is_at(before, &["("]));
+        depth == 0
+    });
+    let opens_query = |open: usize| ["select", "values", "with"].iter().any(|word| is_at(open - 1, &["(", "(", word]));
+    ["union", "intersect", "except"].iter().any(|word| is_at(index, &[word]))
+        && open.is_some_and(|it| it > 0 && opens_query(it))
 }
 
 /// The index after the tokens from `start` on that match a `pattern`, if they do.

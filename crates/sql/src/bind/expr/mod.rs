@@ -191,6 +191,11 @@ impl Binder<'_> {
             Expr::Subquery(query) => self.scalar_subquery(query),
             Expr::Like { negated, any: false, expr: text, pattern, escape_char }
             | Expr::ILike { negated, any: false, expr: text, pattern, escape_char } => {
+                // `sqlparser` reads these quantifiers as calls.
+                let is_quantifier = |name: String| ["all", "some"].iter().any(|word| name.eq_ignore_ascii_case(word));
+                if matches!(&**pattern, Expr::Function(call) if is_quantifier(call.name.to_string())) {
+                    return Err(unsupported("LIKE with ALL or SOME"));
+                }
                 let (text, pattern, escape) =
                     (self.expr(text)?, self.expr(pattern)?, self.exprs(escape_char.as_deref())?.pop());
                 Ok(negate_if(*negated, self.like(text, pattern, escape, matches!(expr, Expr::ILike { .. }))?))
