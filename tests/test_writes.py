@@ -46,6 +46,20 @@ def test_a_serial_number_never_replaces_a_row(cluster, way):
     assert cluster.sql("SELECT what FROM t ORDER BY 1") == expected
 
 
+def test_copy_numbers_only_the_serial_columns_that_it_leaves_out(cluster):
+    cluster.sql("CREATE TABLE t (id serial PRIMARY KEY, n serial, x int)")
+
+    def copy(columns, line):
+        with cluster.connect() as connection, connection.cursor().copy(f"COPY t {columns} FROM STDIN") as stream:
+            stream.write(line)
+
+    for columns, line in [("", "\\N\t2\t2\n"), ("", "3\t\\N\t3\n"), ("(n)", "\\N\n")]:
+        with pytest.raises(psycopg.errors.NotNullViolation):
+            copy(columns, line)
+    copy("(n, x)", "7\t8\n")
+    assert cluster.sql("SELECT * FROM t") == [(1, 7, 8)]
+
+
 @pytest.mark.parametrize("hand_worker", [0, 1])
 def test_serial_numbers_give_way_to_keys_that_have_yet_to_commit(cluster, hand_worker):
     cluster.sql("CREATE TABLE t (kind text, id serial, what text, PRIMARY KEY (kind, id))")
@@ -257,6 +271,9 @@ MERGE INTO t USING date ON true WHEN MATCHED THEN DELETE; WITH w AS (DELETE FROM
 WITH w AS (SELECT 5) INSERT INTO t SELECT * FROM w; INSERT INTO t VALUES (5) ON CONFLICT DO NOTHING RETURNING id
 UPDATE t SET id = DEFAULT; UPDATE t AS x (v, id) SET v = 5; DELETE FROM t WHERE CURRENT OF c; DELETE FROM t WITH ORDINALITY
 INSERT INTO t OVERRIDING USER VALUE VALUES (5); SELECT 1 INTO twin
+SELECT 'ab' LIKE ALL (ARRAY['a%']); SELECT 'ab' NOT ILIKE ALL (ARRAY['a%']); SELECT make_interval(years := 2)
+SELECT ((SELECT 2) UNION SELECT 2); SELECT ((SELECT abs(2)) EXCEPT (SELECT 2))
+SELECT concat(VARIADIC ARRAY['a']); SELECT concat_ws(',', VARIADIC ARRAY['a']); SELECT * FROM ROWS FROM (generate_series(1, 2))
 INSERT INTO t TABLE t; INSERT INTO public.t TABLE public.t LIMIT 0; INSERT INTO t (id) TABLE t; SELECT * FROM (TABLE t) x
 INSERT INTO t (VALUES (5), (6)) ORDER BY 1; INSERT INTO t (WITH w AS (SELECT 5) SELECT * FROM w)
 INSERT INTO t VALUES (5) ON CONFLICT (id) WHERE id > 0 DO NOTHING; INSERT INTO t VALUES (5) ON CONFLICT ((id)) DO NOTHING

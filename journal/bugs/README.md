@@ -11,8 +11,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
+- [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
+- [A `RANGE` frame with an infinite offset had the wrong rows](infinite-range-offset.md)
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
 - [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
@@ -175,6 +177,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
 - [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
+- [Some valid SQL that is lacking was called a mistake](lacking-syntax-called-wrong.md)
 - [Sound objects were called unreadable while new connections to the bucket stalled](stalled-connections-taken-for-damage.md)
 - [Stalled commits were not explained](stalled-commits-were-not-explained.md)
 - [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)
@@ -205,6 +208,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
 - [`CASE` didn't guard a subquery by an outer join's pairs, or late in a chain](guards-by-pairs-and-in-chains.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
+- [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
+- [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
