@@ -240,6 +240,23 @@ def test_a_truth_value_is_no_place_in_the_list(oracle, query):
     assert oracle.same(query).sqlstate == "42601"
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM items WHERE weight IN (0.1, (SELECT max(weight) FROM items))",
+        "SELECT id FROM items WHERE weight NOT IN (0.1, (SELECT max(weight) FROM items))",
+        "SELECT id, (SELECT count(*) FROM items i WHERE i.weight IN (0.1, o.weight)) FROM items o",
+        "SELECT weight FROM items GROUP BY weight HAVING weight IN (0.1, count(*))",
+        "SELECT id, weight IN (0.1, row_number() OVER (ORDER BY id)), weight IN (0.1, sum(id) OVER ()) FROM items",
+        "SELECT repeat('x', 62 + id)::name IN ('y', (SELECT repeat('x', 70 + max(id)) FROM items)) FROM items",
+        "SELECT id, weight IN (0.1, (SELECT o.id)), weight IN (0.1, CASE WHEN false THEN id ELSE 1 END) FROM items o",
+        "SELECT weight IN (0.1, (SELECT max(id) FROM items i WHERE i.id = o.id)) FROM items o GROUP BY weight, (SELECT max(id) FROM items i WHERE i.id = o.id)",
+    ],
+)
+def test_whatever_names_no_column_of_its_query_is_a_constant_after_in(items, query):
+    items.same_as_read_and_view(query)
+
+
 def test_the_constants_after_in_must_fit_their_common_type(oracle):
     assert oracle.same("SELECT 2::int8 IN (9223372036854775806, 0::oid)").sqlstate == "22003"
 

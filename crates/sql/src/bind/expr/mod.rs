@@ -372,8 +372,16 @@ impl Binder<'_> {
             let choices = list.iter().map(|item| self.compare_exprs(Comparison::Equal, expr, item));
             return Ok(Scalar::test(Function::Or, choices.collect::<Result<_>>()?));
         }
-        let (value, list) = (self.expr(expr)?, self.exprs(list)?);
-        self.is_in(value, list)
+        let (value, mut items) = (self.expr(expr)?, Vec::new());
+        for item in list {
+            let reads = self.scope().reads;
+            let (item, scope) = (self.expr(item)?, self.scope());
+            // What repeats a key of GROUP BY word for word isn't bound again.
+            let columns = if let Value::Typed(item) = &item { item.columns() } else { Default::default() };
+            let has_key = scope.group_keys.iter().any(|key| columns.contains(&key.var.id));
+            items.push((item, scope.reads == reads && !has_key));
+        }
+        self.is_in(value, items)
     }
 
     /// `ANY` or `ALL`, of a subquery or of an array. All pass just when none fails.

@@ -186,12 +186,12 @@ impl Binder<'_> {
         })
     }
 
-    /// `IN`.
-    pub(in crate::bind) fn is_in(&mut self, mut value: Value, mut list: Vec<Value>) -> Result<Scalar> {
+    /// `IN`. Each item comes with whether it is a constant, which here is whatever names no column of this `SELECT`.
+    pub(in crate::bind) fn is_in(&mut self, mut value: Value, mut list: Vec<(Value, bool)>) -> Result<Scalar> {
         // Several constants take the common type of all, where a lone one would be compared as it is.
-        let is_constant = |item: &Value| !matches!(item, Value::Typed(item) if !item.columns().is_empty());
-        let constants = Vec::from_iter(list.iter_mut().filter(|item| is_constant(item)));
-        if constants.len() > 1
+        let constants = Vec::from_iter(list.iter_mut().filter_map(|(item, is_constant)| is_constant.then_some(item)));
+        let has_several = constants.len() > 1;
+        if has_several
             && let Ok(ty) = common_type([&value].into_iter().chain(constants.iter().map(|item| &**item)), "IN")
             && ty.element().is_none()
         {
@@ -204,12 +204,14 @@ impl Binder<'_> {
             }
         }
         // The others are short for `=`, and so may be keys of GROUP BY.
-        let has_several = list.iter().filter(|item| is_constant(item)).count() > 1;
-        let (constants, others): (Vec<_>, Vec<_>) = list.into_iter().partition(|item| has_several && is_constant(item));
-        let mut choices = Vec::new();
-        for item in others {
-            let test = self.compare(Comparison::Equal, value.clone(), item)?;
-            choices.push(self.scope().as_key(test));
+        let (mut constants, mut choices) = (Vec::new(), Vec::new());
+        for (item, is_constant) in list {
+            if has_several && is_constant {
+                constants.push(item);
+            } else {
+                let test = self.compare(Comparison::Equal, value.clone(), item)?;
+                choices.push(self.scope().as_key(test));
+            }
         }
         choices.extend(has_several.then(|| self.compare_with_any(value, Comparison::Equal, constants)).transpose()?);
         Ok(if choices.len() == 1 { choices.remove(0) } else { Scalar::test(Function::Or, choices) })

@@ -75,10 +75,13 @@ impl Binder<'_> {
             (!call.order.is_empty(), "ORDER BY among a window function's arguments"),
             (call.filter.is_some() && !is_aggregate(name), "FILTER for a window function that is no aggregate"),
         ])?;
+        let reads = self.scope().reads;
         let over = self.within(CLAUSE, |binder| match over {
             WindowType::WindowSpec(spec) => binder.window(spec),
             WindowType::NamedWindow(name) => binder.named_window(name),
         })?;
+        // A window is a clause of the query, and no part of the expression that calls the function.
+        self.scope().reads = reads;
         if is_aggregate(name) {
             let operands = self.within(CLAUSE, |binder| binder.operands(call))?;
             let mut column = |fold: Aggregate| {
