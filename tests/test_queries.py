@@ -257,6 +257,15 @@ def test_whatever_names_no_column_of_its_query_is_a_constant_after_in(items, que
     items.same_as_read_and_view(query)
 
 
+def test_a_list_after_in_may_start_with_a_subquery(items):
+    least, most = "(SELECT min(id) FROM items)", "(SELECT max(id) FROM items)"
+    lists = [f"{least}, {most}", f"({least}), 3", f"{least} + 1", f"{least}::int8", "(1) + 1, (3)"]
+    queries = ["(SELECT id FROM items)", f"{least} UNION {most}", "(SELECT id FROM items) ORDER BY 1 LIMIT 2"]
+    tests = [f"id IN ({it}), id NOT IN ({it})" for it in lists + queries] + [f"(id, 1) IN (({most}, 1), (2, 1))"]
+    for test in tests:
+        items.same_as_read_and_view(f"SELECT id, {test} FROM items")
+
+
 def test_the_constants_after_in_must_fit_their_common_type(oracle):
     assert oracle.same("SELECT 2::int8 IN (9223372036854775806, 0::oid)").sqlstate == "22003"
 

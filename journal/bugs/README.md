@@ -43,6 +43,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
+- [A list after `IN` couldn't start with a subquery](list-that-starts-with-a-subquery.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use seamline_core::cancel::{Cancel, checkpoint};
 
+use super::grammar::EXPRESSION_MARK;
 use crate::error::too_complex;
 
 pub const MAX_RECURSION: usize = 200;
@@ -47,9 +48,14 @@ macro_rules! as_in_postgres {
 }
 
 impl Dialect for Cancellable {
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        checkpoint(WORK_PER_QUESTION);
+        _ = parser.consume_token(&EXPRESSION_MARK);
+        PostgreSqlDialect {}.parse_prefix(parser)
+    }
+
     as_in_postgres! {
         dialect() -> TypeId;
-        parse_prefix(parser: &mut Parser) -> Option<Result<Expr, ParserError>>;
         // All that `PostgreSqlDialect` overrides. Compare the two when `sqlparser` is upgraded.
         identifier_quote_style(identifier: &str) -> Option<char>;
         is_delimited_identifier_start(ch: char) -> bool;

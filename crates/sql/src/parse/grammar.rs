@@ -4,6 +4,9 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
+/// Stands before an expression that must not be read as a query. The dialect skips it, and no text has such a token.
+pub static EXPRESSION_MARK: Token = Token::Word(Word { value: String::new(), quote_style: None, keyword: NoKeyword });
+
 /// The tokens so far, and one of their open parentheses for each level.
 #[derive(Default)]
 struct Adapter {
@@ -20,6 +23,8 @@ enum Parenthesis {
     Trim(usize),
     /// That of `GROUPING SETS`, within which `()` becomes `rollup()`.
     Sets,
+    /// The second of `IN ((`, with its index.
+    FirstAfterIn(usize),
     Other,
 }
 
@@ -181,12 +186,23 @@ impl Adapter {
                 self.rename(count, "rollup");
                 self.open.push(Parenthesis::Other);
             }
+            (LParen, [_, IN, _]) if self.last() == [&LParen] => self.open.push(Parenthesis::FirstAfterIn(count)),
             (LParen | LBracket, _) => self.open.push(Parenthesis::Other),
             // With a list of arguments, it would forget which end to trim. Without characters before `FROM`, it would fail.
             (Comma, _) => self.trim_as_function(),
             (Word(word), [.., LEADING | TRAILING | BOTH]) if word.keyword == FROM => return self.trim_as_function(),
             (RParen | RBracket, _) => match self.open.pop() {
                 Some(Parenthesis::Ending(tokens)) => self.tokens.extend(tokens),
+                // It would take a subquery at the start of a list for all that follows `IN`.
+                Some(Parenthesis::FirstAfterIn(at))
+                    if *next != RParen
+                        && !matches!(
+                            keyword(next),
+                            UNION | INTERSECT | EXCEPT | ORDER | LIMIT | OFFSET | FETCH | FOR
+                        ) =>
+                {
+                    self.tokens.insert(at, TokenWithSpan::new(EXPRESSION_MARK.clone(), self.tokens[at].span));
+                }
                 // It would bind `OPERATOR(pg_catalog.~)` as `LIKE` does.
                 _ if let Some((length, symbol)) = self.operator_so_far() => {
                     self.tokens.truncate(count - length);
