@@ -55,6 +55,25 @@ def test_parameters_and_results_of_every_type(oracle, placeholder, prepare):
     same("SELECT * FROM t ORDER BY id LIMIT ?", 2)
 
 
+def test_a_parameter_of_type_character_loses_its_padding(cluster, oracle):
+    """JDBC sends this type for `setObject(i, value, Types.CHAR)`."""
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, v varchar(5), x text)", "INSERT INTO t VALUES (1, 'a', 'a'), (2, 'a ', 'a ')")
+
+    def rows(connection, statement, value, oid, format):
+        result = connection.pgconn.exec_params(statement.encode(), [value], [oid], [format])
+        assert not result.error_message, statement
+        return [result.get_value(row, 0) for row in range(result.ntuples)]
+
+    tests = ["v = $1", "$1 < v", "x = $1", "v IN ($1)", "v IN ($1, 'b')", "(v, 1) = ($1, 1)", "'a ' = $1", "v BETWEEN $1 AND $1", "x LIKE $1"]
+    statements = [f"SELECT id FROM t WHERE {test} ORDER BY id" for test in tests]
+    statements += ["SELECT length($1)", "SELECT $1 || '.'", "INSERT INTO t VALUES (3, $1, $1) RETURNING v || x", "DELETE FROM t WHERE id = 3 AND v = $1 RETURNING id"]
+    cases = [(statement, value, 1042, format) for value, format in [(b"a  ", 0), (b"a ", 1), (b"a", 0), (None, 0)] for statement in statements]
+    cases += [("SELECT id FROM t WHERE x = ANY ($1)", value, 1014, 0) for value in [b'{"a  ",NULL," "}', None]]
+    with cluster.connect() as connection:
+        for case in cases:
+            assert rows(connection, *case) == rows(oracle.postgres, *case), case
+
+
 def test_a_prepared_statement_reads_the_latest_epoch_and_outlives_an_error(cluster):
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE t (id int PRIMARY KEY)")

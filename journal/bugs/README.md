@@ -51,6 +51,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
+- [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)

@@ -155,6 +155,8 @@ impl Type {
         ]
     };
     pub(crate) const OID: Self = Self::Oid(Object::Any);
+    /// `character` without a length, which only a parameter can have. It becomes `text` as it is bound, and so loses its padding.
+    pub(crate) const CHARACTER: Self = Self::Foreign(Foreign::Char(0));
     pub(crate) const TEXTS: Self = Self::Array(Element(25));
     pub(crate) const INT2VECTOR: Self = Self::Vector(Element(21));
     pub(crate) const OIDVECTOR: Self = Self::Vector(Element(26));
@@ -168,6 +170,11 @@ impl Type {
     }
 
     /// The type that takes a parameter declared with this OID.
+    pub fn of_parameter(oid: u32) -> Option<Self> {
+        if oid == 1042 { Some(Self::CHARACTER) } else { Self::from_oid(oid) }
+    }
+
+    /// The type that holds the values of the one with this OID.
     pub fn from_oid(oid: u32) -> Option<Self> {
         match oid {
             // `character`, and an array of it.
