@@ -8,7 +8,7 @@ from functools import partial
 import pyarrow as pa
 import pytest
 
-from harness import Oracle, Table, in_background, patiently, refused, until
+from harness import Oracle, Table, in_background, known_issue, patiently, refused, until
 from harness.cluster import Clock
 from harness.producer import Stream, churn, recover
 
@@ -324,6 +324,26 @@ def test_a_backfill_counts_each_row_once_when_a_view_that_it_reads_is_replaced_b
 
 def test_workers_live_when_a_view_that_a_backfill_reads_is_replaced_by_a_shallower_one(cluster):
     replace_under_a_paused_reader(cluster, DEEP, FLAT, restarts=False)
+
+
+OTHER_DIGITS = known_issue("A replacement is refused if a computed numeric column that is in use gets more digits, or another scale.")
+
+
+@pytest.mark.parametrize(
+    "old, new",
+    [
+        ("amount + tip + amount", "amount + tip"),
+        ("avg(amount) OVER ()", "sum(amount) OVER ()"),
+        ("(amount * 1.19)::numeric", "amount * 1.075"),
+        pytest.param("amount * 1.19", "amount * 1.075", marks=OTHER_DIGITS),
+        pytest.param("amount + tip", "amount + tip + amount", marks=OTHER_DIGITS),
+    ],
+)
+def test_a_replacement_may_compute_a_numeric_column_in_another_way(cluster, old, new):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, amount numeric(10,2), tip numeric(6,2))", "INSERT INTO t VALUES (1, 99999999.5, 1)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id, {old} AS x FROM t", "CREATE MATERIALIZED VIEW w AS SELECT sum(x) FROM v")
+    cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, {new} AS x FROM t")
+    assert cluster.value("SELECT sum::text FROM w") == cluster.value(f"SELECT ({new})::text FROM t")
 
 
 def test_a_subscriber_gets_only_the_difference_and_a_replacement_that_would_break_a_reader_is_refused(cluster):

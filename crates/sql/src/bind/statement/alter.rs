@@ -17,6 +17,18 @@ use crate::value::rows::string_bytes;
 /// The longest missing value. Each manifest repeats it, and so does each block of old rows once it has been compacted.
 const MAX_MISSING_BYTES: usize = 64 << 10;
 
+/// Whether a view's `stored` column shows the same type as a `new` value does, and would hold each with the digits that it shows.
+fn holds(stored: Type, new: Type) -> bool {
+    match (stored, new) {
+        (Type::Numeric, Type::Decimal { declared: false, .. }) => true,
+        (
+            Type::Decimal { precision: most, scale: own, declared: false },
+            Type::Decimal { precision, scale, declared: false },
+        ) => precision <= most && scale == own,
+        _ => stored == new,
+    }
+}
+
 impl Binder<'_> {
     pub(in crate::bind) fn alter_table(
         &mut self,
@@ -76,13 +88,13 @@ impl Binder<'_> {
         let mut visible = Vec::new();
         for output in &query.columns {
             let (column, value) = (output.var.ty.column_named(output.name.clone()), Scalar::from(output.var));
-            let same = old.position(&column.name).filter(|&index| Type::of(&old.columns[index]) == output.var.ty);
+            let same = old.position(&column.name).filter(|&index| holds(Type::of(&old.columns[index]), value.ty));
             let index = same.unwrap_or_else(|| {
                 values.push(value.clone());
                 let missing = Constant::new(new_null_array(&column.data_type, 1));
                 new.add_column(column, missing)
             });
-            values[index] = value;
+            values[index] = value.cast(values[index].ty);
             visible.push(index);
         }
         old.visible().into_iter().filter(|index| !visible.contains(index)).for_each(|index| new.drop_column(index));

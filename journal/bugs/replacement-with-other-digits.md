@@ -1,0 +1,12 @@
+# A replacement was refused for computing a `numeric` in another way
+
+- **Showed as.** `2BP01`, "cannot drop or retype column x", when `amount * 1.19` became `amount * 1.075` under a reader. Both are plain `numeric` to the user.
+- **Found by.** A tester of the core.
+- **Cause.** A computed `numeric` whose digits can be inferred is stored as a scaled integer. Readers' plans rely on that precision and scale, and are never made again. The two had to be equal.
+- **Fix.** In part. A new value takes the old column if that holds it with the digits that it shows: one with the same scale and no more digits, or any if the column is a true `numeric`, as that of `avg` or of a cast
+  to `numeric` is. The refusal of the rest says what differs, and how to create a column that takes any.
+- **Open.** More digits, or another scale. A cast to the old type would round, overflow, or show other zeros. We tried storing computed columns as true `numeric`s, by casting them in the query, which lets every replacement pass.
+  But reads then can't use an index or a key on such a column, as on any view's `sum`. And on 2M rows (one run, a busy machine) the result took 3.5 times the space by `EXPLAIN`'s estimate, its backfill 5 times as long, and reads 4 to 6 times.
+  What would do is to plan the readers anew at the swap, and theirs in turn, as their own columns change too. That has not been built.
+- **Cost.** None.
+- **Tests.** `test_a_replacement_may_compute_a_numeric_column_in_another_way`.
