@@ -361,6 +361,28 @@ def test_the_pairs_of_an_outer_join_guard_a_subquery(items, join):
         items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
 
 
+@pytest.mark.parametrize("join", ["LEFT", "RIGHT", "FULL"])
+def test_a_subquery_of_an_outer_join_guards_another(items, join):
+    """The guarded one fails for the first row, which each guard keeps out."""
+    risky = "(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = {}.id) > 2".format
+    for guard in [
+        "EXISTS (SELECT 1 FROM items k WHERE k.id = a.id AND k.price < 10)",
+        "a.id IN (SELECT id FROM items WHERE price < 10)",
+        "a.id > (SELECT min(id) FROM items)",
+        "a.day + 100000 * (a.id - 1) > now()",
+        "a.id + (SELECT id FROM items k WHERE k.id = b.id) > 2",
+        f"CASE WHEN b.id > (SELECT min(id) FROM items) THEN {risky('a')} END",
+    ]:
+        on = f"a.id = b.id AND CASE WHEN {guard} THEN {risky('b')} ELSE b.id < 2 END"
+        items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
+
+
+@known_issue("In an outer join's condition, a long chain of subqueries that guard each other can still raise an error that no pair reaches.")
+def test_a_long_chain_of_guards_holds_across_an_outer_join(items):
+    chain = [ONE_ROW.replace("o.id", "a.id")] + [f"(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = {side}.id)" for side in "babab"]
+    items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a LEFT JOIN items b ON a.id = b.id AND coalesce({', '.join(chain)}) > 4")
+
+
 def test_each_of_a_long_chain_of_subqueries_is_reached_by_its_own_rows(items):
     """The one for each row would fail for the rows before it."""
     chain = (f"(SELECT 12 / (i.id / {id}) FROM items i WHERE i.id = o.id AND i.id <= {id})" for id in [1, 2, 3, 4])

@@ -91,6 +91,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
 - [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
+- [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
 - [A subscriber resumed across renamed columns, and wasn't told](resumed-across-renamed-columns.md)
 - [A subscriber resumed from an epoch of another history](resumed-in-another-history.md)

@@ -627,12 +627,36 @@ impl Binder<'_> {
             of_side[side].push(subquery);
         }
         self.attach_keys(&mut sides, &mut of_side, &tests)?;
-        let of_subqueries = BTreeSet::from_iter(of_side.iter().flatten().flat_map(Subquery::ids));
-        let scalars = &Vec::from_iter(&tests);
+        let mut attach = |depth| self.attach_to_sides(sides.clone(), of_side.clone(), &tests, &BTreeSet::new(), depth);
+        let is_small = |[left, right]: &[Rel; 2]| left.extent().0 + right.extent().0 <= MAX_OPERATORS_WITH_STAND_INS;
+        let depths = (1..MAX_GUARD_DEPTH).rev().filter(|depth| *depth < of_side[0].len() + of_side[1].len());
+        let guarded = depths.filter_map(|depth| attach(depth).ok()).find(is_small);
+        let [left, right] = guarded.map_or_else(|| attach(0), Ok)?;
+        Ok(self.settled(left.join(kind, right, tests)))
+    }
+
+    /// The `sides` of an outer join, each joined to its subqueries. The columns of `later` ones are not there yet.
+    ///
+    /// A guard by pairs reads only the sides. So the subqueries that it needs are joined first, in up to `depth` earlier rounds.
+    fn attach_to_sides(
+        &mut self,
+        mut sides: [Rel; 2],
+        mut of_side: [Vec<Subquery>; 2],
+        tests: &[Scalar],
+        later: &BTreeSet<Id>,
+        depth: usize,
+    ) -> Result<[Rel; 2]> {
+        let early = (depth > 0).then(|| take_read_by_pairs(&sides, &mut of_side, tests, later)).flatten();
+        let of_subqueries = later | &ids_of(of_side.iter().flatten());
+        if let Some(early) = early {
+            sides = self.attach_to_sides(sides, early, tests, &of_subqueries, depth - 1)?;
+        }
+        let present = [0, 1].map(|side| &(&sides[side].ids() | &ids_of(&of_side[side])) | later);
+        let scalars = &Vec::from_iter(tests);
         let mut marked = [None, None];
         for (side, subqueries) in of_side.iter_mut().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
             let both = [&sides[side], &sides[1 - side]];
-            marked[side] = Some(self.guard_by_pairs(subqueries, both, &tests, &of_subqueries)?);
+            marked[side] = Some(self.guard_by_pairs(subqueries, both, tests, &of_subqueries)?);
         }
         for (side, mut subqueries) in of_side.into_iter().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
             let other = &sides[1 - side];
@@ -641,7 +665,45 @@ impl Binder<'_> {
             let uses = Uses { scalars, conjunction: None, unknown: present[1 - side].clone() };
             sides[side] = self.join_subqueries(marked[side].take().expect("it has subqueries"), subqueries, uses)?;
         }
-        let [left, right] = sides;
-        Ok(self.settled(left.join(kind, right, tests)))
+        Ok(sides)
     }
+}
+
+fn ids_of<'a>(subqueries: impl IntoIterator<Item = &'a Subquery>) -> BTreeSet<Id> {
+    subqueries.into_iter().flat_map(Subquery::ids).collect()
+}
+
+/// Takes out those subqueries of an outer join that the guards by pairs of the rest read, if they can be joined before the rest.
+fn take_read_by_pairs(
+    sides: &[Rel; 2],
+    of_side: &mut [Vec<Subquery>; 2],
+    tests: &[Scalar],
+    later: &BTreeSet<Id>,
+) -> Option<[Vec<Subquery>; 2]> {
+    let uses = Uses { scalars: &Vec::from_iter(tests), conjunction: None, unknown: later.clone() };
+    let (mut read, mut rest) = (BTreeSet::new(), Vec::new());
+    for (side, subqueries) in of_side.iter().enumerate() {
+        let other = &sides[1 - side].ids() | &ids_of(&of_side[1 - side]);
+        for (index, subquery) in subqueries.iter().enumerate() {
+            let guard = uses.guard(subqueries, index, &BTreeSet::new()).map(|it| it.columns()).unwrap_or_default();
+            if !guard.is_disjoint(&other) {
+                read.extend(&guard);
+            }
+            rest.push((subquery, &guard | &subquery.reads()));
+        }
+    }
+    // One takes along what it or its guard reads. It takes its readers too, as the rows that reach them reach it.
+    let mut taken = BTreeSet::new();
+    while let Some(index) =
+        rest.iter().position(|(it, _)| !it.ids().is_disjoint(&read) || !it.reads().is_disjoint(&taken))
+    {
+        let (subquery, needs) = rest.swap_remove(index);
+        if subquery.rel.is_volatile() {
+            return None;
+        }
+        taken.extend(subquery.ids());
+        read.extend(needs);
+    }
+    let is_split = !taken.is_empty() && !rest.is_empty();
+    is_split.then(|| of_side.each_mut().map(|all| all.extract_if(.., |it| it.ids().is_subset(&taken)).collect()))
 }
