@@ -240,6 +240,32 @@ def test_a_truth_value_is_no_place_in_the_list(oracle, query):
     assert oracle.same(query).sqlstate == "42601"
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM items WHERE weight IN (0.1, (SELECT max(weight) FROM items))",
+        "SELECT id FROM items WHERE weight NOT IN (0.1, (SELECT max(weight) FROM items))",
+        "SELECT id, (SELECT count(*) FROM items i WHERE i.weight IN (0.1, o.weight)) FROM items o",
+        "SELECT weight FROM items GROUP BY weight HAVING weight IN (0.1, count(*))",
+        "SELECT id, weight IN (0.1, row_number() OVER (ORDER BY id)), weight IN (0.1, sum(id) OVER ()) FROM items",
+        "SELECT repeat('x', 62 + id)::name IN ('y', (SELECT repeat('x', 70 + max(id)) FROM items)) FROM items",
+        "SELECT id, weight IN (0.1, (SELECT o.id)), weight IN (0.1, CASE WHEN false THEN id ELSE 1 END) FROM items o",
+        "SELECT weight IN (0.1, (SELECT max(id) FROM items i WHERE i.id = o.id)) FROM items o GROUP BY weight, (SELECT max(id) FROM items i WHERE i.id = o.id)",
+    ],
+)
+def test_whatever_names_no_column_of_its_query_is_a_constant_after_in(items, query):
+    items.same_as_read_and_view(query)
+
+
+def test_a_list_after_in_may_start_with_a_subquery(items):
+    least, most = "(SELECT min(id) FROM items)", "(SELECT max(id) FROM items)"
+    lists = [f"{least}, {most}", f"({least}), 3", f"{least} + 1", f"{least}::int8", "(1) + 1, (3)"]
+    queries = ["(SELECT id FROM items)", f"{least} UNION {most}", "(SELECT id FROM items) ORDER BY 1 LIMIT 2"]
+    tests = [f"id IN ({it}), id NOT IN ({it})" for it in lists + queries] + [f"(id, 1) IN (({most}, 1), (2, 1))"]
+    for test in tests:
+        items.same_as_read_and_view(f"SELECT id, {test} FROM items")
+
+
 def test_the_constants_after_in_must_fit_their_common_type(oracle):
     assert oracle.same("SELECT 2::int8 IN (9223372036854775806, 0::oid)").sqlstate == "22003"
 
@@ -333,6 +359,28 @@ def test_the_pairs_of_an_outer_join_guard_a_subquery(items, join):
     ]:
         on = f"a.id = b.id AND CASE WHEN {guard} THEN {test} ELSE b.id < 3 END"
         items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
+
+
+@pytest.mark.parametrize("join", ["LEFT", "RIGHT", "FULL"])
+def test_a_subquery_of_an_outer_join_guards_another(items, join):
+    """The guarded one fails for the first row, which each guard keeps out."""
+    risky = "(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = {}.id) > 2".format
+    for guard in [
+        "EXISTS (SELECT 1 FROM items k WHERE k.id = a.id AND k.price < 10)",
+        "a.id IN (SELECT id FROM items WHERE price < 10)",
+        "a.id > (SELECT min(id) FROM items)",
+        "a.day + 100000 * (a.id - 1) > now()",
+        "a.id + (SELECT id FROM items k WHERE k.id = b.id) > 2",
+        f"CASE WHEN b.id > (SELECT min(id) FROM items) THEN {risky('a')} END",
+    ]:
+        on = f"a.id = b.id AND CASE WHEN {guard} THEN {risky('b')} ELSE b.id < 2 END"
+        items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
+
+
+@known_issue("In an outer join's condition, a long chain of subqueries that guard each other can still raise an error that no pair reaches.")
+def test_a_long_chain_of_guards_holds_across_an_outer_join(items):
+    chain = [ONE_ROW.replace("o.id", "a.id")] + [f"(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = {side}.id)" for side in "babab"]
+    items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a LEFT JOIN items b ON a.id = b.id AND coalesce({', '.join(chain)}) > 4")
 
 
 def test_each_of_a_long_chain_of_subqueries_is_reached_by_its_own_rows(items):

@@ -45,6 +45,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
+- [A list after `IN` couldn't start with a subquery](list-that-starts-with-a-subquery.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
@@ -52,6 +53,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
+- [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)
@@ -59,6 +61,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A read that had been refused went on taking memory](refused-read-went-on-growing.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
+- [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
@@ -89,6 +92,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A stranger could fill a worker's memory through the Flight port](stranger-filled-memory.md)
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
+- [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
+- [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
 - [A subscriber resumed across renamed columns, and wasn't told](resumed-across-renamed-columns.md)
 - [A subscriber resumed from an epoch of another history](resumed-in-another-history.md)
