@@ -26,6 +26,19 @@ Chosen: each table has an offset, and takes the transactions that commit at or a
 offset, and the reader then starts again from the least. So the handover *is* the recovery path. It costs a reconnection,
 and a copy that is interrupted starts over. While 8M rows were copied, another table of that database stayed within 2.8 s.
 
+## A sender's caches
+
+Before PostgreSQL 15.13, a sender that decodes a write from before `ADD TABLE` [goes on believing](bugs/added-during-a-transaction.md) that the table isn't published. The same holds for a renamed enum label.
+
+| option | why not |
+| --- | --- |
+| lock out writers during `ADD TABLE` | the application would queue behind its own longest transaction, and labels are renamed by others |
+| wait for the writers, and create and drop a publication to empty the cache | tried: an empty one doesn't reach the entry, one with the table needs its lock, and neither helps with labels |
+| refuse those releases | they are in wide use |
+
+Chosen: on those releases the stream is started anew at each table's offset. A new sender skips the earlier transactions without decoding them, and the copy has waited for all that were open during the DDL.
+Only a copy's offset needs that, but a later session may begin before it again, and doesn't know where it was.
+
 ## An offset counts in one history
 
 A database or a broker that is restored from a snapshot issues the same offsets again. So each offset is committed with a *witness*: the last transaction

@@ -143,6 +143,24 @@ def test_a_table_that_is_added_later_joins_without_gap_or_overlap_whenever_it_cr
     assert cluster.value("SELECT zeros FROM v") == 400000
 
 
+def test_a_table_that_is_added_during_a_transaction_gets_its_later_changes(cluster, upstream):
+    """Before PostgreSQL 15.13, that takes a sender that hasn't decoded the transaction. The server's own log shows that on any release."""
+    upstream.claim_version(150012)
+    upstream.administer("ALTER DATABASE app SET log_replication_commands = on")
+    mirror(cluster, upstream, "other", "id int")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    with upstream.connect() as writer, writer.transaction():
+        writer.execute("INSERT INTO t VALUES (1); INSERT INTO other VALUES (1)")
+        cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t')}")
+        until(lambda: upstream.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid'"), "the copy waits")
+        [[before_commit]] = upstream.sql("SELECT pg_current_wal_insert_lsn()::text")
+    for id in range(2, 6):
+        upstream.sql(f"INSERT INTO t VALUES ({id}); INSERT INTO other VALUES ({id})")
+        agree(cluster, upstream, "SELECT * FROM t", "SELECT * FROM other")
+    start = re.findall(r"START_REPLICATION .* LOGICAL (\S+)", (upstream.folder / "log").read_text())[-1]
+    assert upstream.sql(f"SELECT '{start}'::pg_lsn > '{before_commit}'") == [(True,)]
+
+
 def test_a_transaction_of_many_epochs_is_in_one_commit(launch, upstream):
     cluster = launch(commit_every=1, memory="256MiB")
     mirror(cluster, upstream, "a", "id int PRIMARY KEY, note text")
@@ -523,7 +541,7 @@ def test_a_publication_is_empty_before_it_is_dropped(cluster, upstream):
     mirror(cluster, upstream, "t", "id int PRIMARY KEY")
     upstream.sql("CREATE TABLE seen (tables bigint)")
     note = "BEGIN INSERT INTO public.seen SELECT count(*) FROM pg_publication_rel; END"
-    with psycopg.connect(host=str(upstream.folder), port=upstream.port, user="oracle", dbname="app", autocommit=True) as superuser:
+    with upstream.superuser() as superuser:
         superuser.execute(f"""CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS $$ {note} $$;
             CREATE EVENT TRIGGER note ON ddl_command_start WHEN tag IN ('DROP PUBLICATION') EXECUTE FUNCTION note()""")
     with upstream.connect() as writer, writer.transaction():

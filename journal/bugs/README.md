@@ -95,6 +95,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)
+- [A table that was added during a transaction upstream got no changes, before PostgreSQL 15.13](added-during-a-transaction.md)
 - [A table went on from an offset in another history of its upstream](upstream-gone-back-in-time.md)
 - [A table's offset passed DDL that its rows didn't show](offset-past-invisible-ddl.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)

@@ -96,6 +96,16 @@ class Upstream(Postgres):
         options = "-c extra_float_digits=3 -c intervalstyle=postgres"
         return psycopg.connect(self.url, autocommit=True, options=options)
 
+    def superuser(self):
+        return psycopg.connect(host=str(self.folder), port=self.port, user="oracle", dbname="app", autocommit=True)
+
+    def claim_version(self, number):
+        """Has `current_setting` give this `server_version_num`."""
+        with self.superuser() as superuser:
+            superuser.execute(f"""ALTER FUNCTION current_setting(text) RENAME TO true_setting;
+                CREATE FUNCTION pg_catalog.current_setting(name text) RETURNS text STABLE
+                    RETURN CASE name WHEN 'server_version_num' THEN '{number}' ELSE true_setting(name) END""")
+
     def sql(self, *statements):
         """Runs each statement as a transaction, and returns the last one's rows."""
         with self.connect() as connection:

@@ -1,5 +1,11 @@
 //! Reads a slot's log into batches of whole transactions, and tells the slot what has been committed.
+//!
+//! A sender decodes each change with the catalog of its time, and caches what it finds. Older releases keep such an entry though
+//! DDL has outdated it before that change's commit: they go on taking a table for unpublished, or printing an enum's old label.
+//! Any such DDL is followed by a copy, which waits for those transactions. So on those releases the stream is started anew at
+//! each table's offset, and a table takes nothing from a sender that has decoded transactions from before its copy.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::mem::{replace, take};
 use std::path::Path;
@@ -30,12 +36,16 @@ const CONFIRM_EVERY: Duration = Duration::from_millis(250);
 /// How long the stream may be silent before the server is asked whether it is busy.
 const SILENCE: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(10);
+/// For each major version up to 17, the first `server_version_num` whose sender doesn't keep outdated catalog entries.
+const FIRST_WITHOUT_STALE_CACHES: [u32; 5] = [130021, 140018, 150013, 160009, 170005];
 
 /// A batch that has been admitted, and the place that the slot may move to once it is committed.
 type Admitted = (Shared<Acknowledgement>, Option<Lsn>);
 
 pub struct Follow<'a, 'session> {
     pub job: &'a Job,
+    pub database: &'a Database,
+    pub slot: &'a str,
     pub scratch: &'a Path,
     /// That of the stream, unless it is UTF-8.
     pub encoding: Option<Encoding>,
@@ -49,11 +59,11 @@ pub struct Follow<'a, 'session> {
 }
 
 impl Follow<'_, '_> {
-    /// Asks for the log from where it is needed.
-    pub async fn connect(database: &Database, slot: &str, log: &Log) -> Result<(Connection, Option<Encoding>)> {
+    /// Asks for the transactions that commit at `from` or later.
+    pub async fn connect(database: &Database, slot: &str, from: Lsn) -> Result<(Connection, Option<Encoding>)> {
         let mut connection = Connection::open(database, Purpose::Replication).await?;
         let encoding = Encoding::take_over(&mut connection).await?;
-        let (from, name, publication) = (log.position(), escape_identifier(slot), escape_literal(slot));
+        let (name, publication) = (escape_identifier(slot), escape_literal(slot));
         let options = format!("proto_version '1', publication_names {publication}");
         let start = format!("START_REPLICATION SLOT {name} LOGICAL {:X}/{:X} ({options})", from >> 32, from as u32);
         connection.query(&start).await.map(|_| (connection, encoding))
@@ -62,6 +72,7 @@ impl Follow<'_, '_> {
     /// Goes on until a table can't.
     pub async fn run(&self, Connection { reader, writer }: Connection, log: Log) -> Result<Vec<Misfit>> {
         let (committed, level) = (AtomicU64::new(log.position()), Notify::new());
+        let writer = Mutex::new(writer);
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Admitted>();
         let acknowledge = async {
             loop {
@@ -83,16 +94,17 @@ impl Follow<'_, '_> {
             std::future::pending().await
         };
         tokio::select! {
-            misfit = self.read(reader, log, &admitted, &level) => misfit,
+            misfit = self.read(reader, &writer, log, &admitted, &level) => misfit,
             failed = acknowledge => failed,
             failed = make_ready => failed,
-            never = confirm(writer, &committed) => match never {},
+            never = confirm(&writer, &committed) => match never {},
         }
     }
 
     async fn read(
         &self,
         mut reader: Reader,
+        writer: &Mutex<Writer>,
         mut log: Log,
         admitted: &mpsc::UnboundedSender<Admitted>,
         level: &Notify,
@@ -102,6 +114,7 @@ impl Follow<'_, '_> {
         let (mut silence, mut has_heard, mut was_idle) = (pin!(sleep(SILENCE)), false, false);
         // The log up to this place is admitted at once, like one transaction.
         let mut held_until = None;
+        let mut restarts = if self.has_stale_caches().await? { log.offsets_ahead() } else { BTreeSet::new() };
         loop {
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
                 level.notify_one();
@@ -118,6 +131,11 @@ impl Follow<'_, '_> {
                     let message = recoded.map_or(message, Into::into);
                     (has_heard, was_idle) = (true, false);
                     let event = Event::parse(&message)?;
+                    if let Some(&offset) = restarts.first() && log.would_pass(&event, offset) {
+                        restarts.remove(&offset);
+                        reader = self.restart(offset, writer).await?;
+                        continue;
+                    }
                     if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
                         return Ok(misfits);
                     }
@@ -161,6 +179,20 @@ impl Follow<'_, '_> {
         }
     }
 
+    async fn has_stale_caches(&self) -> Result<bool> {
+        let version = within(PATIENCE, self.validator.lock().await.keeper().server_version()).await?;
+        let fixed = FIRST_WITHOUT_STALE_CACHES.into_iter().find(|fixed| fixed / 10_000 >= version / 10_000);
+        Ok(fixed.is_some_and(|fixed| version < fixed))
+    }
+
+    /// Replaces the stream by that of a new sender, which begins at `from`.
+    async fn restart(&self, from: Lsn, writer: &Mutex<Writer>) -> Result<Reader> {
+        within(PATIENCE, self.validator.lock().await.keeper().end_sender()).await?;
+        let (connection, _) = within(PATIENCE, Self::connect(self.database, self.slot, from)).await?;
+        *writer.lock().await = connection.writer;
+        Ok(connection.reader)
+    }
+
     async fn is_server_idle(&self) -> Result<bool> {
         within(PATIENCE, self.validator.lock().await.keeper().is_sender_idle()).await
     }
@@ -175,9 +207,9 @@ impl Follow<'_, '_> {
 }
 
 /// If the connection is broken, that is for its reader to find, between transactions.
-async fn confirm(mut writer: Writer, committed: &AtomicU64) -> Infallible {
+async fn confirm(writer: &Mutex<Writer>, committed: &AtomicU64) -> Infallible {
     loop {
-        let _ = writer.confirm(committed.load(Ordering::Relaxed)).await;
+        let _ = writer.lock().await.confirm(committed.load(Ordering::Relaxed)).await;
         sleep(CONFIRM_EVERY).await;
     }
 }

@@ -124,6 +124,16 @@ impl Log {
         self.position
     }
 
+    /// The tables' offsets that it has yet to reach.
+    pub fn offsets_ahead(&self) -> BTreeSet<Lsn> {
+        self.followers.iter().map(|it| it.position.offset).filter(|&offset| offset > self.position).collect()
+    }
+
+    /// Whether `event` shows that all transactions that commit before `offset` have been taken.
+    pub fn would_pass(&self, event: &Event, offset: Lsn) -> bool {
+        !self.in_transaction() && matches!(*event, Event::Begin(at, ..) | Event::Passed(at) if at >= offset)
+    }
+
     fn reached(&self) -> WitnessedLsn {
         WitnessedLsn { offset: self.position, witness: self.last }
     }

@@ -215,11 +215,14 @@ impl<'a> Session<'a> {
         }
         let mirror = |table: &Table| Mirror::new(table.target.clone(), table.rejects.clone());
         let log = Log::new(start, self.copied().map(|(table, position)| (mirror(table), table.link.clone(), position)));
-        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(&self.database, self.slot, &log)).await?;
+        let (job, database, slot) = (self.job, &self.database, self.slot);
+        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(database, slot, start)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
         let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
         let unready = unready.map(|target| target.table).collect();
-        Follow { job: self.job, scratch, encoding, validator, unready, keeps_log, busy }.run(connection, log).await
+        Follow { job, database, slot, scratch, encoding, validator, unready, keeps_log, busy }
+            .run(connection, log)
+            .await
     }
 
     /// Tries these tables in turn, until one has been copied or never will be, or the session is outdated. That doesn't trouble

@@ -63,10 +63,29 @@ impl Keeper {
             UNION ALL SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = {0} AND usename = session_user",
             self.literal
         );
-        while !self.connection.query(&users).await?.is_empty() {
+        self.repeat_until_empty(&users).await
+    }
+
+    /// Ends the process that sends the slot's log.
+    pub async fn end_sender(&mut self) -> Result<()> {
+        let sender = format!(
+            "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = {} AND active",
+            self.literal
+        );
+        self.repeat_until_empty(&sender).await
+    }
+
+    async fn repeat_until_empty(&mut self, sql: &str) -> Result<()> {
+        while !self.connection.query(sql).await?.is_empty() {
             sleep(POLL).await;
         }
         Ok(())
+    }
+
+    /// The server's `server_version_num`.
+    pub async fn server_version(&mut self) -> Result<u32> {
+        let version = self.connection.column("SELECT current_setting('server_version_num')").await?;
+        version.concat().parse().map_err(|_| violation())
     }
 
     /// Where the slot's log begins, unless it is gone.
