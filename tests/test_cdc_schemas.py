@@ -18,6 +18,8 @@ TOASTED = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 300) i)"
 UNLOGGED = "ALTER TABLE low SET UNLOGGED; {}; ALTER TABLE low SET LOGGED".format
 ATTACH_HIGH = "CREATE TABLE high (id int PRIMARY KEY); INSERT INTO high VALUES (200); ALTER TABLE t ATTACH PARTITION high DEFAULT"
 CREATE_HIGH = "CREATE TABLE high PARTITION OF t DEFAULT"
+INHERIT_HIGH = "CREATE TABLE high () INHERITS (t); INSERT INTO high VALUES (200)"
+WITH_LOW = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100)"
 
 
 @pytest.fixture
@@ -341,6 +343,32 @@ def test_no_epoch_of_a_backlog_lacks_rows_that_were_removed_later(cluster, upstr
     read_backlog(cluster, upstream, load, unload)
 
 
+def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_partition_whose_detachment_is_pending(cluster, upstream):
+    def detach():
+        with upstream.connect() as report, upstream.connect() as migration, report.transaction():
+            report.execute("SELECT FROM t")
+            detaching = in_background(migration.execute, "ALTER TABLE t DETACH PARTITION high CONCURRENTLY")
+            until(lambda: upstream.sql("SELECT 1 FROM pg_inherits WHERE inhdetachpending"), "the partition is hidden")
+            migration.cancel()
+            with refused("57014"):
+                detaching.result()
+
+    load = "CREATE TABLE high PARTITION OF t FOR VALUES FROM (100) TO (300); INSERT INTO t VALUES (200)"
+    read_backlog(cluster, upstream, load, "SELECT", then=detach)
+
+
+@pytest.mark.parametrize("earlier, later", [("SELECT", "SELECT"), ("SELECT", "ANALYZE t"), (f"{INHERIT_HIGH}; DROP TABLE high", "SELECT")])
+def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_child_that_came_and_went(cluster, upstream, earlier, later):
+    """`relhassubclass` is set by the first child, and cleared by `ANALYZE`."""
+
+    def await_statistics():
+        deleted = "SELECT pg_stat_get_tuples_deleted('pg_inherits'::regclass)"
+        until(lambda: upstream.sql(deleted) == [(1 + earlier.count("DROP"),)], "the drop has been reported")
+
+    tables = f"CREATE TABLE t (id int PRIMARY KEY); {earlier}"
+    read_backlog(cluster, upstream, INHERIT_HIGH, f"DROP TABLE high; {later}", then=await_statistics, tables=tables)
+
+
 def test_a_crash_upstream_does_not_hide_a_partition_that_came_and_went(cluster, upstream):
     """It resets the statistics that would have shown it."""
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=lambda: (upstream.crash(), upstream.start()))
@@ -373,12 +401,9 @@ def test_another_tables_partition_is_dropped_without_a_second_copy(cluster, upst
     assert not cluster.logged("has been copied again")
 
 
-def read_backlog(cluster, upstream, load, unload, then=lambda: None):
+def read_backlog(cluster, upstream, load, unload, then=lambda: None, tables=WITH_LOW):
     """`t` has a row whenever `other` has some, which are enough for several epochs."""
-    upstream.sql(
-        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE other (id serial PRIMARY KEY, note text)",
-        "CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100)",
-    )
+    upstream.sql(tables, "CREATE TABLE other (id serial PRIMARY KEY, note text)")
     follow(cluster, upstream, "t", "other")
     cluster.kill()
     filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, 1000)"

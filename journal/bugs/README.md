@@ -137,6 +137,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Debezium's times were read in the wrong units](debezium-units.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
+- [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)

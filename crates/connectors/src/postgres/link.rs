@@ -33,7 +33,7 @@ pub struct Link {
     enums: BTreeMap<String, u32>,
     /// The names at earlier checks, oldest first, each with the end of the log when others were seen.
     earlier: Vec<(Lsn, Names)>,
-    /// A place behind the last truncation, or departure of a partition, that may have covered up rows which the log lacks.
+    /// A place behind the last truncation, or departure of a partition or a child, that may have covered up rows which the log lacks.
     /// No offset should fall short of it.
     pub whole_from: Lsn,
 }

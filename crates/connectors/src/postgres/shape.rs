@@ -9,7 +9,7 @@ const BPCHAR: u32 = 1042;
 const BPCHAR_ARRAY: u32 = 1014;
 const INET: u32 = 869;
 
-/// The SQL for [`Shape::departures`]: the rows deleted from `pg_inherits`, and since when. A crash resets that count along with
+/// The SQL for a part of [`Shape::departures`]: the rows deleted from `pg_inherits`, and since when. A crash resets that count along with
 /// the server's statistics, and `pg_stat_reset` along with the database's.
 pub const DEPARTURES: &str = "concat(pg_stat_get_tuples_deleted('pg_inherits'::regclass), ' since ',
     extract(epoch FROM greatest(pg_stat_get_bgwriter_stat_reset_time(),
@@ -33,9 +33,9 @@ pub struct Shape {
     has_children: bool,
     /// The table itself and its partitions at all levels, by OID.
     pub members: BTreeMap<u32, Member>,
-    /// If it is partitioned: changes soon after any partition in its database is detached or dropped. One that came and went
+    /// Changes soon after a partition or an inheriting child has left it, and at times without that. One that came and went
     /// between two checks leaves no other trace.
-    pub departures: Option<String>,
+    pub departures: String,
     /// The names of all its columns that are logged, in their order.
     layout: Vec<String>,
     /// The index that is its replica identity, or else its primary key.

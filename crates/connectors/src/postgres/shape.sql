@@ -10,33 +10,14 @@ SELECT json_build_object(
         SELECT datcollate !~* '^(C|POSIX|C\.utf-?8)$' OR coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') <> 'c'
         FROM pg_database d WHERE datname = current_database()),
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
-    'members', (
-        WITH RECURSIVE tree(oid, attachment, was_born_attached) AS (
-            SELECT c.oid, '', true
-            UNION ALL SELECT inhrelid, concat(attachment, h.xmin, '/'), was_born_attached AND EXISTS (
-                -- ATTACH PARTITION updates every column's row, but never that of the system column ctid.
-                SELECT FROM pg_attribute own JOIN pg_attribute system USING (attrelid)
-                WHERE attrelid = inhrelid AND own.attnum > 0 AND NOT own.attisdropped AND system.attname = 'ctid'
-                    AND own.xmin = system.xmin AND own.cmin = system.cmin)
-            FROM tree JOIN pg_inherits h ON inhparent = tree.oid
-            WHERE c.relkind = 'p' AND (to_jsonb(h) ->> 'inhdetachpending') IS DISTINCT FROM 'true')
-        SELECT json_object_agg(oid, json_build_object(
-            'name', format('%s.%I', relnamespace::regnamespace, relname),
-            'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
-            'identity', relreplident,
-            'file', relfilenode::int8,
-            'toast', nullif(reltoastrelid::int8, 0),
-            -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
-            'was_truncated', EXISTS (
-                SELECT FROM pg_class part WHERE part.relfilenode::int8 = m.relfilenode::int8 + 1
-                    AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))),
-            'layout', nullif(ARRAY(
-                SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-                ORDER BY attnum), logged.names),
-            'attachment', attachment,
-            'was_born_attached', was_born_attached))
-        FROM tree JOIN pg_class m USING (oid)),
-    'departures', CASE WHEN c.relkind = 'p' THEN $DEPARTURES END,
+    'members', family.members,
+    'departures', concat_ws(' ',
+        CASE WHEN c.relkind = 'p' OR c.relhassubclass THEN $DEPARTURES END,
+        -- A plain table's first child sets relhassubclass, which ANALYZE clears once the last is gone.
+        CASE WHEN c.relkind <> 'p' THEN c.xmin END,
+        -- DETACH CONCURRENTLY hides a partition long before it deletes its row.
+        (SELECT string_agg(h.xmin::text, ',' ORDER BY inhrelid) FROM pg_inherits h
+            WHERE inhparent = ANY(family.oids) AND inhrelid <> ALL(family.oids))),
     'layout', logged.names,
     'key_index', i.indexrelid::int8,
     'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),
@@ -106,6 +87,33 @@ JOIN pg_namespace n ON n.oid = c.relnamespace
 CROSS JOIN LATERAL (
     SELECT coalesce(array_agg(attname ORDER BY attnum), '{}') FROM pg_attribute
     WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') logged(names)
+CROSS JOIN LATERAL (
+    WITH RECURSIVE tree(oid, attachment, was_born_attached) AS (
+        SELECT c.oid, '', true
+        UNION ALL SELECT inhrelid, concat(attachment, h.xmin, '/'), was_born_attached AND EXISTS (
+            -- ATTACH PARTITION updates every column's row, but never that of the system column ctid.
+            SELECT FROM pg_attribute own JOIN pg_attribute system USING (attrelid)
+            WHERE attrelid = inhrelid AND own.attnum > 0 AND NOT own.attisdropped AND system.attname = 'ctid'
+                AND own.xmin = system.xmin AND own.cmin = system.cmin)
+        FROM tree JOIN pg_inherits h ON inhparent = tree.oid
+        WHERE c.relkind = 'p' AND (to_jsonb(h) ->> 'inhdetachpending') IS DISTINCT FROM 'true')
+    SELECT json_object_agg(oid, json_build_object(
+        'name', format('%s.%I', relnamespace::regnamespace, relname),
+        'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
+        'identity', relreplident,
+        'file', relfilenode::int8,
+        'toast', nullif(reltoastrelid::int8, 0),
+        -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
+        'was_truncated', EXISTS (
+            SELECT FROM pg_class part WHERE part.relfilenode::int8 = m.relfilenode::int8 + 1
+                AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))),
+        'layout', nullif(ARRAY(
+            SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+            ORDER BY attnum), logged.names),
+        'attachment', attachment,
+        'was_born_attached', was_born_attached)) AS members,
+        array_agg(oid) AS oids
+    FROM tree JOIN pg_class m USING (oid)) family
 LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
     AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
 WHERE c.oid IN ($OIDS)

@@ -48,8 +48,8 @@ const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
         UNION ALL SELECT 'a', xmin FROM pg_attribute WHERE attrelid = ANY($1) AND attnum > 0
         UNION ALL SELECT 'i', xmin FROM pg_index WHERE indrelid = ANY($1)
         UNION ALL SELECT 'h', xmin FROM pg_inherits WHERE inhparent = ANY($1)
-        UNION ALL SELECT $DEPARTURES, xmin FROM pg_partitioned_table
-            WHERE partrelid = ANY($1) AND current_setting('server_version_num')::int >= 150000
+        UNION ALL SELECT $DEPARTURES, xmin FROM pg_class
+            WHERE oid = ANY($1) AND (relkind = 'p' OR relhassubclass) AND current_setting('server_version_num')::int >= 150000
         UNION ALL SELECT 'r', xmin FROM pg_publication_rel WHERE prrelid = ANY($1)
         UNION ALL SELECT 'p', xmin FROM pg_publication
         UNION ALL SELECT 'e', xmin FROM pg_enum WHERE enumtypid = ANY($2)) rows(kind, xmin)";
