@@ -56,6 +56,25 @@ def test_types_that_seamline_lacks_give_postgresqls_answer_or_an_error(cluster, 
     assert cluster.value("SELECT min(w) FROM in_c") == "B"
 
 
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (id, b)"])
+def test_a_boolean_that_is_followed_as_text_is_cast_as_upstream_casts_it(cluster, upstream, key):
+    upstream.sql(
+        f"CREATE DOMAIN flag AS boolean; CREATE TABLE t (id int, b boolean, f flag, w text{key}); ALTER TABLE t REPLICA IDENTITY FULL",
+        "INSERT INTO t VALUES (1, true, false, 't'), (2, false, NULL, 'f'), (3, true, true, 't')",
+    )
+    cluster.sql(f"CREATE TABLE t (id int, b text, f varchar(5), w text{key}) {upstream.source('t')}")
+    upstream.sql("UPDATE t SET b = NOT b WHERE id = 2; DELETE FROM t WHERE id = 3")
+    agree(cluster, upstream, "SELECT id, b::text, f::text, w FROM t")
+
+
+@known_issue("an XML declaration that upstream doesn't print is missing from the value's cast to text")
+def test_xml_is_cast_to_text_with_its_declaration(cluster, upstream):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, x xml)")
+    follow(cluster, upstream, "t")
+    upstream.sql("""INSERT INTO t VALUES (1, '<?xml version="1.0"?><a/>')""")
+    agree(cluster, upstream, "SELECT x::text FROM t")
+
+
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",

@@ -13,6 +13,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
+- [A `boolean` that was followed as text was `t`, where upstream's cast gives `true`](boolean-followed-as-text.md)
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
 - [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)

@@ -147,7 +147,7 @@ impl TableCopy<'_> {
         let mut reader = self.reader(snapshot).await?;
         let shape = self.shape(&mut reader).await?.filter(|shape| shape.publications.contains_key(self.slot));
         let link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
-        let mut mirror = Mirror::new(self.target.clone(), Rejects::new(self.target));
+        let mut mirror = Mirror::new(self.target.clone(), &link, Rejects::new(self.target));
         mirror.truncate();
         let mut progress = Progress { link, is_linked: false, mirror, difference, last_rows: BTreeMap::new() };
         loop {

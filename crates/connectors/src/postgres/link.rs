@@ -91,6 +91,15 @@ impl Link {
         Ok((link.for_copy(shape)?, notices))
     }
 
+    /// For each column, whether it is a `boolean` upstream that its user has cast to text.
+    pub fn booleans_as_text(&self) -> Vec<bool> {
+        self.shape
+            .columns
+            .iter()
+            .map(|it| it.base_oid == Type::Boolean.oid() && self.casts.contains(&it.name))
+            .collect()
+    }
+
     /// What queries of the table must know.
     pub fn types(&self) -> UpstreamTypes {
         let columns = || self.shape.columns.iter();

@@ -7,6 +7,7 @@ use seamline_core::{RelationId, Result};
 use seamline_sql::{Target, Type};
 
 use super::encoding;
+use super::link::Link;
 use super::rejects::Rejects;
 use super::wire::Value;
 use crate::rows::{Faults, Rows};
@@ -15,11 +16,13 @@ pub struct Mirror {
     rows: Rows,
     rejects: Rejects,
     truncates: bool,
+    /// For each column, whether it is a `boolean` that is cast to text. PostgreSQL prints `t`, but casts to `true`.
+    booleans_as_text: Vec<bool>,
 }
 
 impl Mirror {
-    pub fn new(target: Target, rejects: Rejects) -> Self {
-        Self { rows: Rows::new(target), rejects, truncates: false }
+    pub fn new(target: Target, link: &Link, rejects: Rejects) -> Self {
+        Self { rows: Rows::new(target), rejects, truncates: false, booleans_as_text: link.booleans_as_text() }
     }
 
     pub fn table(&self) -> RelationId {
@@ -40,6 +43,8 @@ impl Mirror {
         self.rows.push(delete);
         for (column, value) in values.enumerate() {
             match value {
+                Value::Text("t") if self.booleans_as_text[column] => self.rows.set(column, "true"),
+                Value::Text("f") if self.booleans_as_text[column] => self.rows.set(column, "false"),
                 Value::Text(text) => self.rows.set(column, text),
                 Value::Unchanged if !delete => self.rows.set_unchanged(column),
                 Value::Unchanged | Value::Null => {}

@@ -213,7 +213,7 @@ impl<'a> Session<'a> {
         if self.copied().next().is_none() {
             return pending().await;
         }
-        let mirror = |table: &Table| Mirror::new(table.target.clone(), table.rejects.clone());
+        let mirror = |table: &Table| Mirror::new(table.target.clone(), &table.link, table.rejects.clone());
         let log = Log::new(start, self.copied().map(|(table, position)| (mirror(table), table.link.clone(), position)));
         let (job, database, slot) = (self.job, &self.database, self.slot);
         let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(database, slot, start)).await?;

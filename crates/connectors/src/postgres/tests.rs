@@ -46,7 +46,7 @@ fn log_at(positions: &[WitnessedLsn]) -> Log {
         50,
         positions.iter().zip(0..).map(|(&position, id)| {
             let target = Target::new(RelationId(id), relation.clone().into());
-            (Mirror::new(target.clone(), Rejects::new(&target)), link.clone(), position)
+            (Mirror::new(target.clone(), &link, Rejects::new(&target)), link.clone(), position)
         }),
     )
 }
