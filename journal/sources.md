@@ -91,6 +91,16 @@ uncommitted batches, but during a large transaction those have no bound. The own
 the update moves the row to another key, on another worker. So the sender asks the owners for the old rows, in two extra
 rounds that only such epochs pay for (`dataflow/write/replay`).
 
+Some releases [send NULL for a stored default](bugs/default-logged-as-null.md). A table without a key may have both `(1, NULL)` and `(1, 5)`, and the log then doesn't say which was deleted.
+
+| option | why not |
+| --- | --- |
+| copy again when a deletion finds no row | in that very case it finds one, the wrong one |
+| copy again at each such NULL | a busy table would never be readable |
+| refuse those releases, or such tables | most such columns have no NULL, and then the log is unambiguous |
+
+Chosen: the connector knows whether the column has a NULL, from a scan when its session starts and from the log since. If not, a NULL is the default; if so, the table is copied again (`postgres/defaults.rs`).
+
 ## Libraries
 
 - `pgwire-replication` takes certificates only as paths, and no option may name a file. So the connection is our own, on

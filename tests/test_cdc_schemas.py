@@ -488,6 +488,46 @@ def test_names_that_are_swapped_between_two_checks_mislead_no_row(cluster, upstr
     agree(cluster, upstream, "SELECT id, n, m FROM t")
 
 
+def as_release_15_5(upstream):
+    """Has the server name that release, and returns a way to run a transaction that it logs as that does: with NULL for `t.b`'s stored default."""
+    upstream.claim_version(150005)
+
+    def run(change):
+        store = "UPDATE pg_attribute SET atthasmissing = {} WHERE attrelid = 't'::regclass AND attname = 'b'".format
+        with upstream.superuser() as superuser:
+            superuser.execute(f"LOCK t; {store(False)}; {change}; {store(True)}")
+
+    return run
+
+
+@pytest.mark.parametrize("key", ["SELECT", "ALTER TABLE t ADD PRIMARY KEY (a, b)"])
+def test_an_old_row_whose_default_is_logged_as_null_is_deleted_without_a_second_copy(cluster, upstream, key):
+    run = as_release_15_5(upstream)
+    upstream.sql("CREATE TABLE t AS SELECT generate_series(1, 3) a; ALTER TABLE t REPLICA IDENTITY FULL, ADD b int DEFAULT 5", key)
+    follow(cluster, upstream, "t")
+    run("UPDATE t SET a = 10, b = 5 WHERE a = 1; DELETE FROM t WHERE a = 2")
+    agree(cluster, upstream, "SELECT * FROM t")
+    assert not cluster.logged("has been copied again")
+
+
+@pytest.mark.parametrize("doubt", ["copied null", "logged null", "rewrite", "trigger"])
+def test_a_null_that_may_be_a_default_has_the_table_copied_again(cluster, upstream, doubt):
+    run, null = as_release_15_5(upstream), "INSERT INTO t VALUES (1, NULL), (2, NULL)"
+    upstream.sql("CREATE TABLE t AS SELECT generate_series(1, 3) a; ALTER TABLE t REPLICA IDENTITY FULL, ADD b int DEFAULT 5")
+    upstream.sql(null if doubt == "copied null" else "SELECT")
+    follow(cluster, upstream, "t")
+    with cluster.paused(*cluster.workers):
+        upstream.sql(null if doubt == "logged null" else "SELECT")
+        run("DELETE FROM t WHERE ctid = '(0,1)'")
+        upstream.sql("DELETE FROM t WHERE a = 2 AND b IS NULL", "VACUUM FULL t" if doubt == "rewrite" else "SELECT")
+    if doubt == "trigger":
+        upstream.sql("""CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
+            CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep()""")
+        catch_up(cluster, upstream)
+        run("UPDATE t SET a = 0")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
 def test_ddl_that_changes_no_value_stops_nothing(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, unused int, v varchar(5), m mood)",

@@ -201,6 +201,8 @@ impl Link {
                 return Err(format!("a label of the enum in {column} was renamed"));
             } else if before.parts_version != after.parts_version {
                 return Err(format!("a type that is part of {column} was altered"));
+            } else if before.unsent_defaults != after.unsent_defaults {
+                return Err(format!("the default of {column} may have been logged as NULL"));
             }
         }
         Ok(())

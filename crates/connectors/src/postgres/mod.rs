@@ -10,6 +10,7 @@
 
 mod connection;
 mod copy;
+mod defaults;
 mod difference;
 mod encoding;
 mod follow;

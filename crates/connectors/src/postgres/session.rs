@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::connection::within;
 use super::copy::TableCopy;
+use super::defaults::Defaults;
 use super::encoding::UNCONVERTIBLE;
 use super::follow::Follow;
 use super::link::Link;
@@ -42,6 +43,7 @@ struct Table {
     target: Target,
     link: Link,
     rejects: Rejects,
+    defaults: Defaults,
     /// None while it needs a copy.
     position: Option<WitnessedLsn>,
 }
@@ -147,7 +149,11 @@ impl<'a> Session<'a> {
             let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
             let position = offset.as_ref().map(WitnessedLsn::read).transpose()?;
             let target = Target::new(id, relation);
-            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, position });
+            let defaults = match position {
+                Some(_) => Defaults::read(&target, &link, snapshot).await?,
+                None => Defaults::default(),
+            };
+            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, defaults, target, link, position });
         }
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
@@ -214,7 +220,8 @@ impl<'a> Session<'a> {
             return pending().await;
         }
         let mirror = |table: &Table| Mirror::new(table.target.clone(), &table.link, table.rejects.clone());
-        let log = Log::new(start, self.copied().map(|(table, position)| (mirror(table), table.link.clone(), position)));
+        let tables = self.copied().map(|(it, position)| (mirror(it), it.defaults.clone(), it.link.clone(), position));
+        let log = Log::new(start, tables);
         let (job, database, slot) = (self.job, &self.database, self.slot);
         let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(database, slot, start)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));

@@ -79,6 +79,8 @@ pub struct Column {
     pub is_generated: bool,
     /// Whether older rows take its value from the catalog (`atthasmissing`). Any rewrite of the table clears this.
     pub has_stored_default: bool,
+    /// The members whose stored default the log may have as NULL, by OID. See [`super::defaults`].
+    pub unsent_defaults: BTreeMap<u32, UnsentDefault>,
     /// The OID of its default expression, which `ALTER ... TYPE` creates anew.
     pub default: Option<u32>,
     pub type_oid: u32,
@@ -95,6 +97,15 @@ pub struct Column {
     prints_names: bool,
     /// Changes with any enum or composite type among those parts, except for the enum that has `labels`.
     pub parts_version: String,
+}
+
+/// A column's stored default in one member, on a server that sends NULL for it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct UnsentDefault {
+    /// As it prints.
+    pub value: String,
+    /// Whether the member has a `BEFORE UPDATE` trigger for each row, which may have the old row written again as it is.
+    pub has_update_trigger: bool,
 }
 
 /// How a column's collation differs from `C`.

@@ -32,6 +32,14 @@ SELECT json_build_object(
             'version', a.xmin::text,
             'is_generated', a.attgenerated <> '',
             'has_stored_default', a.atthasmissing,
+            'unsent_defaults', (
+                SELECT coalesce(json_object_agg(m.oid, json_build_object(
+                    'value', array_to_string(own.attmissingval, ''), 'has_update_trigger', has_update_trigger)), '{}')
+                FROM pg_class m JOIN pg_attribute own ON own.attrelid = m.oid,
+                    -- The bits of tgtype are 1 for ROW, 2 for BEFORE and 16 for UPDATE.
+                    LATERAL (SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgtype & 19 = 19)) t(has_update_trigger)
+                WHERE current_setting('server_version_num') ~ '^(15000[0-5]|16000[01])$' AND m.oid = ANY(family.oids)
+                    AND own.attname = a.attname AND own.atthasmissing AND (m.relreplident = 'f' OR has_update_trigger)),
             'default', (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = c.oid AND adnum = a.attnum),
             'type_oid', a.atttypid::int8,
             'base_oid', base.oid::int8,

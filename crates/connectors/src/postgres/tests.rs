@@ -26,7 +26,7 @@ fn log(offsets: &[Lsn]) -> Log {
 fn log_at(positions: &[WitnessedLsn]) -> Log {
     let column = |name, number, oid, base_name| {
         json!({"name": name, "number": number, "version": "1", "is_generated": false, "has_stored_default": false,
-            "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
+            "unsent_defaults": {}, "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
             "part_types": [], "part_relations": [], "prints_names": false, "parts_version": ""})
     };
     let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "was_truncated": false,
@@ -46,7 +46,7 @@ fn log_at(positions: &[WitnessedLsn]) -> Log {
         50,
         positions.iter().zip(0..).map(|(&position, id)| {
             let target = Target::new(RelationId(id), relation.clone().into());
-            (Mirror::new(target.clone(), &link, Rejects::new(&target)), link.clone(), position)
+            (Mirror::new(target.clone(), &link, Rejects::new(&target)), Default::default(), link.clone(), position)
         }),
     )
 }

@@ -21,6 +21,7 @@ pub enum Event<'a> {
         /// Where it was logged, which may be long before its commit.
         at: Lsn,
         table: u32,
+        is_update: bool,
         old: Option<Vec<Value<'a>>>,
         new: Option<Vec<Value<'a>>>,
     },
@@ -145,7 +146,7 @@ impl<'a> Cursor<'a> {
                 let columns = (0..self.count()?).map(|_| self.attribute()).collect::<Result<_>>()?;
                 Event::Relation(table, Layout { is_full: identity == b'f', columns })
             }
-            b'I' | b'U' | b'D' => {
+            kind @ (b'I' | b'U' | b'D') => {
                 let (table, mut old, mut new) = (self.word()?, None, None);
                 while !self.0.is_empty() {
                     match (self.byte()?, self.tuple()?) {
@@ -153,7 +154,7 @@ impl<'a> Cursor<'a> {
                         (_, values) => old = Some(values),
                     }
                 }
-                Event::Change { at, table, old, new }
+                Event::Change { at, table, is_update: kind == b'U', old, new }
             }
             b'T' => {
                 let (count, _options) = (self.word()?, self.byte()?);
