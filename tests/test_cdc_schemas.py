@@ -1,6 +1,7 @@
 """A followed table gives PostgreSQL's answer or an error, whatever its types are and whatever DDL it meets."""
 
 import itertools
+import re
 import threading
 import time
 from contextlib import closing, suppress
@@ -406,6 +407,36 @@ def test_a_partition_that_came_and_went_is_noticed_without_statistics(cluster, u
     """With them, the same holds for the seconds that a connection takes to report its own."""
     upstream.administer("ALTER DATABASE app SET track_counts = off")
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high")
+
+
+def test_a_partition_that_one_table_has_learnt_of_by_its_copy_reaches_the_other(cluster, upstream):
+    """No check ends between the partition's creation and its first row in the next session's stream."""
+    checking, is_hushed = [], False
+
+    def drops(connection, data, is_request):
+        nonlocal is_hushed
+        if b"EXECUTE digest" in data:
+            checking.append(connection)
+            return hasattr(connection, "is_stalled")
+        if b"START_REPLICATION" in data:
+            connection.is_stream, is_hushed = True, any(hasattr(it, "is_stalled") for it in checking)
+        elif hasattr(connection, "is_stream") and b"high" in data:
+            is_hushed = False
+
+    upstream.sql(WITH_LOW)
+    with Relay(upstream.port) as relay, upstream.connect() as writer:
+        relay.drops = drops
+        # A keepalive would end a batch, and so bring a check.
+        relay.change = lambda data: re.sub(rb"(?s)d\0\0\0\x16k.{17}", b"", data) if is_hushed else data
+        source = upstream.source("t", url=upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address))
+        cluster.sql(f"CREATE TABLE t {source}")
+        with writer.transaction():
+            writer.execute(f"{CREATE_HIGH}; INSERT INTO t VALUES (200)")
+            cluster.sql("SET background_ddl = true", f"CREATE TABLE second {source}")
+            until(lambda: upstream.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid'"), "the copy waits")
+            checking[-1].is_stalled = True
+        upstream.sql("INSERT INTO t VALUES (201)")
+        agree(cluster, upstream, "SELECT * FROM t")
 
 
 def test_another_tables_partition_is_dropped_without_a_second_copy(cluster, upstream):

@@ -41,6 +41,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
 - [A folder store kept the files that a crash left half written](half-written-objects.md)
 - [A followed table kept deleted rows where PostgreSQL logs a default as NULL](default-logged-as-null.md)
+- [A followed table lost the rows of a new partition that another table already knew](partition-known-to-another-table.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)

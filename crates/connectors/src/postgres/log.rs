@@ -93,7 +93,7 @@ impl Misfit {
 }
 
 impl Log {
-    /// The log from a slot's `start`, for tables whose offsets are no earlier.
+    /// The log from a slot's `start`, for tables whose offsets are no earlier, and whose links are all from one check.
     pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Defaults, Link, WitnessedLsn)>) -> Self {
         let followers = Vec::from_iter(tables.map(|(mirror, defaults, link, position)| Follower {
             link,

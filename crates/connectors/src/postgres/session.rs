@@ -220,7 +220,11 @@ impl<'a> Session<'a> {
             return pending().await;
         }
         let mirror = |table: &Table| Mirror::new(table.target.clone(), &table.link, table.rejects.clone());
-        let tables = self.copied().map(|(it, position)| (mirror(it), it.defaults.clone(), it.link.clone(), position));
+        // The committed links may be from different checks, and one table's partition would then hide that another lacks it.
+        let links = validator.lock().await.links().clone();
+        let tables = self
+            .copied()
+            .map(|(it, position)| (mirror(it), it.defaults.clone(), links[&it.target.table].clone(), position));
         let log = Log::new(start, tables);
         let (job, database, slot) = (self.job, &self.database, self.slot);
         let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(database, slot, start)).await?;
