@@ -4,7 +4,7 @@ import itertools
 import re
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
@@ -20,6 +20,8 @@ UNLOGGED = "ALTER TABLE low SET UNLOGGED; {}; ALTER TABLE low SET LOGGED".format
 ATTACH_HIGH = "CREATE TABLE high (id int PRIMARY KEY); INSERT INTO high VALUES (200); ALTER TABLE t ATTACH PARTITION high DEFAULT"
 CREATE_HIGH = "CREATE TABLE high PARTITION OF t DEFAULT"
 INHERIT_HIGH = "CREATE TABLE high () INHERITS (t); INSERT INTO high VALUES (200)"
+#: The message by which a replication stream says how far it has come.
+KEEPALIVE = re.compile(rb"(?s)d\0\0\0\x16k.{17}")
 WITH_LOW = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100)"
 
 
@@ -389,6 +391,44 @@ def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_child_that_came_and_went(clus
     read_backlog(cluster, upstream, INHERIT_HIGH, f"DROP TABLE high; {later}", then=await_statistics, tables=tables)
 
 
+def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition_has_come(cluster, upstream):
+    """Upstream, `t` has the row 200 just when `marker` has one. The second partition comes and goes when half of the backlog is read."""
+    filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, {})".format
+    has_come, was_read = threading.Event(), threading.Event()
+
+    def come_and_go(*statements):
+        upstream.sql(*statements, "SELECT pg_stat_force_next_flush()", "SELECT")
+
+    def watch(connection, data, is_request):
+        connection.sent = getattr(connection, "sent", 0) + len(data)
+        if connection.sent > 70e6:  # In the transaction that drops it.
+            was_read.wait(PATIENCE_S)
+        elif connection.sent > 30e6 and not has_come.is_set():
+            has_come.set()
+            come = f"{CREATE_HIGH}; INSERT INTO t VALUES (200); INSERT INTO marker VALUES (1)"
+            come_and_go(come, f"{filler(12000)}; DELETE FROM marker; DROP TABLE high", "INSERT INTO t VALUES (3)")
+
+    def has_ended():
+        has_backlog = patiently(cluster.value, "SELECT count(*) FROM other")
+        with suppress(psycopg.errors.ObjectNotInPrerequisiteState), ExitStack() as afterwards:
+            if has_backlog:
+                afterwards.callback(was_read.set)
+            [(last, markers)] = patiently(cluster.sql, "SELECT (SELECT max(id) FROM t), (SELECT count(*) FROM marker)")
+            assert last == 200 or not markers
+            return last == 3
+
+    upstream.sql(WITH_LOW, "CREATE TABLE other (id serial PRIMARY KEY, note text); CREATE TABLE marker (id int PRIMARY KEY)")
+    with Relay(upstream.port) as relay:
+        relay.drops, url = watch, upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
+        cluster.sql(*(f"CREATE TABLE {name} {upstream.source(name, url=url)}" for name in ["t", "other", "marker"]))
+        cluster.kill()
+        # A keepalive would end the batch before the partition comes.
+        relay.change = lambda data: data if was_read.is_set() else KEEPALIVE.sub(b"", data)
+        come_and_go(*[filler(1000)] * 60, CREATE_HIGH, "DROP TABLE high")
+        cluster.start()
+        until(has_ended, "the backlog has been read")
+
+
 def test_a_crash_upstream_does_not_hide_a_partition_that_came_and_went(cluster, upstream):
     """It resets the statistics that would have shown it."""
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=lambda: (upstream.crash(), upstream.start()))
@@ -427,7 +467,7 @@ def test_a_partition_that_one_table_has_learnt_of_by_its_copy_reaches_the_other(
     with Relay(upstream.port) as relay, upstream.connect() as writer:
         relay.drops = drops
         # A keepalive would end a batch, and so bring a check.
-        relay.change = lambda data: re.sub(rb"(?s)d\0\0\0\x16k.{17}", b"", data) if is_hushed else data
+        relay.change = lambda data: KEEPALIVE.sub(b"", data) if is_hushed else data
         source = upstream.source("t", url=upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address))
         cluster.sql(f"CREATE TABLE t {source}")
         with writer.transaction():

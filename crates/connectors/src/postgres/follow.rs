@@ -112,29 +112,32 @@ impl Follow<'_, '_> {
         let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
         let row_sizes = self.job.inlet.row_sizes();
         let (mut silence, mut has_heard, mut was_idle) = (pin!(sleep(SILENCE)), false, false);
-        // The log up to this place is admitted at once, like one transaction.
-        let mut held_until = None;
+        // The log up to just this place is admitted at once, like one transaction. The message that passes it is put off.
+        let (mut held_until, mut put_off) = (None, None);
         let mut restarts = if self.has_stale_caches().await? { log.offsets_ahead() } else { BTreeSet::new() };
         loop {
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
                 level.notify_one();
             }
             let may_cut = !log.in_transaction() && log.has_moved() && held_until.is_none_or(|it| it <= log.position());
-            let is_due = may_cut && (!spool.is_empty() || log.bytes() >= BATCH_BYTES);
+            let is_due = may_cut && (held_until.is_some() || !spool.is_empty() || log.bytes() >= BATCH_BYTES);
             tokio::select! {
                 biased;
                 () = std::future::ready(()), if is_due => {}
                 () = &mut due, if may_cut => {}
-                message = reader.event() => {
+                message = async { match put_off.take() { Some(message) => Ok(message), None => reader.event().await } } => {
                     let (message, encoding) = (message?, self.encoding.as_ref());
                     let recoded = encoding.map(|it| wire::recoded(&message, |bytes| it.decode(bytes))).transpose()?;
                     let message = recoded.map_or(message, Into::into);
                     (has_heard, was_idle) = (true, false);
-                    let event = Event::parse(&message)?;
+                    let mut event = Event::parse(&message)?;
                     if let Some(&offset) = restarts.first() && log.would_pass(&event, offset) {
                         restarts.remove(&offset);
                         reader = self.restart(offset, writer).await?;
                         continue;
+                    }
+                    if let Some(until) = held_until && log.position() < until && log.would_pass(&event, until) {
+                        (event, put_off) = (Event::Passed(until), Some(message.clone()));
                     }
                     if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
                         return Ok(misfits);
@@ -163,7 +166,8 @@ impl Follow<'_, '_> {
             if !misfits.is_empty() {
                 return Ok(misfits);
             }
-            // Only once for a batch, or else frequent truncations could keep it from ending.
+            // Only once for a batch, or else frequent truncations could keep it from ending. A check has seen the catalog as it
+            // was at that very place, so no rows are missing there, whatever has come and gone since.
             if let (None, Some(from)) = (held_until.take(), log.whole_from()) {
                 held_until = Some(from.min(within(PATIENCE, self.validator.lock().await.keeper().flush()).await?));
                 continue;

@@ -33,8 +33,8 @@ pub struct Link {
     enums: BTreeMap<String, u32>,
     /// The names at earlier checks, oldest first, each with the end of the log when others were seen.
     earlier: Vec<(Lsn, Names)>,
-    /// A place behind the last truncation, or departure of a partition or a child, that may have covered up rows which the log lacks.
-    /// No offset should fall short of it.
+    /// The place of the last check to find a truncation, or a departure of a partition or a child, that may have covered up rows
+    /// which the log lacks. No offset should fall short of it, but for the place of an earlier check.
     pub whole_from: Lsn,
 }
 

@@ -153,15 +153,21 @@ impl Keeper {
         self.connection.query(&slot).await.map(drop)
     }
 
-    /// The tables that are published, with all their changes.
-    pub async fn published(&mut self) -> Result<Vec<Shape>> {
-        shapes(&mut self.connection, &published(&self.literal)).await
+    /// The tables that are published, with all their changes; and the end of the log at the snapshot that they are read in.
+    pub async fn published(&mut self) -> Result<(Vec<Shape>, Lsn)> {
+        let shapes = Shape::query(&published(&self.literal));
+        // The join's outer side runs first.
+        let sql = format!("SELECT * FROM pg_current_wal_insert_lsn() log_end LEFT JOIN ({shapes}) shapes ON true");
+        let rows = self.connection.query(&sql).await?;
+        let log_end = wire::lsn(rows.first().and_then(|row| row.first()).ok_or_else(violation)?)?;
+        let shapes = rows.iter().filter_map(|row| row.get(1)).filter(|shape| !shape.is_empty());
+        Ok((shapes.map(|shape| parse_shape(shape)).collect::<Result<_>>()?, log_end))
     }
 
     /// Takes all other tables than these out of the publication, but for those that are locked. Returns whether none was.
     pub async fn publish_only(&mut self, oids: &BTreeSet<u32>) -> Result<bool> {
         let mut is_done = true;
-        for other in self.published().await?.iter().filter(|shape| !oids.contains(&shape.oid)) {
+        for other in self.published().await?.0.iter().filter(|shape| !oids.contains(&shape.oid)) {
             let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {}", self.identifier, other.name);
             is_done &= self.connection.run_unless_locked(&sql, UNPUBLISH_WAIT).await?;
         }
@@ -200,7 +206,11 @@ pub async fn server(connection: &mut Connection) -> Result<Server> {
 /// The shapes of the tables whose OIDs this SQL lists.
 pub async fn shapes(connection: &mut Connection, oids: &str) -> Result<Vec<Shape>> {
     let shapes = connection.column(&Shape::query(oids)).await?;
-    shapes.iter().map(|shape| serde_json::from_str(shape).map_err(|_| violation())).collect()
+    shapes.iter().map(|shape| parse_shape(shape)).collect()
+}
+
+fn parse_shape(json: &str) -> Result<Shape> {
+    serde_json::from_str(json).map_err(|_| violation())
 }
 
 fn published(literal: &str) -> String {

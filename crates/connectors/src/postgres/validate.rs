@@ -19,7 +19,7 @@ use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
 use super::shape::{DEPARTURES, Shape};
-use super::slot::{self, Keeper};
+use super::slot::Keeper;
 use super::wire::{Lsn, violation};
 use crate::job::Job;
 use crate::vault::plain;
@@ -94,8 +94,8 @@ impl<'a> Validator<'a> {
         }
         let digest = within(TIMEOUT, self.digest_after(&evidence.transactions)).await?;
         if self.valid_digest.as_ref() != Some(&digest) {
-            let shapes = within(TIMEOUT, self.keeper.published()).await?;
-            let misfits = self.advance(&shapes).await?;
+            let (shapes, log_end) = within(TIMEOUT, self.keeper.published()).await?;
+            let misfits = self.advance(&shapes, log_end).await?;
             if !misfits.is_empty() {
                 return Ok(misfits);
             }
@@ -141,14 +141,13 @@ impl<'a> Validator<'a> {
     }
 
     /// Commits the links that have moved on, since the next comparison must be with the latest shape, even after a crash.
-    async fn advance(&mut self, shapes: &[Shape]) -> Result<Vec<Misfit>> {
+    async fn advance(&mut self, shapes: &[Shape], log_end: Lsn) -> Result<Vec<Misfit>> {
         let (mut misfits, mut moved) = (Vec::new(), Vec::new());
         for (&table, link) in &self.links {
             match successor(table, link, shapes, self.slot) {
                 Ok(next) if next.shape == link.shape => {}
                 Ok(next) => {
                     let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
-                    let log_end = within(TIMEOUT, slot::server(self.keeper.connection())).await?.log_end;
                     moved.push((table, link.succeeded_by(next, log_start, log_end)));
                 }
                 Err(misfit) => misfits.push(misfit),
