@@ -26,6 +26,19 @@ Chosen: each table has an offset, and takes the transactions that commit at or a
 offset, and the reader then starts again from the least. So the handover *is* the recovery path. It costs a reconnection,
 and a copy that is interrupted starts over. While 8M rows were copied, another table of that database stayed within 2.8 s.
 
+## A sender's caches
+
+Before PostgreSQL 15.13, a sender that decodes a write from before `ADD TABLE` [goes on believing](bugs/added-during-a-transaction.md) that the table isn't published. The same holds for a renamed enum label.
+
+| option | why not |
+| --- | --- |
+| lock out writers during `ADD TABLE` | the application would queue behind its own longest transaction, and labels are renamed by others |
+| wait for the writers, and create and drop a publication to empty the cache | tried: an empty one doesn't reach the entry, one with the table needs its lock, and neither helps with labels |
+| refuse those releases | they are in wide use |
+
+Chosen: on those releases the stream is started anew at each table's offset. A new sender skips the earlier transactions without decoding them, and the copy has waited for all that were open during the DDL.
+Only a copy's offset needs that, but a later session may begin before it again, and doesn't know where it was.
+
 ## An offset counts in one history
 
 A database or a broker that is restored from a snapshot issues the same offsets again. So each offset is committed with a *witness*: the last transaction
@@ -77,6 +90,16 @@ An update omits a large value that it didn't touch. The connector could look it 
 uncommitted batches, but during a large transaction those have no bound. The owner of the key has the latest row, but not if
 the update moves the row to another key, on another worker. So the sender asks the owners for the old rows, in two extra
 rounds that only such epochs pay for (`dataflow/write/replay`).
+
+Some releases [send NULL for a stored default](bugs/default-logged-as-null.md). A table without a key may have both `(1, NULL)` and `(1, 5)`, and the log then doesn't say which was deleted.
+
+| option | why not |
+| --- | --- |
+| copy again when a deletion finds no row | in that very case it finds one, the wrong one |
+| copy again at each such NULL | a busy table would never be readable |
+| refuse those releases, or such tables | most such columns have no NULL, and then the log is unambiguous |
+
+Chosen: the connector knows whether the column has a NULL, from a scan when its session starts and from the log since. If not, a NULL is the default; if so, the table is copied again (`postgres/defaults.rs`).
 
 ## Libraries
 

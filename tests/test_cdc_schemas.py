@@ -1,9 +1,10 @@
 """A followed table gives PostgreSQL's answer or an error, whatever its types are and whatever DDL it meets."""
 
 import itertools
+import re
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
@@ -18,6 +19,10 @@ TOASTED = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 300) i)"
 UNLOGGED = "ALTER TABLE low SET UNLOGGED; {}; ALTER TABLE low SET LOGGED".format
 ATTACH_HIGH = "CREATE TABLE high (id int PRIMARY KEY); INSERT INTO high VALUES (200); ALTER TABLE t ATTACH PARTITION high DEFAULT"
 CREATE_HIGH = "CREATE TABLE high PARTITION OF t DEFAULT"
+INHERIT_HIGH = "CREATE TABLE high () INHERITS (t); INSERT INTO high VALUES (200)"
+#: The message by which a replication stream says how far it has come.
+KEEPALIVE = re.compile(rb"(?s)d\0\0\0\x16k.{17}")
+WITH_LOW = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100)"
 
 
 @pytest.fixture
@@ -52,6 +57,25 @@ def test_types_that_seamline_lacks_give_postgresqls_answer_or_an_error(cluster, 
             cluster.sql(f"SELECT {query}")
     cluster.sql(f"CREATE TABLE in_c {upstream.source('t')[:-1]}, collation = 'C')")
     assert cluster.value("SELECT min(w) FROM in_c") == "B"
+
+
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (id, b)"])
+def test_a_boolean_that_is_followed_as_text_is_cast_as_upstream_casts_it(cluster, upstream, key):
+    upstream.sql(
+        f"CREATE DOMAIN flag AS boolean; CREATE TABLE t (id int, b boolean, f flag, w text{key}); ALTER TABLE t REPLICA IDENTITY FULL",
+        "INSERT INTO t VALUES (1, true, false, 't'), (2, false, NULL, 'f'), (3, true, true, 't')",
+    )
+    cluster.sql(f"CREATE TABLE t (id int, b text, f varchar(5), w text{key}) {upstream.source('t')}")
+    upstream.sql("UPDATE t SET b = NOT b WHERE id = 2; DELETE FROM t WHERE id = 3")
+    agree(cluster, upstream, "SELECT id, b::text, f::text, w FROM t")
+
+
+@known_issue("an XML declaration that upstream doesn't print is missing from the value's cast to text")
+def test_xml_is_cast_to_text_with_its_declaration(cluster, upstream):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, x xml)")
+    follow(cluster, upstream, "t")
+    upstream.sql("""INSERT INTO t VALUES (1, '<?xml version="1.0"?><a/>')""")
+    agree(cluster, upstream, "SELECT x::text FROM t")
 
 
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
@@ -341,6 +365,70 @@ def test_no_epoch_of_a_backlog_lacks_rows_that_were_removed_later(cluster, upstr
     read_backlog(cluster, upstream, load, unload)
 
 
+def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_partition_whose_detachment_is_pending(cluster, upstream):
+    def detach():
+        with upstream.connect() as report, upstream.connect() as migration, report.transaction():
+            report.execute("SELECT FROM t")
+            detaching = in_background(migration.execute, "ALTER TABLE t DETACH PARTITION high CONCURRENTLY")
+            until(lambda: upstream.sql("SELECT 1 FROM pg_inherits WHERE inhdetachpending"), "the partition is hidden")
+            migration.cancel()
+            with refused("57014"):
+                detaching.result()
+
+    load = "CREATE TABLE high PARTITION OF t FOR VALUES FROM (100) TO (300); INSERT INTO t VALUES (200)"
+    read_backlog(cluster, upstream, load, "SELECT", then=detach)
+
+
+@pytest.mark.parametrize("earlier, later", [("SELECT", "SELECT"), ("SELECT", "ANALYZE t"), (f"{INHERIT_HIGH}; DROP TABLE high", "SELECT")])
+def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_child_that_came_and_went(cluster, upstream, earlier, later):
+    """`relhassubclass` is set by the first child, and cleared by `ANALYZE`."""
+
+    def await_statistics():
+        deleted = "SELECT pg_stat_get_tuples_deleted('pg_inherits'::regclass)"
+        until(lambda: upstream.sql(deleted) == [(1 + earlier.count("DROP"),)], "the drop has been reported")
+
+    tables = f"CREATE TABLE t (id int PRIMARY KEY); {earlier}"
+    read_backlog(cluster, upstream, INHERIT_HIGH, f"DROP TABLE high; {later}", then=await_statistics, tables=tables)
+
+
+def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition_has_come(cluster, upstream):
+    """Upstream, `t` has the row 200 just when `marker` has one. The second partition comes and goes when half of the backlog is read."""
+    filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, {})".format
+    has_come, was_read = threading.Event(), threading.Event()
+
+    def come_and_go(*statements):
+        upstream.sql(*statements, "SELECT pg_stat_force_next_flush()", "SELECT")
+
+    def watch(connection, data, is_request):
+        connection.sent = getattr(connection, "sent", 0) + len(data)
+        if connection.sent > 70e6:  # In the transaction that drops it.
+            was_read.wait(PATIENCE_S)
+        elif connection.sent > 30e6 and not has_come.is_set():
+            has_come.set()
+            come = f"{CREATE_HIGH}; INSERT INTO t VALUES (200); INSERT INTO marker VALUES (1)"
+            come_and_go(come, f"{filler(12000)}; DELETE FROM marker; DROP TABLE high", "INSERT INTO t VALUES (3)")
+
+    def has_ended():
+        has_backlog = patiently(cluster.value, "SELECT count(*) FROM other")
+        with suppress(psycopg.errors.ObjectNotInPrerequisiteState), ExitStack() as afterwards:
+            if has_backlog:
+                afterwards.callback(was_read.set)
+            [(last, markers)] = patiently(cluster.sql, "SELECT (SELECT max(id) FROM t), (SELECT count(*) FROM marker)")
+            assert last == 200 or not markers
+            return last == 3
+
+    upstream.sql(WITH_LOW, "CREATE TABLE other (id serial PRIMARY KEY, note text); CREATE TABLE marker (id int PRIMARY KEY)")
+    with Relay(upstream.port) as relay:
+        relay.drops, url = watch, upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
+        cluster.sql(*(f"CREATE TABLE {name} {upstream.source(name, url=url)}" for name in ["t", "other", "marker"]))
+        cluster.kill()
+        # A keepalive would end the batch before the partition comes.
+        relay.change = lambda data: data if was_read.is_set() else KEEPALIVE.sub(b"", data)
+        come_and_go(*[filler(1000)] * 60, CREATE_HIGH, "DROP TABLE high")
+        cluster.start()
+        until(has_ended, "the backlog has been read")
+
+
 def test_a_crash_upstream_does_not_hide_a_partition_that_came_and_went(cluster, upstream):
     """It resets the statistics that would have shown it."""
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=lambda: (upstream.crash(), upstream.start()))
@@ -361,6 +449,36 @@ def test_a_partition_that_came_and_went_is_noticed_without_statistics(cluster, u
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high")
 
 
+def test_a_partition_that_one_table_has_learnt_of_by_its_copy_reaches_the_other(cluster, upstream):
+    """No check ends between the partition's creation and its first row in the next session's stream."""
+    checking, is_hushed = [], False
+
+    def drops(connection, data, is_request):
+        nonlocal is_hushed
+        if b"EXECUTE digest" in data:
+            checking.append(connection)
+            return hasattr(connection, "is_stalled")
+        if b"START_REPLICATION" in data:
+            connection.is_stream, is_hushed = True, any(hasattr(it, "is_stalled") for it in checking)
+        elif hasattr(connection, "is_stream") and b"high" in data:
+            is_hushed = False
+
+    upstream.sql(WITH_LOW)
+    with Relay(upstream.port) as relay, upstream.connect() as writer:
+        relay.drops = drops
+        # A keepalive would end a batch, and so bring a check.
+        relay.change = lambda data: KEEPALIVE.sub(b"", data) if is_hushed else data
+        source = upstream.source("t", url=upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address))
+        cluster.sql(f"CREATE TABLE t {source}")
+        with writer.transaction():
+            writer.execute(f"{CREATE_HIGH}; INSERT INTO t VALUES (200)")
+            cluster.sql("SET background_ddl = true", f"CREATE TABLE second {source}")
+            until(lambda: upstream.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid'"), "the copy waits")
+            checking[-1].is_stalled = True
+        upstream.sql("INSERT INTO t VALUES (201)")
+        agree(cluster, upstream, "SELECT * FROM t")
+
+
 def test_another_tables_partition_is_dropped_without_a_second_copy(cluster, upstream):
     upstream.sql(
         "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE u (LIKE t) PARTITION BY RANGE (id)",
@@ -373,12 +491,9 @@ def test_another_tables_partition_is_dropped_without_a_second_copy(cluster, upst
     assert not cluster.logged("has been copied again")
 
 
-def read_backlog(cluster, upstream, load, unload, then=lambda: None):
+def read_backlog(cluster, upstream, load, unload, then=lambda: None, tables=WITH_LOW):
     """`t` has a row whenever `other` has some, which are enough for several epochs."""
-    upstream.sql(
-        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE other (id serial PRIMARY KEY, note text)",
-        "CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100)",
-    )
+    upstream.sql(tables, "CREATE TABLE other (id serial PRIMARY KEY, note text)")
     follow(cluster, upstream, "t", "other")
     cluster.kill()
     filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, 1000)"
@@ -442,6 +557,46 @@ def test_names_that_are_swapped_between_two_checks_mislead_no_row(cluster, upstr
     upstream.sql(*changes)
     cluster.start()
     agree(cluster, upstream, "SELECT id, n, m FROM t")
+
+
+def as_release_15_5(upstream):
+    """Has the server name that release, and returns a way to run a transaction that it logs as that does: with NULL for `t.b`'s stored default."""
+    upstream.claim_version(150005)
+
+    def run(change):
+        store = "UPDATE pg_attribute SET atthasmissing = {} WHERE attrelid = 't'::regclass AND attname = 'b'".format
+        with upstream.superuser() as superuser:
+            superuser.execute(f"LOCK t; {store(False)}; {change}; {store(True)}")
+
+    return run
+
+
+@pytest.mark.parametrize("key", ["SELECT", "ALTER TABLE t ADD PRIMARY KEY (a, b)"])
+def test_an_old_row_whose_default_is_logged_as_null_is_deleted_without_a_second_copy(cluster, upstream, key):
+    run = as_release_15_5(upstream)
+    upstream.sql("CREATE TABLE t AS SELECT generate_series(1, 3) a; ALTER TABLE t REPLICA IDENTITY FULL, ADD b int DEFAULT 5", key)
+    follow(cluster, upstream, "t")
+    run("UPDATE t SET a = 10, b = 5 WHERE a = 1; DELETE FROM t WHERE a = 2")
+    agree(cluster, upstream, "SELECT * FROM t")
+    assert not cluster.logged("has been copied again")
+
+
+@pytest.mark.parametrize("doubt", ["copied null", "logged null", "rewrite", "trigger"])
+def test_a_null_that_may_be_a_default_has_the_table_copied_again(cluster, upstream, doubt):
+    run, null = as_release_15_5(upstream), "INSERT INTO t VALUES (1, NULL), (2, NULL)"
+    upstream.sql("CREATE TABLE t AS SELECT generate_series(1, 3) a; ALTER TABLE t REPLICA IDENTITY FULL, ADD b int DEFAULT 5")
+    upstream.sql(null if doubt == "copied null" else "SELECT")
+    follow(cluster, upstream, "t")
+    with cluster.paused(*cluster.workers):
+        upstream.sql(null if doubt == "logged null" else "SELECT")
+        run("DELETE FROM t WHERE ctid = '(0,1)'")
+        upstream.sql("DELETE FROM t WHERE a = 2 AND b IS NULL", "VACUUM FULL t" if doubt == "rewrite" else "SELECT")
+    if doubt == "trigger":
+        upstream.sql("""CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
+            CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep()""")
+        catch_up(cluster, upstream)
+        run("UPDATE t SET a = 0")
+    agree(cluster, upstream, "SELECT * FROM t")
 
 
 def test_ddl_that_changes_no_value_stops_nothing(cluster, upstream):

@@ -15,10 +15,12 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
 - [A `RANGE` frame with an infinite offset had the wrong rows](infinite-range-offset.md)
+- [A `boolean` that was followed as text was `t`, where upstream's cast gives `true`](boolean-followed-as-text.md)
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
 - [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
+- [A backlog that was applied at once ended where the next unseen partition had come](hold-ended-in-the-next-partition.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
 - [A backup to a destination that failed from the start was silent for minutes](backup-blamed-its-pin.md)
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
@@ -41,6 +43,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A flood of idle sessions ended older ones](flood-of-sessions.md)
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
 - [A folder store kept the files that a crash left half written](half-written-objects.md)
+- [A followed table kept deleted rows where PostgreSQL logs a default as NULL](default-logged-as-null.md)
+- [A followed table lost the rows of a new partition that another table already knew](partition-known-to-another-table.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
@@ -102,6 +106,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)
+- [A table that was added during a transaction upstream got no changes, before PostgreSQL 15.13](added-during-a-transaction.md)
 - [A table went on from an offset in another history of its upstream](upstream-gone-back-in-time.md)
 - [A table's offset passed DDL that its rows didn't show](offset-past-invisible-ddl.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
@@ -143,6 +148,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Debezium's times were read in the wrong units](debezium-units.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
+- [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)

@@ -33,8 +33,8 @@ pub struct Link {
     enums: BTreeMap<String, u32>,
     /// The names at earlier checks, oldest first, each with the end of the log when others were seen.
     earlier: Vec<(Lsn, Names)>,
-    /// A place behind the last truncation, or departure of a partition, that may have covered up rows which the log lacks.
-    /// No offset should fall short of it.
+    /// The place of the last check to find a truncation, or a departure of a partition or a child, that may have covered up rows
+    /// which the log lacks. No offset should fall short of it, but for the place of an earlier check.
     pub whole_from: Lsn,
 }
 
@@ -89,6 +89,15 @@ impl Link {
             notices.push(notice.into());
         }
         Ok((link.for_copy(shape)?, notices))
+    }
+
+    /// For each column, whether it is a `boolean` upstream that its user has cast to text.
+    pub fn booleans_as_text(&self) -> Vec<bool> {
+        self.shape
+            .columns
+            .iter()
+            .map(|it| it.base_oid == Type::Boolean.oid() && self.casts.contains(&it.name))
+            .collect()
     }
 
     /// What queries of the table must know.
@@ -192,6 +201,8 @@ impl Link {
                 return Err(format!("a label of the enum in {column} was renamed"));
             } else if before.parts_version != after.parts_version {
                 return Err(format!("a type that is part of {column} was altered"));
+            } else if before.unsent_defaults != after.unsent_defaults {
+                return Err(format!("the default of {column} may have been logged as NULL"));
             }
         }
         Ok(())

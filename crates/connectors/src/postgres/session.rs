@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::connection::within;
 use super::copy::TableCopy;
+use super::defaults::Defaults;
 use super::encoding::UNCONVERTIBLE;
 use super::follow::Follow;
 use super::link::Link;
@@ -42,6 +43,7 @@ struct Table {
     target: Target,
     link: Link,
     rejects: Rejects,
+    defaults: Defaults,
     /// None while it needs a copy.
     position: Option<WitnessedLsn>,
 }
@@ -147,7 +149,11 @@ impl<'a> Session<'a> {
             let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
             let position = offset.as_ref().map(WitnessedLsn::read).transpose()?;
             let target = Target::new(id, relation);
-            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, position });
+            let defaults = match position {
+                Some(_) => Defaults::read(&target, &link, snapshot).await?,
+                None => Defaults::default(),
+            };
+            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, defaults, target, link, position });
         }
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
@@ -213,13 +219,21 @@ impl<'a> Session<'a> {
         if self.copied().next().is_none() {
             return pending().await;
         }
-        let mirror = |table: &Table| Mirror::new(table.target.clone(), table.rejects.clone());
-        let log = Log::new(start, self.copied().map(|(table, position)| (mirror(table), table.link.clone(), position)));
-        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(&self.database, self.slot, &log)).await?;
+        let mirror = |table: &Table| Mirror::new(table.target.clone(), &table.link, table.rejects.clone());
+        // The committed links may be from different checks, and one table's partition would then hide that another lacks it.
+        let links = validator.lock().await.links().clone();
+        let tables = self
+            .copied()
+            .map(|(it, position)| (mirror(it), it.defaults.clone(), links[&it.target.table].clone(), position));
+        let log = Log::new(start, tables);
+        let (job, database, slot) = (self.job, &self.database, self.slot);
+        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(database, slot, start)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
         let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
         let unready = unready.map(|target| target.table).collect();
-        Follow { job: self.job, scratch, encoding, validator, unready, keeps_log, busy }.run(connection, log).await
+        Follow { job, database, slot, scratch, encoding, validator, unready, keeps_log, busy }
+            .run(connection, log)
+            .await
     }
 
     /// Tries these tables in turn, until one has been copied or never will be, or the session is outdated. That doesn't trouble

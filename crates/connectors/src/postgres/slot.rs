@@ -63,10 +63,29 @@ impl Keeper {
             UNION ALL SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = {0} AND usename = session_user",
             self.literal
         );
-        while !self.connection.query(&users).await?.is_empty() {
+        self.repeat_until_empty(&users).await
+    }
+
+    /// Ends the process that sends the slot's log.
+    pub async fn end_sender(&mut self) -> Result<()> {
+        let sender = format!(
+            "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = {} AND active",
+            self.literal
+        );
+        self.repeat_until_empty(&sender).await
+    }
+
+    async fn repeat_until_empty(&mut self, sql: &str) -> Result<()> {
+        while !self.connection.query(sql).await?.is_empty() {
             sleep(POLL).await;
         }
         Ok(())
+    }
+
+    /// The server's `server_version_num`.
+    pub async fn server_version(&mut self) -> Result<u32> {
+        let version = self.connection.column("SELECT current_setting('server_version_num')").await?;
+        version.concat().parse().map_err(|_| violation())
     }
 
     /// Where the slot's log begins, unless it is gone.
@@ -134,15 +153,21 @@ impl Keeper {
         self.connection.query(&slot).await.map(drop)
     }
 
-    /// The tables that are published, with all their changes.
-    pub async fn published(&mut self) -> Result<Vec<Shape>> {
-        shapes(&mut self.connection, &published(&self.literal)).await
+    /// The tables that are published, with all their changes; and the end of the log at the snapshot that they are read in.
+    pub async fn published(&mut self) -> Result<(Vec<Shape>, Lsn)> {
+        let shapes = Shape::query(&published(&self.literal));
+        // The join's outer side runs first.
+        let sql = format!("SELECT * FROM pg_current_wal_insert_lsn() log_end LEFT JOIN ({shapes}) shapes ON true");
+        let rows = self.connection.query(&sql).await?;
+        let log_end = wire::lsn(rows.first().and_then(|row| row.first()).ok_or_else(violation)?)?;
+        let shapes = rows.iter().filter_map(|row| row.get(1)).filter(|shape| !shape.is_empty());
+        Ok((shapes.map(|shape| parse_shape(shape)).collect::<Result<_>>()?, log_end))
     }
 
     /// Takes all other tables than these out of the publication, but for those that are locked. Returns whether none was.
     pub async fn publish_only(&mut self, oids: &BTreeSet<u32>) -> Result<bool> {
         let mut is_done = true;
-        for other in self.published().await?.iter().filter(|shape| !oids.contains(&shape.oid)) {
+        for other in self.published().await?.0.iter().filter(|shape| !oids.contains(&shape.oid)) {
             let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {}", self.identifier, other.name);
             is_done &= self.connection.run_unless_locked(&sql, UNPUBLISH_WAIT).await?;
         }
@@ -181,7 +206,11 @@ pub async fn server(connection: &mut Connection) -> Result<Server> {
 /// The shapes of the tables whose OIDs this SQL lists.
 pub async fn shapes(connection: &mut Connection, oids: &str) -> Result<Vec<Shape>> {
     let shapes = connection.column(&Shape::query(oids)).await?;
-    shapes.iter().map(|shape| serde_json::from_str(shape).map_err(|_| violation())).collect()
+    shapes.iter().map(|shape| parse_shape(shape)).collect()
+}
+
+fn parse_shape(json: &str) -> Result<Shape> {
+    serde_json::from_str(json).map_err(|_| violation())
 }
 
 fn published(literal: &str) -> String {

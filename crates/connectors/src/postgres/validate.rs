@@ -19,7 +19,7 @@ use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
 use super::shape::{DEPARTURES, Shape};
-use super::slot::{self, Keeper};
+use super::slot::Keeper;
 use super::wire::{Lsn, violation};
 use crate::job::Job;
 use crate::vault::plain;
@@ -47,9 +47,10 @@ const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
         SELECT 'c', xmin FROM pg_class WHERE oid = ANY($1)
         UNION ALL SELECT 'a', xmin FROM pg_attribute WHERE attrelid = ANY($1) AND attnum > 0
         UNION ALL SELECT 'i', xmin FROM pg_index WHERE indrelid = ANY($1)
+        UNION ALL SELECT 't', xmin FROM pg_trigger WHERE tgrelid = ANY($1)
         UNION ALL SELECT 'h', xmin FROM pg_inherits WHERE inhparent = ANY($1)
-        UNION ALL SELECT $DEPARTURES, xmin FROM pg_partitioned_table
-            WHERE partrelid = ANY($1) AND current_setting('server_version_num')::int >= 150000
+        UNION ALL SELECT $DEPARTURES, xmin FROM pg_class
+            WHERE oid = ANY($1) AND (relkind = 'p' OR relhassubclass) AND current_setting('server_version_num')::int >= 150000
         UNION ALL SELECT 'r', xmin FROM pg_publication_rel WHERE prrelid = ANY($1)
         UNION ALL SELECT 'p', xmin FROM pg_publication
         UNION ALL SELECT 'e', xmin FROM pg_enum WHERE enumtypid = ANY($2)) rows(kind, xmin)";
@@ -93,8 +94,8 @@ impl<'a> Validator<'a> {
         }
         let digest = within(TIMEOUT, self.digest_after(&evidence.transactions)).await?;
         if self.valid_digest.as_ref() != Some(&digest) {
-            let shapes = within(TIMEOUT, self.keeper.published()).await?;
-            let misfits = self.advance(&shapes).await?;
+            let (shapes, log_end) = within(TIMEOUT, self.keeper.published()).await?;
+            let misfits = self.advance(&shapes, log_end).await?;
             if !misfits.is_empty() {
                 return Ok(misfits);
             }
@@ -140,14 +141,13 @@ impl<'a> Validator<'a> {
     }
 
     /// Commits the links that have moved on, since the next comparison must be with the latest shape, even after a crash.
-    async fn advance(&mut self, shapes: &[Shape]) -> Result<Vec<Misfit>> {
+    async fn advance(&mut self, shapes: &[Shape], log_end: Lsn) -> Result<Vec<Misfit>> {
         let (mut misfits, mut moved) = (Vec::new(), Vec::new());
         for (&table, link) in &self.links {
             match successor(table, link, shapes, self.slot) {
                 Ok(next) if next.shape == link.shape => {}
                 Ok(next) => {
                     let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
-                    let log_end = within(TIMEOUT, slot::server(self.keeper.connection())).await?.log_end;
                     moved.push((table, link.succeeded_by(next, log_start, log_end)));
                 }
                 Err(misfit) => misfits.push(misfit),
