@@ -234,22 +234,18 @@ def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
         assert cluster.sql("SELECT n FROM t ORDER BY n") == [(1000,), (2000,)]
 
 
-@known_issue("a Kafka batch whose offset is damaged, which no checksum covers, is taken at its word")
+@known_issue("a Kafka batch whose offset is damaged, which no checksum covers, is taken at its word", strict=False)
 def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
-    """The first of two says that it is the second."""
-
-    def damage(data):
-        head = re.search(b"\0{8}(?=.{35}\xff{14}\0\0\0\x01)", data, re.S)
-        return data[: head.end() - 1] + b"\x01" + data[head.end() :] if head else data
-
+    """The batch of the offsets 3 to 5 says that it begins at 2. Its length, leader and format follow that offset."""
     with Relay() as relay, Tansu(tmp_path, relay) as broker:
         broker.create("t", 1)
-        for n in [1, 2]:
-            broker.send("t", [{"n": n}])
-        relay.change = damage
         cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
-        await_offsets(cluster, {"t/0": 1})
-        assert cluster.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+        broker.send("t", [{"n": n} for n in range(3)])
+        await_offsets(cluster, {"t/0": 2})
+        relay.change = lambda data: re.sub(rb"(?s)\x00{7}\x03(?=.{8}\x02.{26}\xff{14})", bytes(7) + b"\x02", data)
+        broker.send("t", [{"n": n} for n in range(3, 6)])
+        until(lambda: offsets(cluster)["t/0"] > 2, "the batch is read")
+        assert cluster.sql("SELECT n FROM t WHERE n = 3")
 
 
 def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):

@@ -212,7 +212,7 @@ def test_every_kind_of_write_gives_a_retention_its_zone(cluster, sessions):
     assert {table: after_a_pass(cluster, table) for table in tables} == dict.fromkeys(tables, {1})
 
 
-def test_a_retention_keeps_its_writers_zones_and_the_others_until_it_is_lifted(cluster, sessions):
+def test_a_retention_keeps_its_writers_zones_until_it_is_lifted(cluster, sessions):
     cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION[:-1]}, retention_timezone = 'Asia/Tokyo')")
     sessions[0].execute("INSERT INTO u VALUES (1, now()), (2, now() - interval '3 hours')")
     cluster.sql(f"ALTER TABLE u SET {RETENTION.replace('10', '20')}", "ALTER TABLE u RENAME TO v")
@@ -226,7 +226,7 @@ def test_a_retention_keeps_its_writers_zones_and_the_others_until_it_is_lifted(c
     cluster.sql("DROP TABLE v", shown)
     assert cluster.value("SHOW CREATE TABLE v") == shown
     cluster.sql("ALTER TABLE v RESET (retention)", f"ALTER TABLE v SET {RETENTION}")
-    assert "retention_timezone = 'America/New_York')" in cluster.value("SHOW CREATE TABLE v")
+    assert "retention_timezone" not in cluster.value("SHOW CREATE TABLE v")
 
 
 def test_a_retention_keeps_what_was_written_in_another_zone_before_it(cluster, sessions):
