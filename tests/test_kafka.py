@@ -236,13 +236,13 @@ def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
 
 @known_issue("a Kafka batch whose offset is damaged, which no checksum covers, is taken at its word", strict=False)
 def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
-    """The batch of the offsets 3 to 5 says that it begins at 2. Its length, leader and format follow that offset."""
+    """The batch of the offsets 3 to 5 says that it begins at 2. It is known by that offset, its format and its count of messages."""
     with Relay() as relay, Tansu(tmp_path, relay) as broker:
         broker.create("t", 1)
         cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
         broker.send("t", [{"n": n} for n in range(3)])
         await_offsets(cluster, {"t/0": 2})
-        relay.change = lambda data: re.sub(rb"(?s)\x00{7}\x03(?=.{8}\x02.{26}\xff{14})", bytes(7) + b"\x02", data)
+        relay.change = lambda data: re.sub(rb"(?s)\x00{7}\x03(?=.{8}\x02.{40}\x00{3}\x03)", bytes(7) + b"\x02", data)
         broker.send("t", [{"n": n} for n in range(3, 6)])
         until(lambda: offsets(cluster)["t/0"] > 2, "the batch is read")
         assert cluster.sql("SELECT n FROM t WHERE n = 3")

@@ -1,7 +1,9 @@
 """A ready view that becomes too costly falls behind alone, is never wrong, and comes back by itself."""
 
+import contextlib
 import signal
 
+import psycopg
 import pytest
 
 from harness import Cluster, in_background, patiently, refused, until
@@ -51,6 +53,20 @@ def test_only_the_view_at_fault_and_its_readers_trail_and_their_last_results_out
         if crashed:
             cluster.stop(crashed, signal.SIGKILL)
             patiently(cluster.sql, "FLUSH")
+    cluster.sql("DROP MATERIALIZED VIEW pairs CASCADE")
+
+
+def test_a_block_reads_one_epoch_although_stale_reads_are_allowed(cluster):
+    flood(cluster, 150_000)
+    assert "counted" in trailing(cluster)
+    with cluster.connect() as connection:
+        connection.execute("SET allow_stale_reads = on")
+        connection.execute("BEGIN READ ONLY")
+        epoch = connection.execute("SELECT current_epoch() FROM plain").fetchone()
+        connection.execute("SET statement_timeout = '2s'")
+        # To compute the view at that epoch takes long.
+        with contextlib.suppress(psycopg.errors.QueryCanceled):
+            assert connection.execute("SELECT current_epoch() FROM counted").fetchone() == epoch
     cluster.sql("DROP MATERIALIZED VIEW pairs CASCADE")
 
 

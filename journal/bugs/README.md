@@ -214,6 +214,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Views that didn't fit were let in, and a backfill was never stopped](views-that-did-not-fit.md)
 - [Views that trailed took a worker past its memory, with their scan positions alone](scan-positions-for-every-partition.md)
 - [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
+- [With `allow_stale_reads`, a `READ ONLY` block read two epochs](stale-read-in-a-block.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)

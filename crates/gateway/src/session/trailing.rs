@@ -1,6 +1,7 @@
 //! Statements that read a view that trails. Whichever way one goes, all that it reads is of one committed epoch.
 //!
-//! * With `allow_stale_reads`, a query of that view alone runs at the last commit that had it whole.
+//! * With `allow_stale_reads`, a query of that view alone runs at the last commit that had it whole. Only the view is kept
+//!   of that commit, so it can't serve a transaction that reads one epoch.
 //! * A transaction that has already read its epoch can't move on, so it computes the view's query at that epoch.
 //! * Any other statement waits for a commit that has the view whole, and runs at that.
 //!
@@ -72,6 +73,7 @@ impl Session {
             let notice = |what: &str| format!("materialized view \"{name}\" trails, throttled by {cause}; {what}");
 
             if self.settings.allow_stale_reads()
+                && !self.transaction().reads_one_epoch()
                 && planned.statement.only_reads()
                 && relations.len() == 1
                 && let Some(whole) = snapshot.last_whole(view).await?
