@@ -323,6 +323,38 @@ def test_a_source_that_is_down_says_so_and_resumes(cluster, tansu):
     await_state(cluster, "running")
 
 
+@pytest.mark.parametrize("fault", ["down", "slow"])
+def test_a_table_does_not_wait_for_its_groups_coordinator(cluster, mock, fault):
+    mock.create("t", 4)
+    for partition in range(4):
+        mock.lead("t", partition, 1)
+    mock.coordinate("seamline-t", 3)
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    mock.send("t", [{"n": 1}])
+    await_offsets(cluster, {"t/0": 0})
+    cluster.kill()
+    mock.send("t", [{"n": 2}])
+    mock.set_up(3, False) if fault == "down" else mock.delay(3, 1500)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 1})
+    mock.set_up(3, True) if fault == "down" else mock.delay(3, 0)
+    until(lambda: mock.committed("seamline-t", "t", 0) == 2, "the group has heard")
+
+
+def test_a_leader_that_cannot_be_reached_is_reported_though_nothing_was_read_of_its_partition(cluster, mock):
+    mock.create("t", 4)
+    for partition, leader in enumerate([1, 1, 1, 2]):
+        mock.lead("t", partition, leader)
+        mock.send("t", [{"n": 1}], partition)
+    mock.set_up(2, False)
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    await_offsets(cluster, {f"t/{partition}": 0 for partition in range(3)})
+    until(lambda: "partition 3" in await_state(cluster, "down"), "the partition is named")
+    mock.set_up(2, True)
+    await_offsets(cluster, {f"t/{partition}": 0 for partition in range(4)})
+    await_state(cluster, "running")
+
+
 def test_new_partitions_are_noticed(cluster, tmp_path):
     """Neither broker can add partitions to a topic, but an empty one can be made anew with more."""
     keys = Keys(tmp_path)

@@ -63,6 +63,16 @@ class Mock(Broker):
         """Moves a partition to the broker 1, 2 or 3."""
         assert self._call("mock_partition_set_leader", ctypes.c_int, self.cluster, topic.encode(), partition, broker) == 0
 
+    def coordinate(self, group, broker):
+        assert self._call("mock_coordinator_set", ctypes.c_int, self.cluster, b"group", group.encode(), broker) == 0
+
+    def set_up(self, broker, is_up):
+        """A broker that is down refuses connections, but keeps its partitions and groups."""
+        assert self._call("mock_broker_set_up" if is_up else "mock_broker_set_down", ctypes.c_int, self.cluster, broker) == 0
+
+    def delay(self, broker, milliseconds):
+        assert self._call("mock_broker_set_rtt", ctypes.c_int, self.cluster, broker, milliseconds) == 0
+
     def hide_ids(self):
         """Offers no version of `Fetch` or `Metadata` that has topics' ids, as before Kafka 2.8."""
         for request, last in {1: 11, 3: 9}.items():

@@ -1,10 +1,13 @@
-//! librdkafka, on threads of its own, as its calls block. One reads and decodes; another watches the topic, and tells
-//! the consumer group what has been committed.
+//! librdkafka, on threads of its own, as its calls block. One reads and decodes, and tells the consumer group what has been
+//! committed; another watches the topic.
 //!
 //! If a topic is deleted and made anew, librdkafka goes on in the new one from the old one's offsets, without a word. So
 //! a consumer is for one topic id, and what it has read is passed on only once the brokers have named that id again.
 //! Where there are no ids, the witnesses of the offsets before it are checked instead. They are always checked before a
 //! partition is read, and a consumer ends when it loses a connection, behind which the broker may have been restored.
+//!
+//! librdkafka starts no partition while the group's coordinator owes it an answer. So a consumer starts all its partitions
+//! before it tells the group anything, and leaves those that are added later to its successor.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::once;
@@ -50,11 +53,20 @@ pub enum News {
 
 /// What the brokers say of the topic.
 struct Survey {
-    /// Those that have a leader.
-    partitions: Vec<i32>,
+    /// The leaders of the partitions that have one.
+    leaders: BTreeMap<i32, i32>,
     /// That of any partition.
     leader: i32,
     trouble: Option<Error>,
+}
+
+/// What the watching thread tells the reading one after each survey.
+#[derive(Default)]
+struct Round {
+    /// The consumer's own partitions that may be read.
+    partitions: Vec<i32>,
+    /// The committed offsets, for the group, if no partition is held back.
+    to_tell: LastReads,
 }
 
 /// Keeps librdkafka's last complaint, which says more than its error codes.
@@ -115,7 +127,7 @@ impl Consumer {
         found.error().map_or(Ok(()), |code| Err(trouble(code.into())))?;
         let leaders = || found.partitions().iter().map(|partition| partition.leader());
         Ok(Survey {
-            partitions: found.partitions().iter().filter(|it| it.leader() >= 0).map(|it| it.id()).collect(),
+            leaders: found.partitions().iter().map(|it| (it.id(), it.leader())).filter(|it| it.1 >= 0).collect(),
             leader: leaders().find(|&leader| leader >= 0).ok_or_else(|| trouble(Code::LeaderNotAvailable))?,
             trouble: leaders().any(|leader| leader < 0).then(|| trouble(Code::LeaderNotAvailable)),
         })
@@ -129,11 +141,26 @@ impl Consumer {
         topic_id(self.client.client(), &self.settings.topic, broker, PATIENCE).map_err(|code| self.trouble(code))
     }
 
+    /// Fails if one of these partitions' leaders doesn't answer, for which librdkafka would wait in silence. Those that have been
+    /// `reached` are not asked again, as the consumer ends when it loses a connection.
+    fn reach(&self, leaders: &BTreeMap<i32, i32>, reached: &mut BTreeSet<i32>) -> Result<()> {
+        for (&partition, &leader) in leaders {
+            if !reached.contains(&leader) {
+                let blame = |error: Error| {
+                    format!("{}, from broker {leader}, which leads partition {partition}", error.message)
+                };
+                self.id(leader).map_err(|error| DOWN.error(blame(error)))?;
+                reached.insert(leader);
+            }
+        }
+        Ok(())
+    }
+
     /// Where the partitions begin now, or why the topic can't be read.
     pub fn probe(&self) -> Result<BTreeMap<i32, u64>> {
         let start = |partition| Some((partition, self.watermarks(partition).ok()?.0));
         let error = match self.survey() {
-            Ok(survey) => return Ok(survey.partitions.into_iter().map_while(start).filter(|it| it.1 > 0).collect()),
+            Ok(survey) => return Ok(survey.leaders.into_keys().map_while(start).filter(|it| it.1 > 0).collect()),
             Err(error) => error,
         };
         // A poll also returns for each line of the log.
@@ -181,31 +208,32 @@ impl Consumer {
     /// Reads the partitions that are its `own`, behind their offsets, until nobody listens or it can't go on.
     pub fn run(
         &self,
-        own: impl Fn(i32) -> bool,
+        own: impl Fn(i32) -> bool + Send,
         offsets: LastReads,
         decoder: Decoder,
         news: mpsc::Sender<News>,
         committed: Receiver<LastReads>,
     ) -> Result<()> {
-        let ((counted, counts), (read, unconfirmed)) = (channel(), sync_channel(UNCONFIRMED_BATCHES));
+        let ((surveyed, rounds), (read, unconfirmed)) = (channel(), sync_channel(UNCONFIRMED_BATCHES));
         let to_tell = offsets.clone();
         std::thread::scope(|scope| {
-            let watching = scope.spawn(move || self.watch(to_tell, committed, counted, unconfirmed, news));
-            let reading = self.read(own, offsets, decoder, read, counts);
+            let watching = scope.spawn(move || self.watch(own, to_tell, committed, surveyed, unconfirmed, news));
+            let reading = self.read(offsets, decoder, read, rounds);
             watching.join().map_err(|_| panicked())?.and(reading)
         })
     }
 
     fn watch(
         &self,
+        own: impl Fn(i32) -> bool,
         mut to_tell: LastReads,
         committed: Receiver<LastReads>,
-        counted: Sender<Vec<i32>>,
+        surveyed: Sender<Round>,
         unconfirmed: Receiver<News>,
         news: mpsc::Sender<News>,
     ) -> Result<()> {
         let (mut known, mut broker, mut has_id, mut checker) = (None, 0, true, None);
-        let (mut passed_on, mut doubted) = (to_tell.clone(), to_tell.clone());
+        let (mut passed_on, mut doubted, mut reached) = (to_tell.clone(), to_tell.clone(), BTreeSet::new());
         let replaced = |reason| news.blocking_send(News::Replaced(reason)).or(Ok(()));
         let mut confirm = |id: Option<String>| match known.replace(id.clone()) {
             None => news.blocking_send(News::Found(id)).or(Ok(())),
@@ -213,26 +241,30 @@ impl Consumer {
             Some(_) => Err(DOWN.error(format!("topic \"{}\" has another id now", self.settings.topic))),
         };
         while !news.is_closed() {
+            to_tell.extend(committed.try_iter().flatten());
             let trouble = match self.survey().and_then(|survey| Ok((self.id(survey.leader)?, survey))) {
-                Ok((id, Survey { partitions, leader, trouble })) => {
+                Ok((id, Survey { mut leaders, leader, trouble })) => {
                     (broker, has_id) = (leader, id.is_some());
                     confirm(id)?;
-                    let mut due = doubted.extract_if(.., |partition, _| partitions.contains(partition)).collect();
+                    leaders.retain(|&partition, _| own(partition));
+                    let mut due = doubted.extract_if(.., |partition, _| leaders.contains_key(partition)).collect();
                     if let Some(reason) = self.check_witnesses(&mut checker, &mut due)? {
                         return replaced(reason);
                     }
                     doubted.extend(due);
                     checker.take_if(|_| has_id);
-                    let _ = counted.send(partitions.into_iter().filter(|it| !doubted.contains_key(it)).collect());
-                    trouble.or_else(|| (!doubted.is_empty()).then(|| self.trouble(Code::OperationTimedOut)))
+                    let trouble =
+                        trouble.or_else(|| (!doubted.is_empty()).then(|| self.trouble(Code::OperationTimedOut)));
+                    let _ = surveyed.send(Round {
+                        partitions: leaders.keys().copied().filter(|it| !doubted.contains_key(it)).collect(),
+                        to_tell: if trouble.is_none() { to_tell.clone() } else { LastReads::new() },
+                    });
+                    trouble.or_else(|| self.reach(&leaders, &mut reached).err())
                 }
                 Err(error) => Some(error),
             };
-            to_tell.extend(committed.try_iter().flatten());
             if trouble.is_none() {
                 *self.client.context().last.lock() = None;
-                // The group is only for those who watch it, so if this fails, the next round will do.
-                let _ = self.client.commit(&self.list(to_tell.keys().copied(), &to_tell), CommitMode::Async);
             }
             let _ = news.blocking_send(News::Trouble(trouble));
             let next = Instant::now() + WATCH_EVERY;
@@ -264,27 +296,33 @@ impl Consumer {
 
     fn read(
         &self,
-        own: impl Fn(i32) -> bool,
         mut offsets: LastReads,
         mut decoder: Decoder,
         news: SyncSender<News>,
-        counts: Receiver<Vec<i32>>,
+        rounds: Receiver<Round>,
     ) -> Result<()> {
-        let (mut assigned, mut packed, share) = (BTreeSet::new(), None, Share::take());
+        let (mut assigned, mut has_told, mut packed, share) = (BTreeSet::new(), false, None, Share::take());
         loop {
-            let count = match counts.try_recv() {
+            let Round { partitions, to_tell } = match rounds.try_recv() {
                 Err(TryRecvError::Disconnected) => return Ok(()),
-                count => count.unwrap_or_default(),
+                round => rounds.try_iter().last().or(round.ok()).unwrap_or_default(),
             };
-            let new: Vec<_> =
-                count.into_iter().filter(|&partition| own(partition) && assigned.insert(partition)).collect();
+            let new: Vec<_> = partitions.into_iter().filter(|&partition| assigned.insert(partition)).collect();
             if !new.is_empty() {
+                if has_told {
+                    return Ok(());
+                }
                 // Those that had lost their first messages before the table was created would only fail at offset 0.
                 let is_trimmed =
                     |partition: &i32| self.settings.starts.contains_key(partition) && !offsets.contains_key(partition);
                 let trimmed = new.iter().copied().filter(is_trimmed).collect();
                 self.find_gaps(&trimmed, &mut offsets, &mut decoder)?;
                 self.client.incremental_assign(&self.list(new, &offsets)).map_err(|error| self.down(error))?;
+            }
+            if !to_tell.is_empty() {
+                has_told = true;
+                // The group is only for those who watch it, so if this fails, the next round will do.
+                let _ = self.client.commit(&self.list(to_tell.keys().copied(), &to_tell), CommitMode::Async);
             }
             let polled = self.poll(&mut decoder, &mut offsets, &mut packed, share.batch_bytes());
             if self.has_lost_broker() {
