@@ -48,3 +48,17 @@ turn from its task's budget of 128 before it polls its input, so a deep plan nev
 
 1,500 random inputs in text and CSV were given to both. They differ in one case, which we keep: a header line with an
 unclosed quote swallows all the data, and PostgreSQL reports success with no rows where we report `22P04`.
+
+## Which stream is the newer
+
+A producer doesn't number its streams, so the cluster goes by when each reached it. The worker that takes a call notes the time, and sends the call's age to the producer's home. A worker
+that finds that it has been hung dates what it then reads from the hang's beginning. These are estimates, so a stream that comes to the home after one that arrived later is told to
+connect again, and not to stop. If its producer has left it, nobody hears that; if not, the next attempt wins.
+
+A delay in the network can't be mended. Let stream A be acknowledged up to some offset, and let B then arrive and resend it. B may be a call that A's producer gave up before it opened A, and
+then A must go on. Or it is from a successor that starts at its last checkpoint, and then A must be fenced. The cluster gets the same bytes at the same times in both cases. Options that lost:
+
+- **A stream fences only with its first new batch.** A replaced producer could write for as long as its successor resends or is idle, and the successor's own batches at those offsets would be skipped as repeats.
+- **`UNAVAILABLE` for a stream whose successor was cancelled.** The cancellation is as late as the call, so the live stream has had its answer by then. And a replaced producer would come back whenever its successor reconnects.
+- **A round trip to the client before fencing.** Its answer can be delayed like the call.
+- **A worker that wakes refuses all streams.** That fails producers that have no other stream.

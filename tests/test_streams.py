@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import threading
 import time
 from datetime import date, datetime
 from decimal import Decimal
@@ -10,7 +11,8 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import LAGGING_COMMITS, PATIENCE_S, Clock, Delete, Stream, Table, in_background, until
+from harness import LAGGING_COMMITS, PATIENCE_S, Clock, Delete, Stream, Table, in_background, known_issue, until
+from harness.relay import Relay
 
 LOG = pa.schema({"n": pa.int64()})
 PAIRS = pa.schema({"id": pa.int32(), "note": pa.utf8(), "_delete": pa.bool_()})
@@ -171,6 +173,43 @@ def test_a_newer_stream_fences_the_older(cluster, worker):
     newer.send(3, [(3,)])
     newer.await_offset(3)
     assert logged(cluster) == [1, 2, 3]
+
+
+def test_a_stream_that_was_left_at_a_hung_worker_does_not_fence_the_newer_one(cluster):
+    first = log_stream(cluster, [1])
+    first.await_offset(1)
+
+    def resumes():
+        with contextlib.suppress(flight.FlightUnavailableError):
+            stream = log_stream(cluster, [2], worker=1)
+            return stream.await_offset(2) and stream
+
+    with cluster.paused(cluster.workers[0]):
+        Stream(cluster, "log", LOG, client=first.client).send(2, [(2,)])
+        newer = until(resumes, "the producer has gone on elsewhere")
+    with contextlib.suppress(flight.FlightUnavailableError):  # The worker joins again.
+        for offset in range(3, 100):
+            newer.send(offset, [(offset,)])
+            time.sleep(0.01)
+        newer.await_offset(99)
+
+
+@known_issue("a stream that the network delays until its producer has opened another fences that one")
+def test_a_stream_that_the_network_has_delayed_does_not_fence_the_newer_one(cluster):
+    """The cluster gets the same bytes at the same times as from a successor that starts by resending."""
+    with Relay(int(cluster.workers[1].flight.rpartition(":")[2])) as relay:
+        client, is_open = flight.connect(f"grpc://{relay.address}"), threading.Event()
+        client.wait_for_available(PATIENCE_S)
+        relay.drops = lambda *_: not is_open.wait()
+        older = Stream(cluster, "log", LOG, client=client)
+        older.send(1, [(1,)])
+        newer = log_stream(cluster, [1])
+        newer.await_offset(1)
+        is_open.set()
+        with contextlib.suppress(pa.ArrowException):
+            older.await_offset(1)
+        newer.send(2, [(2,)])
+        newer.await_offset(2)
 
 
 def test_a_producer_that_keeps_changing_workers_applies_each_batch_once(cluster):

@@ -18,9 +18,9 @@ class Delete(tuple):
 class Stream:
     """One call of `DoPut`. One thread may send while another reads acknowledgements."""
 
-    def __init__(self, cluster, table, schema, producer="p", worker=0):
+    def __init__(self, cluster, table, schema, producer="p", worker=0, client=None):
         self.schema = schema
-        self.client = flight.connect(cluster.workers[worker % len(cluster.workers)].flight)
+        self.client = client or flight.connect(cluster.workers[worker % len(cluster.workers)].flight)
         self.writer, self.reader = self.client.do_put(flight.FlightDescriptor.for_path(table, producer), schema)
         cluster.clients.callback(self.close)
 

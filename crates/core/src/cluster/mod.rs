@@ -9,6 +9,7 @@ mod status;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 use std::time::SystemTime;
 
 use arrow::array::RecordBatch;
@@ -49,8 +50,9 @@ pub trait Cluster: Send + Sync {
     /// Applies a statement. Returns how many rows it wrote, once its epoch is committed.
     async fn write(&self, write: Write) -> Result<u64>;
 
-    /// Opens a producer's stream into a table, and fences any older one.
-    async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>>;
+    /// Opens a producer's stream into a table, and fences any older one. Its `age` is how long ago its call may have
+    /// reached this worker. It is `UNAVAILABLE` if another stream of the producer has arrived since, and was opened first.
+    async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>>;
 
     /// Has the coordinator carry out a command.
     async fn command(&self, command: Command) -> Result<Outcome>;

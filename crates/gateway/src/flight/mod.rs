@@ -5,6 +5,7 @@
 //! answers each batch once it is committed. An error goes through the same queue, so the producer first hears of
 //! every batch before it that did commit.
 
+mod arrivals;
 mod decode;
 mod mapping;
 mod messages;
@@ -36,10 +37,11 @@ use seamline_core::login::Login;
 use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status, Streaming};
 
+use self::arrivals::Arrivals;
 use self::decode::{Batch, Decoder};
 use self::messages::{Budget, Messages};
 use self::turnstile::Turnstile;
@@ -68,20 +70,30 @@ const PING_EVERY: Duration = Duration::from_secs(300);
 /// Takes producers' streams until dropped.
 pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
     let (budget, lobby) = (Budget::within(gateway.memory_bytes), Lobby::within(gateway.memory_bytes));
+    let arrivals = Arrivals::new();
+    let _ticking = AbortOnDropHandle::new(tokio::spawn(arrivals.clone().tick()));
     port.serve("h2", lobby, move |socket, tls, visit| {
-        on_own_account(serve(socket, tls, visit, gateway.clone(), budget.clone()))
+        on_own_account(serve(socket, tls, visit, gateway.clone(), budget.clone(), arrivals.clone()))
     })
     .await
 }
 
 /// Every call passes the gate before any of its messages is read.
-async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, gateway: Arc<Gateway>, budget: Budget) {
+async fn serve(
+    socket: Box<dyn Socket>,
+    tls: Tls,
+    visit: Visit,
+    gateway: Arc<Gateway>,
+    budget: Budget,
+    arrivals: Arrivals,
+) {
     let Ok(socket) = tls.secure(socket).await else { return };
     let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
     let ingest = TowerToHyperService::new(ingest);
     let turnstile = Turnstile::new(visit.clone());
     let service = service_fn(|mut call: hyper::Request<Incoming>| {
         let (gateway, budget, ingest, turn) = (gateway.clone(), budget.clone(), ingest.clone(), turnstile.enter());
+        call.extensions_mut().insert(arrivals.earliest());
         async move {
             match unless_left_out(&*gateway.cluster, gateway.gate.admit(call.headers())).await {
                 Ok(login) => call.extensions_mut().insert(login),
@@ -125,6 +137,7 @@ async fn unless_left_out<T>(cluster: &dyn Cluster, step: impl Future<Output = Re
 async fn receive(
     cluster: &dyn Cluster,
     login: &Login,
+    arrived: Instant,
     mut messages: Messages,
     unacknowledged: mpsc::Sender<(u64, Acknowledgement)>,
 ) -> Result<()> {
@@ -142,7 +155,8 @@ async fn receive(
     drop(catalog);
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batches = VecDeque::from_iter(decoder.decode(cluster, first, &mut messages).await?);
-    let mut producer = unless_left_out(cluster, cluster.produce(decoder.target.table, &name)).await?;
+    let mut producer =
+        unless_left_out(cluster, cluster.produce(decoder.target.table, &name, arrived.elapsed())).await?;
     loop {
         let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
         while let Some(first) = batches.front().map(|batch| batch.offset) {
@@ -212,11 +226,11 @@ async fn revoked(cluster: &dyn Cluster, login: &Login) -> Result<()> {
 }
 
 /// The answers to a stream. Dropping them ends it.
-fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, messages: Messages) -> Answers<PutResult> {
+fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, arrived: Instant, messages: Messages) -> Answers<PutResult> {
     let (sender, queue) = mpsc::channel(MAX_UNACKNOWLEDGED);
     let receiving = on_own_account(async move {
         tokio::select! {
-            ended = receive(&*cluster, &login, messages, sender) => ended,
+            ended = receive(&*cluster, &login, arrived, messages, sender) => ended,
             ended = revoked(&*cluster, &login) => ended,
         }
     });
@@ -278,8 +292,9 @@ impl FlightService for Ingest {
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
         let login = request.extensions().get::<Login>().expect("it has passed the gate").clone();
+        let arrived = *request.extensions().get::<Instant>().expect("its arrival was noted");
         let messages = request.extensions().get::<Arc<Mutex<Option<Messages>>>>().and_then(|it| it.lock().take());
-        Ok(Response::new(acknowledge(self.cluster.clone(), login, messages.expect("its body was set aside"))))
+        Ok(Response::new(acknowledge(self.cluster.clone(), login, arrived, messages.expect("its body was set aside"))))
     }
 
     /// Hands the credentials back as a bearer token, for clients that expect one.

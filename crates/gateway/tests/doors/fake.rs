@@ -115,7 +115,7 @@ impl Cluster for Fake {
         self.clone().commit().await.map(|_| rows)
     }
 
-    async fn produce(&self, _: RelationId, name: &str) -> Result<Box<dyn Producer>> {
+    async fn produce(&self, _: RelationId, name: &str, _: Duration) -> Result<Box<dyn Producer>> {
         let mut state = self.state();
         let (streams, _) = state.producers.entry(name.into()).or_default();
         *streams += 1;

@@ -63,8 +63,8 @@ pub(crate) enum Purpose {
     Follow(Timeline, Introduction),
     /// To exchange frames with this member.
     Exchange(Generation, WorkerIndex, Lane),
-    /// To send a producer's batches to its home.
-    Produce(Generation, RelationId, String),
+    /// To send a producer's batches to its home, in a stream of this age.
+    Produce(Generation, RelationId, String, Duration),
     /// To make calls, one at a time.
     Call,
     /// To learn a worker's other addresses.

@@ -252,7 +252,9 @@ impl Shared {
             Purpose::Exchange(generation, from, lane) => {
                 self.seat_in(generation).await?.arrivals[lane as usize].deliver(from, link)
             }
-            Purpose::Produce(generation, table, name) => self.host_producer(generation, (table, name), link).await?,
+            Purpose::Produce(generation, table, name, age) => {
+                self.host_producer(generation, (table, name), age, link).await?
+            }
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
             Purpose::Check(dial_back) => self.environment.answer_check(dial_back, link).await?,
@@ -356,8 +358,11 @@ impl Cluster for Worker {
         }
     }
 
-    async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>> {
-        self.0.patiently(|| self.0.produce((table, producer.to_owned()))).await
+    async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>> {
+        let arrived = Instant::now() - age;
+        let opened = self.0.patiently(|| self.0.produce((table, producer.to_owned()), arrived)).await;
+        // Ages are estimates, so a stream that loses by its age may yet be the newer. Only its producer knows.
+        opened.map_err(|error| if error.state == SqlState::FENCED { unavailable(error.message) } else { error })
     }
 
     async fn command(&self, command: Command) -> Result<Outcome> {

@@ -3,6 +3,9 @@
 //! A producer has one *home* in a generation, which fences its older streams, skips repeats and refuses gaps. The home
 //! admits each batch to the same epoch as the row that records its offset, so any commit has a prefix of the batches
 //! and says how long it is. A stream ends with its generation; the next home starts from the committed offset.
+//!
+//! Streams are ordered by when they reached the cluster, as an opening can take seconds to reach the home. It carries its
+//! age there, so no two clocks are compared.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -56,9 +59,18 @@ impl Producers {
     }
 }
 
+/// Tells streams apart, and orders them from old to new.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct StreamId {
+    /// When it reached the cluster, by the home's clock.
+    arrived: Instant,
+    /// How many streams had reached the home before it.
+    number: u64,
+}
+
 struct Position {
     /// The only stream that may send.
-    newest_stream: u64,
+    newest_stream: StreamId,
     /// The last offset admitted.
     offset: u64,
 }
@@ -71,7 +83,8 @@ enum FromHome {
 }
 
 impl Shared {
-    pub(super) async fn produce(&self, key: Key) -> Result<Box<dyn Producer>> {
+    pub(super) async fn produce(&self, key: Key, arrived: Instant) -> Result<Box<dyn Producer>> {
+        let purpose = |generation| Purpose::Produce(generation, key.0, key.1.clone(), arrived.elapsed());
         let home_in =
             |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
         let peers = self.calls.live_peers.clone();
@@ -83,15 +96,15 @@ impl Shared {
                 return Err(recovering());
             }
             let home = &commit.members[home_in(&commit.ownership)];
-            let dialling = self.environment.dial(&home.address, Purpose::Produce(commit.generation, key.0, key.1));
+            let dialling = self.environment.dial(&home.address, purpose(commit.generation));
             (home.address.clone(), peers.unless_gone(&home.address, dialling).await?)
         } else {
             let seat = self.seat()?;
             let home = home_in(&seat.terms.ownership);
             if home == seat.me {
-                return Ok(Box::new(self.open_at_home(seat, key).await?));
+                return Ok(Box::new(self.open_at_home(seat, key, arrived).await?));
             }
-            let dialling = seat.dial(&self.environment, home, Purpose::Produce(seat.terms.generation, key.0, key.1));
+            let dialling = seat.dial(&self.environment, home, purpose(seat.terms.generation));
             let link = seat.ended.run_until_cancelled(dialling).await.ok_or_else(recovering)??;
             (seat.terms.workers[home].1.clone(), link)
         };
@@ -105,25 +118,36 @@ impl Shared {
         Ok(Box::new(Away(batches)))
     }
 
-    async fn open_at_home(&self, seat: Arc<Seat>, key: Key) -> Result<AtHome> {
-        let stream = seat.producers.streams_opened.fetch_add(1, Ordering::Relaxed);
+    async fn open_at_home(&self, seat: Arc<Seat>, key: Key, arrived: Instant) -> Result<AtHome> {
+        let stream = StreamId { arrived, number: seat.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
         let snapshot = confirm_home(&self.snapshots, &seat).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
         let found: Vec<_> =
             stream::iter(snapshot.read(offsets::read(key.0, &key.1)).await?).flatten().try_collect().await?;
         let found = found.iter().find(|batch| batch.num_rows() > 0);
         let offset = found.map_or(0, |row| row.column(0).as_primitive::<Int64Type>().value(0) as u64);
-        (seat.producers.positions.lock().entry(key.clone()))
+        let newest = (seat.producers.positions.lock().entry(key.clone()))
             .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
-            .or_insert(Position { newest_stream: stream, offset });
+            .or_insert(Position { newest_stream: stream, offset })
+            .newest_stream;
+        if newest > stream && newest.number < stream.number {
+            let reason = format!("another stream of producer \"{}\" was opened while this one was held up", key.1);
+            return Err(SqlState::FENCED.error(reason));
+        }
         seat.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
         Ok(AtHome { seat, snapshots: self.snapshots.clone(), key, stream })
     }
 
     /// Is the home of a stream that came in at another worker.
-    pub(super) async fn host_producer(&self, generation: Generation, key: Key, link: Link) -> Result<()> {
-        let Link { sender, mut receiver } = link;
-        let opened = async { self.open_at_home(self.seat_in(generation).await?, key).await }.await;
+    pub(super) async fn host_producer(
+        &self,
+        generation: Generation,
+        key: Key,
+        age: Duration,
+        link: Link,
+    ) -> Result<()> {
+        let (Link { sender, mut receiver }, arrived) = (link, Instant::now() - age);
+        let opened = async { self.open_at_home(self.seat_in(generation).await?, key, arrived).await }.await;
         sender.send(&FromHome::Admitted(opened.as_ref().map(drop).map_err(Clone::clone))).await?;
         let mut producer = opened?;
 
@@ -162,7 +186,7 @@ struct AtHome {
     seat: Arc<Seat>,
     snapshots: Arc<Snapshots>,
     key: Key,
-    stream: u64,
+    stream: StreamId,
 }
 
 #[async_trait]

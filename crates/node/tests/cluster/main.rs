@@ -23,11 +23,11 @@ const PRODUCERS: [&str; 6] = ["p0", "p1", "p2", "p3", "p4", "p5"];
 #[tokio::test(start_paused = true)]
 async fn a_stream_skips_repeats_refuses_gaps_and_is_fenced_by_a_newer_one() {
     let (_rig, a, b) = Rig::start().await;
-    let mut older = a.produce(TABLE, "p").await.unwrap();
+    let mut older = a.produce(TABLE, "p", Duration::ZERO).await.unwrap();
     let first = older.send(1, row(1)).await.unwrap();
     assert_eq!(older.send(3, row(3)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
 
-    let mut newer = b.produce(TABLE, "p").await.unwrap();
+    let mut newer = b.produce(TABLE, "p", Duration::ZERO).await.unwrap();
     assert_eq!(older.send(2, row(-2)).await.err().unwrap().state, SqlState::FENCED);
     let (repeat, second) = (newer.send(1, row(-1)).await.unwrap(), newer.send(2, row(2)).await.unwrap());
     assert_eq!(newer.send(4, row(4)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
@@ -39,9 +39,22 @@ async fn a_stream_skips_repeats_refuses_gaps_and_is_fenced_by_a_newer_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_that_was_held_up_on_its_way_to_the_home_fences_only_those_that_arrived_before_it() {
+    let (_rig, a, b) = Rig::start().await;
+    for name in PRODUCERS {
+        let mut live = a.produce(TABLE, name, Duration::ZERO).await.unwrap();
+        assert_eq!(b.produce(TABLE, name, MINUTE).await.err().unwrap().state, SqlState::UNAVAILABLE);
+        live.send(1, row(1)).await.unwrap().await.unwrap();
+        tokio::time::sleep(2 * MINUTE).await;
+        b.produce(TABLE, name, MINUTE).await.unwrap();
+        assert_eq!(live.send(2, row(2)).await.err().unwrap().state, SqlState::FENCED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_home_that_has_been_replaced_unawares_does_not_blame_its_producer_for_a_gap() {
     let (rig, a, _b) = Rig::start().await;
-    let mut stream = a.produce(TABLE, "p").await.unwrap();
+    let mut stream = a.produce(TABLE, "p", Duration::ZERO).await.unwrap();
     let mut entry = rig.log.latest().await.unwrap().unwrap();
     (entry.number, entry.generation.0) = (entry.number + 1, entry.generation.0 + 1);
     assert!(rig.log.append(&entry).await);
@@ -52,7 +65,7 @@ async fn a_home_that_has_been_replaced_unawares_does_not_blame_its_producer_for_
 async fn nothing_is_acknowledged_or_read_before_its_commit() {
     let (_rig, a, b) = Rig::start().await;
     a.command(Command::HoldCommits(true)).await.unwrap();
-    let mut batch = a.produce(TABLE, "p").await.unwrap().send(1, row(1)).await.unwrap();
+    let mut batch = a.produce(TABLE, "p", Duration::ZERO).await.unwrap().send(1, row(1)).await.unwrap();
     let mut statement = b.write(Write::Put(row(2)));
     assert!(timeout(MINUTE, &mut batch).await.is_err() && timeout(MINUTE, &mut statement).await.is_err());
     assert!(rows(&b).await.is_empty());
@@ -65,7 +78,7 @@ async fn nothing_is_acknowledged_or_read_before_its_commit() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_for_a_table_that_has_been_dropped_is_not_acknowledged() {
     let (_rig, a, _b) = Rig::start().await;
-    let mut stream = a.produce(TABLE, "p").await.unwrap();
+    let mut stream = a.produce(TABLE, "p", Duration::ZERO).await.unwrap();
     a.command(Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: false, cascade: false })
         .await
         .unwrap();
@@ -77,17 +90,17 @@ async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silen
     let (rig, a, b) = Rig::start().await;
     let mut unacknowledged = Vec::new();
     for name in PRODUCERS {
-        a.produce(TABLE, name).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
+        a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
     }
     for name in PRODUCERS {
-        unacknowledged.push(a.produce(TABLE, name).await.unwrap().send(2, row(-2)).await.unwrap());
+        unacknowledged.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(2, row(-2)).await.unwrap());
     }
     rig.cut_off("b");
     for lost in unacknowledged {
         assert_eq!(lost.await.unwrap_err().state, SqlState::UNAVAILABLE);
     }
     for name in PRODUCERS {
-        let mut stream = a.produce(TABLE, name).await.unwrap();
+        let mut stream = a.produce(TABLE, name, Duration::ZERO).await.unwrap();
         drop(stream.send(1, row(1)).await.unwrap());
         stream.send(2, row(2)).await.unwrap().await.unwrap();
     }
@@ -105,7 +118,7 @@ async fn a_worker_that_has_heartbeats_but_cannot_be_dialed_is_left_out() {
     let (rig, _a, b) = Rig::start().await;
     rig.close_port("a");
     for name in PRODUCERS {
-        b.produce(TABLE, name).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
+        b.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
     }
     assert_eq!(rows(&b).await, [1; 6]);
 }
@@ -115,13 +128,13 @@ async fn a_worker_that_is_left_out_passes_streams_and_writes_on() {
     let (rig, a, b) = Rig::start().await;
     rig.close_port("a");
     for name in PRODUCERS {
-        b.produce(TABLE, name).await.unwrap();
+        b.produce(TABLE, name, Duration::ZERO).await.unwrap();
     }
     b.command(Command::Flush).await.unwrap();
     assert!(!a.is_serving());
 
     let came_at = Instant::now();
-    let mut stream = a.produce(TABLE, PRODUCERS[0]).await.unwrap();
+    let mut stream = a.produce(TABLE, PRODUCERS[0], Duration::ZERO).await.unwrap();
     assert!(came_at.elapsed() < Duration::from_secs(1));
     stream.send(1, row(1)).await.unwrap().await.unwrap();
     assert_eq!(rows(&b).await, [1]);
@@ -221,7 +234,7 @@ async fn a_silent_connection_between_workers_is_replaced_without_a_recovery() {
 async fn batches_that_are_sent_together_are_applied_in_order_and_none_after_a_gap() {
     let (_rig, a, b) = Rig::start().await;
     for (worker, done) in [(&a, 0), (&b, 3)] {
-        let mut stream = worker.produce(TABLE, "p").await.unwrap();
+        let mut stream = worker.produce(TABLE, "p", Duration::ZERO).await.unwrap();
         let batches = |first: u64| Vec::from_iter((first..first + 3).map(|offset| (offset, row(offset as i64))));
         let refused: Vec<_> = stream.send_all(batches(done + 2)).map(|it| it.err().unwrap().state).collect().await;
         assert_eq!(refused, [SqlState::INVALID_ARGUMENT; 3]);

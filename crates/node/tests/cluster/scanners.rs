@@ -31,7 +31,7 @@ async fn who_has_scanned(worker: &Worker) -> BTreeSet<String> {
 async fn a_scanner_takes_scans_and_comes_and_goes_without_a_new_generation() {
     let (rig, a, _b) = Rig::start().await;
     // A stream ends with its generation, so this one shows that there is no other.
-    let mut stream = a.produce(TABLE, "p").await.unwrap();
+    let mut stream = a.produce(TABLE, "p", Duration::ZERO).await.unwrap();
     for n in 1..=200 {
         drop(stream.send(n as u64, row(n)).await.unwrap());
     }
@@ -57,7 +57,7 @@ async fn a_scanner_serves_clients_like_any_worker() {
     let (rig, _a, _b) = Rig::start().await;
     let scanner = rig.scanner("s");
     assert_eq!(scanner.write(Write::Put(row(1))).await, Ok(1));
-    scanner.produce(TABLE, "p").await.unwrap().send(1, row(2)).await.unwrap().await.unwrap();
+    scanner.produce(TABLE, "p", Duration::ZERO).await.unwrap().send(1, row(2)).await.unwrap().await.unwrap();
     assert_eq!(rows(&scanner).await, [1, 2]);
 }
 

@@ -1,5 +1,7 @@
 //! Streams and statements.
 
+use std::time::Duration;
+
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
@@ -26,7 +28,7 @@ impl Session {
             stream.openings += 1;
             stream.openings
         };
-        let mut producer = self.worker.produce(table, &index.to_string()).await?;
+        let mut producer = self.worker.produce(table, &index.to_string(), Duration::ZERO).await?;
         let (contemporaries, first, last) = {
             let stream = &mut world.audit().ledger.streams[index];
             stream.newest_open = stream.newest_open.max(opening);

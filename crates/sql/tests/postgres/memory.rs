@@ -376,7 +376,7 @@ impl Cluster for Memory {
         read_only()
     }
 
-    async fn produce(&self, _: RelationId, _: &str) -> Result<Box<dyn Producer>> {
+    async fn produce(&self, _: RelationId, _: &str, _: std::time::Duration) -> Result<Box<dyn Producer>> {
         read_only()
     }
 
