@@ -9,6 +9,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
+- [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
+- [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
@@ -134,6 +136,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
+- [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
