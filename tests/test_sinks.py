@@ -438,6 +438,9 @@ def await_epoch(cluster, receiver):
     until(lambda: (receiver.sql("SELECT epoch FROM seamline_sinks")[0][0] or 0) >= epoch, "the sink has caught up")
 
 
+NEW_ROOT = "id = CASE id WHEN 1 THEN 7 ELSE id END, parent = CASE parent WHEN 1 THEN 7 ELSE parent END"
+
+
 def annotate(cluster, receiver):
     await_epoch(cluster, receiver)
     receiver.sql("UPDATE report SET note = 'mine'; INSERT INTO remarks SELECT id FROM report")
@@ -450,7 +453,7 @@ def annotated(receiver):
     return noted
 
 
-@pytest.mark.parametrize("type, key", [("text", "PRIMARY KEY"), ("citext", "PRIMARY KEY"), ("text", "UNIQUE")])
+@pytest.mark.parametrize("type, key", [("text", "PRIMARY KEY"), ("citext", "PRIMARY KEY"), ("text", "UNIQUE"), ("text", "UNIQUE NULLS NOT DISTINCT")])
 def test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it(small, receiver, type, key):
     receiver.sql(f"""CREATE EXTENSION citext; CREATE TABLE report (id {type} {key}, n int, note text);
         CREATE TABLE remarks (id {type} REFERENCES report (id) ON DELETE CASCADE)""")
@@ -458,11 +461,13 @@ def test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it(sm
     small.sql(sink(receiver, "report", "t"))
     annotate(small, receiver)
     small.sql("UPDATE t SET id = replace(id, 'd', 'e'), n = 9 WHERE id IN ('a', 'd')")
-    if key == "UNIQUE":
+    if "UNIQUE" in key:
         small.sql("INSERT INTO t VALUES (NULL, 1)")
         await_epoch(small, receiver)
+        receiver.sql("UPDATE report SET note = 'of no id' WHERE id IS NULL")
         small.sql("UPDATE t SET n = 2 WHERE id IS NULL")
     await_epoch(small, receiver)
+    assert bool(receiver.sql("SELECT id FROM report WHERE note = 'of no id'")) == ("NOT DISTINCT" in key)
     # Either has all rows sent again.
     small.sql("ALTER TABLE t ADD COLUMN unsent int")
     await_epoch(small, receiver)
@@ -487,7 +492,29 @@ def test_updates_that_collide_lose_nothing_of_the_receivers(small, receiver):
     assert annotated(receiver) == [1, 2, 3, 4, 5]
 
 
-NEW_ROOT = "id = CASE id WHEN 1 THEN 7 ELSE id END, parent = CASE parent WHEN 1 THEN 7 ELSE parent END"
+def test_a_foreign_key_that_comes_during_an_update_loses_no_rows(small, receiver):
+    small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t VALUES (1, 0)", sink(receiver, "report", "t", primary_key="id"))
+    await_epoch(small, receiver)
+    receiver.sql("CREATE TABLE remarks AS SELECT id FROM report")
+    with receiver.connect() as migration, migration.transaction():
+        migration.execute("ALTER TABLE remarks ADD FOREIGN KEY (id) REFERENCES report ON DELETE CASCADE")
+        small.sql("UPDATE t SET n = 1")
+        until(lambda: receiver.sql("SELECT 1 FROM pg_locks WHERE NOT granted"), "the sink waits")
+    await_equal(small, receiver, "report", "t")
+    assert receiver.sql("TABLE remarks") == [(1,)]
+
+
+def test_a_collision_loses_nothing_of_the_rows_that_get_another_parent(small, receiver):
+    """The key is the first unique column, although its index is the younger."""
+    receiver.sql("""CREATE TABLE report (id int, rank int UNIQUE, parent int, note text); CREATE UNIQUE INDEX ON report (id);
+        ALTER TABLE report ADD FOREIGN KEY (parent) REFERENCES report (id) ON DELETE CASCADE;
+        CREATE TABLE remarks (id int REFERENCES report (id) ON DELETE CASCADE)""")
+    small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 2), (4, 4, NULL), (5, 5, NULL)")
+    small.sql(sink(receiver, "report", "t"))
+    annotate(small, receiver)
+    small.sql(f"UPDATE t SET {NEW_ROOT}, rank = rank + (id > 3)::int")
+    await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
+    assert annotated(receiver) == [2, 3, 4, 5]
 
 
 @pytest.mark.parametrize(
@@ -507,6 +534,17 @@ def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, 
     await_epoch(small, receiver)
     small.sql(f"UPDATE t SET {change}")
     await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
+
+
+@known_issue("a receiver's cascade from a row whose key has changed takes the own columns of rows that stay")
+def test_rows_keep_their_own_columns_when_their_parent_gets_another_key(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, parent int REFERENCES report (code) ON DELETE CASCADE, note text)")
+    small.sql("CREATE TABLE t (id int, code int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("UPDATE report SET note = 'mine'")
+    small.sql("UPDATE t SET id = 9 WHERE id = 1")
+    await_equal(small, receiver, "(SELECT id, code, parent FROM report) sent", "t")
+    assert receiver.sql("SELECT note FROM report WHERE id = 2") == [("mine",)]
 
 
 def test_a_table_with_nothing_of_its_own_is_not_held_up_by_a_trigger_for_updates(small, receiver):

@@ -108,9 +108,7 @@ impl<'a> Receiver<'a> {
                 "its row in {POSITIONS} has been deleted, or another sink has taken over its table; create it anew"
             )));
         };
-        if *definition != self.definition {
-            return Err(DOWN.error(format!("{} has been altered, and is checked again", self.link.settings.table)));
-        }
+        self.check_definition(definition)?;
         let have_others_written = self.have_others_written().await?;
         let (Ok(position), Ok(checksum)) = (record[0].parse(), record[1].parse()) else { return Ok(None) };
         let is_due = Instant::now() >= self.next_audit || have_others_written && !self.are_others_harmless;
@@ -122,6 +120,12 @@ impl<'a> Receiver<'a> {
             }
         }
         Ok((!self.needs_all).then_some(Record { position, checksum }))
+    }
+
+    /// Fails unless the table is still as the statements take it to be.
+    fn check_definition(&self, found: &[String]) -> Result<()> {
+        let altered = || DOWN.error(format!("{} has been altered, and is checked again", self.link.settings.table));
+        if found == self.definition { Ok(()) } else { Err(altered()) }
     }
 
     /// Whether the receiver has counted more writes to the table than the sink's own, since this was last asked.
@@ -160,6 +164,11 @@ impl<'a> Receiver<'a> {
                 Ok(made) if made == [change, rows] || self.audit().await? == checksum => {}
                 Ok(_) => return self.start_over(&self.mismatch()).await,
             }
+        }
+        if from.is_none() || sent.has_deletions {
+            // Only a write keeps out a new foreign key, which may have come since the transaction began.
+            let definition = self.link.query(&statements::definition(&self.link.settings.table)).await?;
+            self.check_definition(&definition.concat())?;
         }
         if !self.has_committed {
             self.link.query(&statements::evict(&self.link.settings)).await?;

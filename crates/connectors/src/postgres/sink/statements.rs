@@ -67,6 +67,8 @@ struct Key {
     is_primary: bool,
     /// Whether they are compared by PostgreSQL's own operators, and not by an extension's.
     is_built_in: bool,
+    /// Whether NULL is a value like any other in it, as with `NULLS NOT DISTINCT`.
+    takes_nulls: bool,
 }
 
 impl Key {
@@ -74,7 +76,8 @@ impl Key {
     fn choose(sink: &Relation, keys: &[Vec<String>]) -> Option<Self> {
         keys.chunk_by(|one, next| one[0] == next[0]).find_map(|rows| {
             let columns = rows.iter().map(|row| sink.position(&row[1])).collect::<Option<_>>()?;
-            Some(Self { columns, is_primary: rows[0][2] == "t", is_built_in: rows[0][3] == "t" })
+            let [is_primary, is_built_in, takes_nulls] = [2, 3, 4].map(|flag| rows[0][flag] == "t");
+            Some(Self { columns, is_primary, is_built_in, takes_nulls })
         })
     }
 }
@@ -95,8 +98,13 @@ impl Statements {
         let text = format!("{row}::{TEXT}");
         let key = Key::choose(sink, keys);
         let has_key_of = |key: &Key, row: &str| {
-            let cast = if key.is_built_in { String::new() } else { format!("::{TEXT}") };
-            let same = key.columns.iter().map(|&it| format!("t.{}{cast} {EQUALS} ({row}).c{it}{cast}", name(it)));
+            let comparable = |value: String| match key.is_built_in && !key.takes_nulls {
+                true => value,
+                false => format!("ROW({value})::{TEXT}"),
+            };
+            let same = key.columns.iter().map(|&it| {
+                format!("{} {EQUALS} {}", comparable(format!("t.{}", name(it))), comparable(format!("({row}).c{it}")))
+            });
             Vec::from_iter(same).join(" AND ")
         };
         let removed = match key.as_ref().filter(|key| key.is_primary && key.is_built_in) {
@@ -133,11 +141,14 @@ impl Statements {
                     SELECT {lost}, {updates} {PLUS} {gained}, (SELECT pg_catalog.count(*) FROM updated)",
                     hash(&format!("n.was::{TEXT}"))
                 );
+                // Deletions wait until no update gets through, as one may cascade to a row that an update would take from it.
                 let singly = format!(
-                    "DECLARE n record; BEGIN FOR n IN SELECT * FROM ({paired}) paired
+                    "#variable_conflict use_variable
+                    DECLARE n record; has_updated boolean := false; BEGIN FOR n IN SELECT * FROM ({paired}) paired
                         WHERE is_update {EQUALS} (0 {BELOW} weight) ORDER BY is_update DESC
                     LOOP BEGIN
-                        IF n.is_update THEN {update} WHERE {is_old}; ELSE DELETE FROM {table} t WHERE {is_same}; END IF;
+                        IF n.is_update THEN {update} WHERE {is_old}; has_updated := true;
+                        ELSIF NOT has_updated THEN DELETE FROM {table} t WHERE {is_same}; END IF;
                     EXCEPTION WHEN integrity_constraint_violation THEN NULL; END; END LOOP; END"
                 );
                 (merge, Some(format!("DO {}", escape_literal(&singly))))
@@ -189,9 +200,10 @@ impl Statements {
 
 /// Selects the changes. A deletion and an insertion with one key make an update, and the insertion has the row as it `was`.
 fn paired(key: &Key) -> String {
+    let takes_nulls = key.takes_nulls;
     let key = Vec::from_iter(key.columns.iter().map(|index| format!("(typed).c{index}"))).join(", ");
     format!(
-        "SELECT weight, typed, pg_catalog.lag(typed) OVER same AS was, ROW({key}) IS NOT NULL
+        "SELECT weight, typed, pg_catalog.lag(typed) OVER same AS was, ({takes_nulls} OR ROW({key}) IS NOT NULL)
             AND pg_catalog.count(*) OVER same {EQUALS} 2 AND pg_catalog.sum(weight) OVER same {EQUALS} 0 AS is_update
         FROM pg_temp.seamline_net
         WINDOW same AS (PARTITION BY {key} ORDER BY weight ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)"
@@ -282,15 +294,16 @@ fn scalar_type(oid: &str) -> String {
     )
 }
 
-/// Returns the columns of a table's plain unique indexes, the primary key's first. Each has its index, its name, and the two
+/// Returns the columns of a table's plain unique indexes, the primary key's first. Each has its index, its name, and the
 /// flags of a [`Key`].
 pub fn unique_keys(table: &str) -> String {
     format!(
         "SELECT indexrelid, attname, indisprimary,
-            NOT EXISTS (SELECT FROM pg_opclass o WHERE o.oid = ANY(indclass) AND opcnamespace <> 'pg_catalog'::regnamespace)
+            NOT EXISTS (SELECT FROM pg_opclass o WHERE o.oid = ANY(indclass) AND opcnamespace <> 'pg_catalog'::regnamespace),
+            (to_jsonb(pg_index) ->> 'indnullsnotdistinct')::boolean
         FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])
         WHERE indrelid = {} AND indisunique AND indisvalid AND indexprs IS NULL AND indpred IS NULL
-        ORDER BY indisprimary DESC, indexrelid",
+        ORDER BY indisprimary DESC, indkey::int2[], indexrelid",
         oid(table)
     )
 }
