@@ -54,6 +54,19 @@ A process that starts while the folder is unmounted has no id to check it for, a
 
 These options were reasoned about; only the chosen one was built.
 
+## An old copy beneath the mount
+
+It has the cluster's id, and its files are those of a store that was rolled back on purpose.
+
+| option | why not |
+| --- | --- |
+| note the last commit, and refuse any store without it | refuses every rollback in place, and writes to each node's disk at each commit |
+| note the marker's inode, or the device | a move or a rollback by copying changes the first, and a reboot may change the second |
+| refuse whenever the mount is gone | a store may have been moved off its disk, or restored because that was lost |
+| **a label for each term; a running node needs the last that committed, and a restarted one needs either that or the mount** | chosen: only a store that has gone back *and* lost its mount is refused |
+
+These too were only reasoned about.
+
 ## Epochs that clients hold
 
 `SUBSCRIBE ... SINCE` takes a bare number, which can't name a timeline.

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import psycopg
@@ -11,8 +12,8 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import RESUME_S, Stream, in_background, patiently, seconds_until, until
-from harness.cluster import with_flags
+from harness import RESUME_S, Stream, in_background, known_issue, patiently, seconds_until, until
+from harness.cluster import BINARY, with_flags
 
 TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, v text)"
 SCHEMA = pa.schema([("id", pa.int64()), ("v", pa.string())])
@@ -70,6 +71,74 @@ def mount_again(cluster):
     swap_store(cluster, "mount-point", "volume")
 
 
+def await_notes(cluster):
+    until(lambda: all(os.path.exists(f"{node.dir}/served") for node in cluster.nodes), "the nodes have noted their cluster")
+
+
+def forget_notes(nodes):
+    for node in nodes:
+        os.remove(f"{node.dir}/served")
+
+
+def crash_all(cluster):
+    """Kills the nodes, and waits until `up` has started them again."""
+    starts = len(cluster.logged(" port=")) + len(cluster.nodes)
+    for node in cluster.nodes:
+        os.kill(node.pid, signal.SIGKILL)
+    until(lambda: len(cluster.logged(" port=")) >= starts, "the nodes have their ports again")
+    until(lambda: not {it.pid for it in cluster.nodes} & {it.pid for it in cluster.listed()}, "they are listed")
+    cluster.nodes = cluster.listed()
+
+
+class Disk:
+    """A `folder` that can be mounted `at` another."""
+
+    def __init__(self, parent):
+        self.folder, self.at = parent / "disk", parent / "mount point"
+        self.folder.mkdir(), self.at.mkdir()
+
+    def mount(self):
+        if subprocess.run(["mount", "--bind", self.folder, self.at]).returncode:
+            pytest.skip("needs the right to mount")
+
+    def unmount(self):
+        subprocess.run(["umount", "--lazy", self.at], capture_output=True)
+
+
+@pytest.fixture
+def disk(tmp_path):
+    yield (disk := Disk(tmp_path))
+    disk.unmount()
+
+
+def launch_over_an_old_copy(launch, disk):
+    """The store has been copied to the disk, which was then mounted over it. Only there does `t` have rows."""
+    cluster = launch(workers=1, store=disk.at / "store", restart=True)
+    cluster.sql(TABLE)
+    await_notes(cluster)
+    forget_notes(cluster.nodes)
+    cluster.kill()
+    shutil.copytree(disk.at / "store", disk.folder / "store")
+    disk.mount()
+    cluster.start()
+    patiently(cluster.sql, UPSERT)
+    await_notes(cluster)
+    return cluster
+
+
+def assert_refuses(cluster, complaint):
+    """A node makes the `complaint`, and nothing is acknowledged."""
+    until(lambda: cluster.logged(complaint), "a node says what it waits for")
+    with pytest.raises(psycopg.OperationalError):
+        cluster.sql("CREATE TABLE u (n int)")
+
+
+def assert_has_rows(cluster):
+    patiently(cluster.sql, "FLUSH")
+    assert patiently(cluster.value, "SELECT count(*) FROM t") == 100
+    cluster.nodes = cluster.listed()
+
+
 @pytest.mark.parametrize("has_own_log", [False, True], ids=["with its log", "without its log"])
 def test_a_store_folder_that_is_away_for_a_moment_loses_nothing(launch, tmp_path, has_own_log):
     """Unmounting leaves an empty folder at its path. That is an outage: nothing is written there, and no node gives up."""
@@ -96,7 +165,7 @@ def test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it(launch, t
     """A coordinator that has lost its own folder founds a cluster, but no worker joins that."""
     cluster = launch(workers=1, restart=True, **({"meta": tmp_path / "log"} if case == "without its log" else {}))
     cluster.sql(TABLE, UPSERT)
-    until(lambda: all(os.path.exists(f"{node.dir}/served") for node in cluster.nodes), "the nodes have noted their cluster")
+    await_notes(cluster)
     if case == "with a wiped coordinator":
         os.remove(cluster.folder / "coordinator-0/served")
     unmount(cluster)
@@ -112,6 +181,105 @@ def test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it(launch, t
     patiently(cluster.sql, "FLUSH")
     assert cluster.value("SELECT count(*) FROM t") == 100
     cluster.nodes = cluster.listed()
+
+
+def test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_founded(launch):
+    """Those exit once the store is back, so that they get restarted."""
+    cluster = launch(workers=2)
+    cluster.sql(TABLE, UPSERT)
+    await_notes(cluster)
+    coordinator, (wiped, kept) = cluster.leader(), cluster.workers
+    cluster.kill()
+    forget_notes([coordinator, wiped])
+    (store := cluster.folder / "store").rename(cluster.folder / "volume")
+
+    def start(node, **flags):
+        process = cluster.spawn_node(with_flags(node.argv, flags), node.name)
+        node.pid = process.pid
+        cluster.nodes.append(node)
+        return process
+
+    starts = len(cluster.logged(" port="))
+    founders = start(coordinator, workers=1), start(wiped)
+    await_notes(cluster)
+    start(kept)
+    until(lambda: len(cluster.logged(" port=")) == starts + 3, "all have their ports")
+    with pytest.raises(psycopg.OperationalError, match="no longer holds"), psycopg.connect(kept.sql) as connection:
+        connection.execute("SELECT * FROM t")
+
+    mount_again(cluster)
+    until(lambda: all(it.poll() is not None for it in founders), "the founders have exited")
+    cluster.nodes = [kept]
+    start(coordinator)
+    cluster.revive(wiped)
+    patiently(cluster.sql, "FLUSH")
+    assert patiently(cluster.value, "SELECT count(*) FROM t") == 100
+
+
+def test_a_store_that_is_named_by_a_link_on_its_own_disk_is_waited_for(launch, disk):
+    (disk.folder / "v1").mkdir(), (disk.folder / "store").symlink_to("v1")
+    disk.mount()
+    cluster = launch(workers=1, store=disk.at / "store", restart=True)
+    cluster.sql(TABLE, UPSERT)
+    await_notes(cluster)
+    disk.unmount()
+    crash_all(cluster)
+    assert_refuses(cluster, "no longer holds the cluster")
+    disk.mount()
+    assert_has_rows(cluster)
+
+
+@pytest.mark.parametrize("has_crashed", [False, True], ids=["running", "restarted"])
+def test_an_old_copy_beneath_the_mount_is_not_served(launch, disk, has_crashed):
+    cluster = launch_over_an_old_copy(launch, disk)
+    disk.unmount()
+    if has_crashed:
+        crash_all(cluster)
+    assert_refuses(cluster, "mount it again")
+    disk.mount()
+    assert_has_rows(cluster)
+
+
+def test_running_workers_follow_no_leader_of_a_copy_from_earlier_in_the_same_term(launch):
+    cluster = launch(workers=1)
+    cluster.sql(TABLE)
+    snapshot(cluster, cluster.folder / "store", cluster.folder / "mount-point")
+    cluster.sql(UPSERT, "SELECT count(*) FROM t")
+    swap_store(cluster, "volume", "mount-point")
+    assert_refuses(cluster, "looking for the leader: the commit log has gone back")
+    cluster.kill()
+    mount_again(cluster)
+    cluster.start()
+    assert_has_rows(cluster)
+
+
+@pytest.mark.parametrize("case", ["rolled back", "moved off its disk", "restored without its disk"])
+def test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place(launch, disk, tmp_path, case):
+    cluster = launch_over_an_old_copy(launch, disk)
+    subprocess.run([BINARY, "backup", "--dir", cluster.folder, "--to", tmp_path / "backups"], check=True)
+    cluster.kill()
+    disk.unmount()
+    old, new = disk.at / "store", disk.folder / "store"
+    if case == "rolled back":
+        shutil.rmtree(new), old.rename(new), disk.mount()
+    elif case == "moved off its disk":
+        shutil.rmtree(old), new.rename(old)
+    else:
+        shutil.rmtree(old)
+        subprocess.run([BINARY, "restore", "--from", tmp_path / "backups", "--store", old], check=True)
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    assert patiently(cluster.value, "SELECT count(*) FROM t") == (0 if case == "rolled back" else 100)
+
+
+@known_issue("nodes without notes take what lies beneath a mount for their store")
+def test_nodes_that_have_lost_their_own_folders_do_not_serve_an_old_copy_beneath_the_mount(launch, disk):
+    cluster = launch_over_an_old_copy(launch, disk)
+    cluster.kill()
+    cluster.wipe_node_folders()
+    disk.unmount()
+    cluster.start()
+    assert patiently(cluster.value, "SELECT count(*) FROM t") == 100
 
 
 def test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed(launch):

@@ -2,12 +2,24 @@
 
 - **Showed as.** Tables were gone, and the cluster was open to all. What it acknowledged was hidden once the disk was mounted again, and nothing
   committed until its coordinator was restarted by hand.
-- **Found by.** A tester of the operator's tools.
+- **Found by.** A tester of the operator's tools. A tester of the fix then found the three ways past it, below.
 - **Cause.** An empty mount point looks like a new store, and only a running process knew which cluster it had served.
 - **Fix.** Each node [notes that in its own folder](../identity.md#an-empty-mount-point). After a restart, a folder store with no cluster's label is an outage to
   it, and it helps to found no other cluster there. A coordinator exits once its log has another cluster's commits, so that it is restarted.
 - **Also checked.** With the log elsewhere, a restarted coordinator now waits too, and no longer exits. A store may still be moved, or replaced by a copy or a
-  restored one, which now has its label from the start. If all nodes have also lost their own folders, nothing is left to tell by.
+  restored one, which now has its label from the start.
+- **Ways past it.** Each lost acknowledged rows, and each came of a note or a label that said too little.
+  - A coordinator and a worker without notes founded a cluster, which the others joined once it had committed. Now a node stays out of any that was founded after its
+    note was written. Workers too exit once the log is another cluster's, where they had waited for ever.
+  - The store was named by a link on its own disk, so the note seemed to be another store's. Now it also has the path as given.
+  - An old copy beneath the mount had the cluster's label, and was served, even by running nodes. Now [each term has a label](../identity.md#an-old-copy-beneath-the-mount), and a
+    node needs that of the last one that committed. After a restart it does without only while the store's mount point is still one. No worker follows a leader whose commit is older than one that it has heard of.
+- **Still open.** Nodes without notes see the same files and mounts as at a first start, or after a move. Nodes that can't see the mount go, as in a container, see the same as after a
+  rollback in place. Both must go on working, so no fix is possible without a new step for the operator. And restarted nodes don't tell a copy that was made within the last term from the store: that takes
+  a note at each commit, which wasn't tried.
 - **Cost.** To start afresh in an emptied folder, the nodes' notes must be removed, as the message says. `up` does that itself if its default store has been removed.
+  So must they to go back to an older copy while also giving up its disk, or to put a younger cluster's store at the same path. A takeover writes one more empty file to a folder, which stays, and each node's note anew.
 - **Tests.** `test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it`,
-  `test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed`.
+  `test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed`, `test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_founded`,
+  `test_a_store_that_is_named_by_a_link_on_its_own_disk_is_waited_for`, `test_an_old_copy_beneath_the_mount_is_not_served`,
+  `test_running_workers_follow_no_leader_of_a_copy_from_earlier_in_the_same_term`, `test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place`.

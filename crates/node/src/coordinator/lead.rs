@@ -151,6 +151,7 @@ impl Coordinator {
                 return;
             }
             let event = commit.map_or(Event::Raised, |(commit, holdings)| {
+                self.bucket.rely_on(entry.timeline);
                 if std::mem::replace(&mut last_generation, commit.generation) != commit.generation {
                     tracing::info!("generation {} has committed", commit.generation);
                 }

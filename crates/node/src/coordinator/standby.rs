@@ -125,6 +125,10 @@ impl Coordinator {
             if let Ok(mut link) = self.environment.join(&entry, self.introduction(), &self.bucket).await {
                 link.sender.give_up_sooner();
                 while let Ok(FromLeader::Leading) = link.receiver.recv().await {
+                    let position = latest.borrow().commit.as_ref().and_then(|commit| commit.lineage.position());
+                    if position.is_some_and(|it| it.timeline == entry.timeline) {
+                        self.bucket.rely_on(entry.timeline);
+                    }
                     reassure();
                     has_heard = true;
                     has_lost.send_replace(false);

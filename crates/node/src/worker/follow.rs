@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Ticket, ToLeader};
-use seamline_core::{Commit, Epoch, Result};
+use seamline_core::{Commit, Epoch, Result, Timeline};
 use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
+use super::snapshots::check_not_behind;
 use super::{Seat, Shared, recovering};
 use crate::SUCCESSION_POLL;
 use crate::network::{Link, Sender, unavailable};
@@ -28,6 +29,8 @@ const QUIET: Duration = Duration::from_millis(2500);
 /// Carries questions to the leader.
 pub(super) struct LeaderLink {
     sender: Sender,
+    /// The leader's term.
+    timeline: Timeline,
     tickets: AtomicU64,
     askers: Mutex<BTreeMap<Ticket, oneshot::Sender<FromLeader>>>,
     /// The last commit that was announced on it.
@@ -84,12 +87,20 @@ impl Shared {
 
     /// Follows the leader that has written `entry`, until it is lost or replaced.
     async fn follow_one(self: &Arc<Self>, entry: &Entry) -> Result<Infallible> {
-        let leader = &entry.leader;
+        let (leader, bucket) = (&entry.leader, self.host.store.bucket());
+        // The store may have been mounted over a cluster that this process had helped to found. Only a restart helps then.
+        if entry.commit.is_some() {
+            bucket
+                .check_cluster(entry.cluster, true)
+                .inspect_err(|error| drop(self.failure.send_replace(Some(error.clone()))))?;
+        }
+        // This leader's epochs would soon pass those that are lost.
+        check_not_behind(Some(entry), self.snapshots.heard())?;
         let replaced = || unavailable("another coordinator has taken over");
         // A dial to a silent leader hangs, and its successor is waiting for this worker meanwhile.
         let link = tokio::select! {
             biased;
-            link = self.environment.join(entry, self.me.clone(), self.host.store.bucket()) => link?,
+            link = self.environment.join(entry, self.me.clone(), bucket) => link?,
             () = self.environment.succession(leader, RECONNECT_AFTER) => return Err(replaced()),
         };
         // A silent leader is not given up early, as that would cost a recovery if it were only slow. But a standby that
@@ -107,7 +118,7 @@ impl Shared {
         };
         tokio::select! {
             biased;
-            trouble = self.obey(link) => trouble,
+            trouble = self.obey(entry.timeline, link) => trouble,
             () = replaced_in_silence => Err(replaced()),
             () = self.succession(leader) => Err(replaced()),
         }
@@ -125,9 +136,9 @@ impl Shared {
         }
     }
 
-    async fn obey(self: &Arc<Self>, Link { sender, mut receiver }: Link) -> Result<Infallible> {
+    async fn obey(self: &Arc<Self>, timeline: Timeline, Link { sender, mut receiver }: Link) -> Result<Infallible> {
         let (tickets, askers, heard_of) = Default::default();
-        let line = Arc::new(LeaderLink { sender, tickets, askers, heard_of });
+        let line = Arc::new(LeaderLink { sender, timeline, tickets, askers, heard_of });
         self.leader.send_replace(Some(line.clone()));
         self.left_out.send_replace(None);
         // These are from before it reached this leader.
@@ -167,6 +178,7 @@ impl Shared {
             }
             FromLeader::Committed(generation, epoch) => {
                 *line.heard_of.lock() = epoch;
+                self.host.store.bucket().rely_on(line.timeline);
                 self.announced.notify_waiters();
                 self.snapshots.hear_of(epoch);
                 self.snapshots.hears_leader.store(true, Ordering::Relaxed);

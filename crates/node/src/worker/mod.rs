@@ -96,6 +96,8 @@ struct Shared {
     second_home: watch::Sender<Vec<Partition>>,
     draining: CancellationToken,
     released: CancellationToken,
+    /// See [`Worker::failure`].
+    failure: watch::Sender<Option<Error>>,
 }
 
 impl Worker {
@@ -145,6 +147,7 @@ impl Worker {
             second_home: watch::Sender::default(),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
+            failure: watch::Sender::new(None),
         });
         shared.environment.runtime.spawn(shared.clone().follow());
         shared.environment.runtime.spawn(shared.clone().listen());
@@ -155,6 +158,12 @@ impl Worker {
     /// Whether it is a member of a generation that has committed; or, if it is only for backfills, has a leader.
     pub fn is_serving(&self) -> bool {
         self.0.seat().is_ok_and(|seat| seat.has_committed()) || self.0.is_scanner() && self.0.leader().is_ok()
+    }
+
+    /// Waits for what only a restart of its process can put right.
+    pub async fn failure(&self) -> Error {
+        let mut failure = self.0.failure.subscribe();
+        failure.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()).expect("the worker has the sender")
     }
 
     /// Waits until it [`is_serving`](Self::is_serving).

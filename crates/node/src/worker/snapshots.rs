@@ -92,6 +92,10 @@ impl Snapshots {
         trial.or_else(|error| self.judge(latest.commit.epoch, error)).await
     }
 
+    pub(super) fn heard(&self) -> Epoch {
+        *self.heard.borrow()
+    }
+
     pub(super) fn hear_of(&self, commit: Epoch) {
         self.heard.send_if_modified(|heard| std::mem::replace(heard, commit.max(*heard)) < commit);
     }
@@ -147,20 +151,16 @@ impl Snapshots {
 
     /// The log's latest entry, unless the log has lost commits.
     async fn latest_entry(&self) -> Result<Option<Entry>> {
-        let heard = *self.heard.borrow();
-        let epoch =
-            |entry: &Option<Entry>| entry.iter().flat_map(|it| &it.commit).next().map_or(Epoch(0), |it| it.epoch);
+        let heard = self.heard();
         if self.hears_leader.load(Ordering::Relaxed) {
             let entry = self.log.latest().await?;
-            if epoch(&entry) >= heard {
+            if check_not_behind(entry.as_ref(), heard).is_ok() {
                 return Ok(entry);
             }
         }
         let mirror = Mirror::new(self.log.clone(), self.host.store.bucket().clone());
         let entry = mirror.latest().await.map_err(|error| unavailable(error.message))?;
-        if epoch(&entry) < heard {
-            return Err(unavailable(format!("the commit log has gone back from epoch {heard} to {}", epoch(&entry))));
-        }
+        check_not_behind(entry.as_ref(), heard)?;
         Ok(entry)
     }
 
@@ -175,6 +175,15 @@ impl Snapshots {
         let catalog = reading.or_else(|error| self.judge(commit.epoch, error)).await?;
         Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(&commit))), commit, catalog, generation }))
     }
+}
+
+/// Fails if the log's `latest` entry is from before a commit that this worker has `heard` of.
+pub(super) fn check_not_behind(latest: Option<&Entry>, heard: Epoch) -> Result<()> {
+    let epoch = latest.and_then(|entry| entry.commit.as_ref()).map_or(Epoch(0), |commit| commit.epoch);
+    if epoch < heard {
+        return Err(unavailable(format!("the commit log has gone back from epoch {heard} to {epoch}")));
+    }
+    Ok(())
 }
 
 /// Keeps what it wants among this worker's [`Reads`].

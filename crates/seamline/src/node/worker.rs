@@ -107,6 +107,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         // Only their loops of accepting run on this thread; each connection is a task of the pool's.
         tokio::select! {
             () = leave => Ok(()),
+            error = worker.failure() => Err(error.into()),
             never = serve_sql(sql, gateway.clone()) => match never {},
             never = serve_flight(flight, gateway.clone()) => match never {},
             never = serve_http(http, gateway, identity.access.host()) => match never {},

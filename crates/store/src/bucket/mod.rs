@@ -4,7 +4,8 @@
 //! the [`Extent`] that led to it, so a damaged object is an error and never wrong rows.
 //!
 //! A folder can be unmounted, which leaves another at its path. So a node [binds](Bucket::bind) its bucket to its cluster,
-//! and from then on a store that lacks the cluster's file is out of reach, rather than empty. A node that has restarted
+//! and from then on a store that lacks the cluster's file is out of reach, rather than empty. An old copy has that file too, so
+//! the node also [relies on](Bucket::rely_on) that of the last term that has committed. A node that has restarted
 //! [remembers](Bucket::remembered_in) enough to know the same.
 //!
 //! A few small objects lead to all others, or belong to no relation that could be dropped: manifests, catalogs and the rows of
@@ -32,7 +33,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use parking_lot::Mutex;
-use seamline_core::{ClusterId, Error, Extent, ObjectName, Result, SqlState};
+use seamline_core::{ClusterId, Error, Extent, ObjectName, Result, SqlState, Timeline};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -40,8 +41,8 @@ use tokio::time::Instant;
 use self::damage::Unreadable;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
-use self::served::Served;
 pub use self::served::forget_store;
+use self::served::{Note, Served, term_label};
 use crate::budget::Budget;
 use crate::watch::Watch;
 
@@ -56,7 +57,7 @@ const PROBE: &str = "probe";
 const MARKER: &str = "marker";
 /// A folder with a file for each other location at which nodes reach this store. See [`Bucket::alias`].
 const ALIASES: &str = "aliases";
-/// A folder with one empty file, which is named by the cluster's id.
+/// A folder of labels, which are empty files: one named by the cluster's id and, on a disk, one for each leader's term.
 const CLUSTER: &str = "cluster";
 
 /// How long a failure is shown to operators.
@@ -86,6 +87,8 @@ pub struct Bucket {
     watch: Arc<Watch>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
+    /// See [`Self::rely_on`].
+    term: Arc<Mutex<Option<Timeline>>>,
     /// See [`Self::remembered_in`].
     served: Option<Arc<Served>>,
     /// Its URL or canonical path, if it was opened by one.
@@ -114,6 +117,7 @@ impl Bucket {
             last_failed_read: Arc::default(),
             watch: Arc::default(),
             cluster: Arc::default(),
+            term: Arc::default(),
             served: None,
             location: Arc::default(),
             folder: None,
@@ -157,10 +161,19 @@ impl Bucket {
         self.put_file(CLUSTER, &cluster.to_string(), Bytes::new()).await
     }
 
-    /// If it is a folder, notes in a node's own folder which cluster it gets bound to. After a restart it is then out of reach
-    /// for as long as it has no label, and the node takes no part in founding another cluster in it.
+    /// The same, for a leader that begins the term of `timeline`. A folder also gets a label that no earlier copy of it has.
+    pub async fn label_term(&self, cluster: ClusterId, timeline: Timeline) -> Result<()> {
+        // First, or a new cluster would look like a restored one.
+        if self.folder.is_some() {
+            self.put_file(CLUSTER, &term_label(cluster, timeline), Bytes::new()).await?;
+        }
+        self.label(cluster).await
+    }
+
+    /// If it is a folder, notes in a node's own folder what it [relies on](Self::rely_on). After a restart it is then out of reach
+    /// for as long as it may be what lies beneath the mount, and the node takes no part in founding another cluster in it.
     pub fn remembered_in(self, node_folder: &std::path::Path) -> Self {
-        Self { served: self.folder.is_some().then(|| Arc::new(Served::read(node_folder, &self.location))), ..self }
+        Self { served: self.folder.as_ref().map(|store| Arc::new(Served::read(node_folder, store))), ..self }
     }
 
     /// Fails if this node must not serve `cluster` from it. One that `has_committed` may have been restored or moved here.
@@ -169,7 +182,7 @@ impl Bucket {
             (Some(bound), _) if *bound != cluster => {
                 Err(SqlState::INVALID_ARGUMENT.error("this process has served another cluster: restart it"))
             }
-            (None, Some(served)) if !has_committed && served.cluster != Some(cluster.to_string()) => {
+            (None, Some((served, note))) if !has_committed && note.cluster != cluster.to_string() => {
                 Err(unavailable(served.advice()))
             }
             _ => Ok(()),
@@ -180,30 +193,44 @@ impl Bucket {
     /// caches objects by their names.
     pub fn bind(&self, cluster: ClusterId, has_committed: bool) -> Result<()> {
         self.check_cluster(cluster, has_committed)?;
-        if let (Ok(()), Some(served)) = (self.cluster.set(cluster), &self.served) {
-            served.note(cluster);
-        }
+        let _ = self.cluster.set(cluster);
         Ok(())
     }
 
-    /// The node's note, if that shows that it served a cluster from this store before it last started.
-    fn remembered(&self) -> Option<&Served> {
-        self.served.as_deref().filter(|served| served.cluster.is_some())
+    /// The term of `timeline`, to which this node has been admitted, has committed. A folder without its label lacks
+    /// those commits, and is out of reach from now on.
+    pub fn rely_on(&self, timeline: Timeline) {
+        if let (Some(cluster), Some(served)) = (self.cluster.get(), &self.served)
+            && self.term.lock().replace(timeline) != Some(timeline)
+        {
+            served.clone().renew(cluster.to_string(), timeline.to_string());
+        }
     }
 
-    /// Fails unless it is still the store of the cluster that it is bound to; or, if it only remembers one, of any.
+    /// The node's note, if that shows that it served a cluster from this store before it last started.
+    fn remembered(&self) -> Option<(&Served, &Note)> {
+        self.served.as_deref().and_then(|served| Some((served, served.note.as_ref()?)))
+    }
+
+    /// Fails unless it is still the store that it is bound to and relies on; or, until it does, one that the node's note accepts.
     pub async fn check_label(&self) -> Result<()> {
         self.find_label().await.map_err(unavailable)
     }
 
     async fn find_label(&self) -> object_store::Result<()> {
         let absent = |reason: String| Err(object_store::Error::Generic { store: "identity", source: reason.into() });
-        let Some(cluster) = self.cluster.get() else {
-            let Some(served) = self.remembered() else { return Ok(()) };
-            let labels = self.objects.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;
-            return if labels.is_empty() { absent(served.advice()) } else { Ok(()) };
-        };
-        let path = Path::from_iter([CLUSTER, &cluster.to_string()]);
+        let term = *self.term.lock();
+        if let (None, Some((served, note))) = (term, self.remembered()) {
+            let is_mounted = note.is_mounted();
+            let files = self.objects.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;
+            let label = |file: &ObjectMeta| Some((file.location.filename()?.into(), file.last_modified.into()));
+            if !note.accepts(&files.iter().filter_map(label).collect(), is_mounted) {
+                return absent(served.advice());
+            }
+        }
+        let Some(cluster) = self.cluster.get() else { return Ok(()) };
+        let label = term.map_or_else(|| cluster.to_string(), |timeline| term_label(cluster, timeline));
+        let path = Path::from_iter([CLUSTER, &label]);
         let found = if self.folder.is_some() { self.objects.head(&path).await } else { self.head(&path).await };
         match found {
             Err(object_store::Error::NotFound { .. }) => {
