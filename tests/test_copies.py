@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import Upstream, patiently, refused, until
+from harness import Upstream, patiently, refused, seamline, until
 from harness.kafka import Mock
 from test_cdc import agree, await_error, leftovers, mirror
 
@@ -162,6 +162,20 @@ def test_a_worker_that_mounts_the_store_at_another_path_reads_its_share_or_says_
         await_error(cluster, "events", "stopped")
         cluster.sql("ALTER SYSTEM ADOPT SOURCES")
         assert "looks like a copy" in await_error(cluster, "events", "down")
+
+
+def test_sources_sinks_and_backups_go_on_when_a_coordinator_leads_from_another_path(mounted_twice, launch, upstream, tmp_path):
+    store, other_path = mounted_twice
+    cluster = launch(workers=2, store=store)
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    cluster.sql(f"CREATE SINK s FROM t {upstream.source('s')}")
+    coordinator = cluster.leader().name
+    for n, path in enumerate([store, other_path, store], 1):
+        cluster.restart(coordinator, store=path)
+        upstream.sql(f"INSERT INTO t VALUES ({n})")
+        until(lambda: len(upstream.sql("SELECT * FROM s")) == n, "the row has come back")
+        backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups")
+        assert backup.returncode == 0, backup.stderr
 
 
 @pytest.mark.parametrize("is_original_running", [False, True])

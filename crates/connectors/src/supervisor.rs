@@ -19,8 +19,8 @@ use crate::vault::Vault;
 use crate::{expiry, kafka, postgres};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-const FOREIGN: &str = "to a worker that should read it, the store looks like a copy: restart the workers, and see that the \
-                       store's file `marker` has the same inode number and time for all";
+const FOREIGN: &str = "to a worker that should read it, the store looks like a copy: give all workers the same --store, and see \
+                       that the store's file `marker` has the same inode number and time for all";
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Work {

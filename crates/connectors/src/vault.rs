@@ -31,7 +31,7 @@ pub struct Vault {
     /// The first encrypts, and any may decrypt.
     keys: Arc<[LessSafeKey]>,
     store: Option<Bucket>,
-    /// What [`Self::owner`] last gave, here or in a clone.
+    /// What the store last gave as its fingerprint, here or in a clone.
     last_owner: Arc<Mutex<Option<String>>>,
 }
 
@@ -66,11 +66,13 @@ impl Vault {
         store.fingerprint().await.inspect(|owner| *self.last_owner.lock() = Some(owner.clone()))
     }
 
-    /// The same without asking the store, if this worker ever has.
+    /// The same without asking the store, if this worker ever has. It may not have been admitted yet, so this settles nothing.
     pub(crate) async fn known_owner(&self) -> Result<String> {
         let known = self.last_owner.lock().clone();
+        let (None, Some(store)) = (&known, &self.store) else { return Ok(known.unwrap_or_default()) };
         // Boxed, or each SQL connection would keep room for a request to the store.
-        if let Some(owner) = known { Ok(owner) } else { Box::pin(self.owner()).await }
+        let owner = Box::pin(store.tentative_fingerprint()).await?;
+        Ok(self.last_owner.lock().get_or_insert(owner).clone())
     }
 
     /// Fails if the settings have a password, and there is no key.

@@ -7,8 +7,8 @@
 //! It holds for the whole term: what a worker stores after that is looked for at each commit. Once some
 //! of that has been missing, a proof is not enough, and each node must also store an object, as it would for a commit.
 //!
-//! The proof also shows that two locations are one store. So a node that has another than the leader's takes the leader's
-//! [fingerprint](Bucket::fingerprint), and all agree on which sources are the cluster's own.
+//! The proof also shows that two locations are one store. So whichever of the two is new to it takes the other's
+//! [fingerprint](Bucket::fingerprint), and all agree on which sources and sinks are the cluster's own.
 
 use std::mem::replace;
 use std::time::Duration;
@@ -46,7 +46,7 @@ enum Verdict {
     Accepted,
     /// The node must also store this object, and plead again.
     WantsObject(ObjectName),
-    /// The node is admitted once its location is an alias for this fingerprint.
+    /// The node is admitted once it has [equated](Bucket::equate) its location with the leader's, which has this local fingerprint.
     WantsAlias(String),
 }
 
@@ -94,7 +94,7 @@ impl Environment {
             match link.receiver.recv::<Result<_>>().await?? {
                 Verdict::Accepted => return Ok(()),
                 Verdict::WantsObject(object) => bucket.put(object, Default::default()).await?,
-                Verdict::WantsAlias(fingerprint) => return bucket.alias(fingerprint).await,
+                Verdict::WantsAlias(leaders) => return bucket.equate(&leaders).await,
             }
         }
     }
@@ -138,7 +138,7 @@ impl Examiner {
         } else if location == self.bucket.location() {
             Ok(Verdict::Accepted)
         } else {
-            self.bucket.fingerprint().await.map(Verdict::WantsAlias)
+            self.bucket.local_fingerprint().await.map(Verdict::WantsAlias)
         }
     }
 }

@@ -54,7 +54,7 @@ const SPARES: &str = "spares";
 const PROBE: &str = "probe";
 /// A path outside those folders, of an object that is written once. See [`Bucket::fingerprint`].
 const MARKER: &str = "marker";
-/// A folder with a file for each other location at which nodes reach this store. See [`Bucket::alias`].
+/// A folder with the fingerprint that this store gives at each location. Each file is written once. See [`Bucket::equate`].
 const ALIASES: &str = "aliases";
 /// A folder with one empty file, which is named by the cluster's id.
 const CLUSTER: &str = "cluster";
@@ -267,27 +267,55 @@ impl Bucket {
         &self.location
     }
 
-    /// Tells this store from any copy of it. The contents can't tell, as a copy has the same.
+    /// Tells this store from any copy of it. The contents can't tell, as a copy has the same. Others may record it, so from
+    /// now on it stays the same at this location, unless the store takes no writes.
     pub async fn fingerprint(&self) -> Result<String> {
         let local = self.local_fingerprint().await?;
-        let alias = alias_name(&local);
-        if !self.has_file(ALIASES, &alias).await? {
-            return Ok(local);
+        match self.settle(&local, &local).await {
+            Ok(fingerprint) => Ok(fingerprint),
+            Err(_) => self.tentative_fingerprint().await,
         }
-        Ok(String::from_utf8_lossy(&self.get_file(ALIASES, &alias).await?).into())
     }
 
-    /// Has the store give this `fingerprint` at this location from now on. The caller must have proof that it is the same store.
-    /// A copy has the aliases too, but none of them is named after its own marker.
-    pub async fn alias(&self, fingerprint: String) -> Result<()> {
-        if self.fingerprint().await? == fingerprint {
-            return Ok(());
+    /// The same, but a location that is new to the store may yet get that of another.
+    pub async fn tentative_fingerprint(&self) -> Result<String> {
+        let local = self.local_fingerprint().await?;
+        Ok(self.alias_of(&local).await?.unwrap_or(local))
+    }
+
+    /// Has the store give one fingerprint here, and where it has the `other` [local one](Self::local_fingerprint). The caller must
+    /// have proof that it is the same store. A location that has a fingerprint keeps it, so if both have, they may still differ.
+    pub async fn equate(&self, other: &str) -> Result<()> {
+        let local = self.local_fingerprint().await?;
+        let ours = self.alias_of(&local).await?;
+        let theirs = self.settle(other, ours.as_deref().unwrap_or(other)).await?;
+        self.settle(&local, &theirs).await.map(drop)
+    }
+
+    /// Gives a location this `fingerprint`, unless it has one. Returns the one that it has.
+    async fn settle(&self, local: &str, fingerprint: &str) -> Result<String> {
+        if let Some(settled) = self.alias_of(local).await? {
+            return Ok(settled);
         }
-        self.put_file(ALIASES, &alias_name(&self.local_fingerprint().await?), fingerprint.into()).await
+        let path = Path::from_iter([ALIASES, &alias_name(local)]);
+        let created = self.objects.put_opts(&path, fingerprint.to_owned().into(), PutMode::Create.into());
+        match self.while_mounted(unhedged(created)).await {
+            Ok(_) => Ok(fingerprint.into()),
+            Err(error) => self.alias_of(local).await?.ok_or_else(|| unavailable(error)),
+        }
+    }
+
+    /// A copy has the aliases too, but none of them is named after its own marker.
+    async fn alias_of(&self, local: &str) -> Result<Option<String>> {
+        let name = alias_name(local);
+        if !self.has_file(ALIASES, &name).await? {
+            return Ok(None);
+        }
+        Ok(Some(String::from_utf8_lossy(&self.get_file(ALIASES, &name).await?).into()))
     }
 
     /// Where the store is for this node, and when and as which file its marker was made.
-    async fn local_fingerprint(&self) -> Result<String> {
+    pub async fn local_fingerprint(&self) -> Result<String> {
         let path = MARKER.into();
         let marker = match self.while_mounted(self.head(&path)).await {
             Err(object_store::Error::NotFound { .. }) => {
