@@ -207,3 +207,26 @@ def test_adopted_tables_share_one_slot_with_those_that_were_created_after_the_mo
         agree(cluster, upstream, "SELECT * FROM a")
     else:
         until(lambda: leftovers(upstream) == [(slot,), (slot,)], "the old slot and publication are gone")
+
+
+@pytest.mark.parametrize("then", ["SELECT 1", "DROP TABLE t"])
+def test_a_copy_whose_tables_had_all_stopped_leaves_the_originals_slot_alone_even_if_it_is_adopted(cluster, copy_of, upstream, then):
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY, n int")
+    upstream.sql("ALTER TABLE t RENAME n TO m")
+    await_error(cluster, "t", "stopped")
+    upstream.sql("ALTER TABLE t RENAME m TO n")
+    copy = copy_of(cluster)
+    cluster.start()
+    patiently(cluster.sql, "REFRESH TABLE t")
+    upstream.sql("INSERT INTO t VALUES (1, 1)")
+    agree(cluster, upstream, "SELECT * FROM t")
+    [(_, reader, _)] = until(lambda: upstream.sql(f"{SLOTS} WHERE active AND NOT temporary"), "the original reads")
+
+    copy.start()
+    assert "ADOPT SOURCES" in await_error(copy, "t", "stopped")
+    copy.sql("ALTER SYSTEM ADOPT SOURCES", then)
+    has_left_it = lambda: copy.logged("is left in its database") or copy.sql("SELECT 1 FROM seamline.sources WHERE error ~ 'ADOPT'")
+    until(has_left_it, "the copy has left the slot to the original")
+    assert upstream.sql(f"{SLOTS} WHERE active_pid = {reader}")
+    upstream.sql("INSERT INTO t VALUES (2, 2)")
+    agree(cluster, upstream, "SELECT * FROM t")

@@ -4,11 +4,20 @@
 //! and slot records the fingerprint of the store that it was created in, which no copy shares. No job is started for
 //! any other, and its table is detached until an admin adopts it. So is one that has stopped, as it can be refreshed.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use seamline_core::inlet::Inlet;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, Result};
 
 use crate::Vault;
+
+/// Stands for an owner in the names of its connections.
+pub fn tag(owner: &str) -> String {
+    let mut hasher = DefaultHasher::new();
+    owner.hash(&mut hasher);
+    format!("{:016x}", hasher.finish())
+}
 
 /// Whether `catalog` has another cluster's source that is yet to be detached. Not if the store can't say.
 pub async fn awaits_detaching(catalog: &Catalog, vault: &Vault) -> bool {

@@ -25,6 +25,7 @@ use super::connection::{Connection, Purpose, Reader, Writer, within};
 use super::encoding::Encoding;
 use super::log::{Log, Misfit};
 use super::settings::Database;
+use super::slot;
 use super::spool::Spool;
 use super::validate::Validator;
 use super::wire::{self, Event, Lsn};
@@ -60,8 +61,15 @@ pub struct Follow<'a, 'session> {
 
 impl Follow<'_, '_> {
     /// Asks for the transactions that commit at `from` or later.
-    pub async fn connect(database: &Database, slot: &str, from: Lsn) -> Result<(Connection, Option<Encoding>)> {
+    pub async fn connect(
+        job: &Job,
+        database: &Database,
+        slot: &str,
+        from: Lsn,
+    ) -> Result<(Connection, Option<Encoding>)> {
+        let name = escape_literal(&slot::Reader::name_for(&job.vault.known_owner().await?));
         let mut connection = Connection::open(database, Purpose::Replication).await?;
+        connection.query(&format!("SET application_name = {name}")).await?;
         let encoding = Encoding::take_over(&mut connection).await?;
         let (name, publication) = (escape_identifier(slot), escape_literal(slot));
         let options = format!("proto_version '1', publication_names {publication}");
@@ -192,7 +200,7 @@ impl Follow<'_, '_> {
     /// Replaces the stream by that of a new sender, which begins at `from`.
     async fn restart(&self, from: Lsn, writer: &Mutex<Writer>) -> Result<Reader> {
         within(PATIENCE, self.validator.lock().await.keeper().end_sender()).await?;
-        let (connection, _) = within(PATIENCE, Self::connect(self.database, self.slot, from)).await?;
+        let (connection, _) = within(PATIENCE, Self::connect(self.job, self.database, self.slot, from)).await?;
         *writer.lock().await = connection.writer;
         Ok(connection.reader)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use seamline_core::binding::Premise;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
-use seamline_core::source::SourceState;
+use seamline_core::source::{Slot, Source, SourceState};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 use seamline_sql::Target;
 use tokio::sync::Mutex;
@@ -26,7 +26,7 @@ use super::mirror::Mirror;
 use super::position::{DIVERGED, PRODUCER, WitnessedLsn};
 use super::rejects::Rejects;
 use super::settings::Database;
-use super::slot::{self, Keeper, position_in_use};
+use super::slot::{self, Keeper, Reader};
 use super::validate::Validator;
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
@@ -79,11 +79,9 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
     *concerned = followers(&catalog, slot);
     let sources = catalog.followers(slot).filter_map(|(_, table)| table.source.as_deref());
     let database = job.vault.open::<Database>(&own.settings)?.shared_by(sources)?;
-    if own.is_superseded && within(CHECK_PATIENCE, position_in_use(&database, slot)).await?.is_some() {
-        tracing::warn!(slot, "a slot is in use by another cluster, and is left in its database");
-        return job.inlet.forget_slot(slot).await;
+    if is_in_others_use(job, slot, own, &database).await? {
+        return give_up(job, slot, owner).await;
     }
-    check_not_in_others_use(job, slot, &database).await?;
     let mut keeper = within(CHECK_PATIENCE, Keeper::take_over(&database, slot)).await?;
 
     let session = Session::new(job, slot, database, &*job.inlet.snapshot().await?).await?;
@@ -115,13 +113,27 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
     Ok(())
 }
 
-/// Fails if the slot's reader has confirmed more than this cluster has committed, which none of its workers does. That
+/// Whether the slot's reader is none of this cluster's workers, which never confirm more than it has committed. That
 /// catches the copies that a fingerprint doesn't: a clone of a whole machine, or one that was adopted by mistake.
-async fn check_not_in_others_use(job: &Job, slot: &str, database: &Database) -> Result<()> {
-    let Some(confirmed) = within(CHECK_PATIENCE, position_in_use(database, slot)).await? else { return Ok(()) };
+/// The reader's name decides only if no table has an offset, as that of a moved cluster may outlast its machine.
+async fn is_in_others_use(job: &Job, slot: &str, own: &Slot, database: &Database) -> Result<bool> {
+    let Some(reader) = within(CHECK_PATIENCE, Reader::of(database, slot)).await? else { return Ok(false) };
     let session = Session::new(job, slot, database.clone(), &*job.inlet.snapshot().await?).await?;
-    let Some((table, _)) = session.copied().find(|(_, position)| confirmed > position.offset) else { return Ok(()) };
-    job.inlet.detach(table.target.table, job.vault.owner().await?).await?;
+    Ok(match session.copied().map(|(_, position)| position.offset).min() {
+        Some(committed) => reader.confirmed > committed,
+        None => own.is_superseded || reader.is_of_another_than(&own.owner),
+    })
+}
+
+/// Leaves a slot to the cluster that reads it. Detaching one of its tables detaches all.
+async fn give_up(job: &Job, slot: &str, owner: String) -> Result<()> {
+    let catalog = job.inlet.snapshot().await?.catalog().clone();
+    let names_it = |source: &Source| source.slot.as_deref() == Some(slot);
+    let Some((table, _)) = catalog.iter().find(|(_, table)| table.source.as_deref().is_some_and(names_it)) else {
+        tracing::warn!(slot, "a slot is in use by another cluster, and is left in its database");
+        return job.inlet.forget_slot(slot).await;
+    };
+    job.inlet.detach(table, owner).await?;
     Err(SqlState::NOT_READY.error(format!("the slot {slot} is in use by another cluster")))
 }
 
@@ -227,7 +239,7 @@ impl<'a> Session<'a> {
             .map(|(it, position)| (mirror(it), it.defaults.clone(), links[&it.target.table].clone(), position));
         let log = Log::new(start, tables);
         let (job, database, slot) = (self.job, &self.database, self.slot);
-        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(database, slot, start)).await?;
+        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(job, database, slot, start)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
         let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
         let unready = unready.map(|target| target.table).collect();

@@ -17,7 +17,10 @@ use super::settings::Database;
 use super::shape::Shape;
 use super::wire::{self, Lsn, violation};
 use crate::job::DOWN;
+use crate::ownership::tag;
 
+/// Begins the name of a [`Reader`].
+const READER: &str = "seamline reader ";
 const POLL: Duration = Duration::from_millis(20);
 /// How long taking a table out of the publication waits for its lock. The other tables wait for as long.
 const UNPUBLISH_WAIT: Duration = Duration::from_millis(20);
@@ -175,15 +178,37 @@ impl Keeper {
     }
 }
 
-/// The position that has been confirmed to a slot, if someone is reading it now. This disturbs nobody.
-pub async fn position_in_use(database: &Database, slot: &str) -> Result<Option<Lsn>> {
-    let sql = format!(
-        "SELECT confirmed_flush_lsn FROM pg_replication_slots
-            WHERE slot_name = {} AND active AND confirmed_flush_lsn IS NOT NULL",
-        escape_literal(slot)
-    );
-    let positions = Connection::open(database, Purpose::Sql).await?.column(&sql).await?;
-    positions.first().map(|text| wire::lsn(text)).transpose()
+/// The connection that reads a slot's log.
+pub struct Reader {
+    /// The position that has been confirmed to the slot.
+    pub confirmed: Lsn,
+    /// Its `application_name`.
+    name: String,
+}
+
+impl Reader {
+    /// The one that reads `slot` now, if any. This disturbs nobody.
+    pub async fn of(database: &Database, slot: &str) -> Result<Option<Self>> {
+        let sql = format!(
+            "SELECT confirmed_flush_lsn, coalesce(application_name, '')
+                FROM pg_replication_slots LEFT JOIN pg_stat_activity ON pid = active_pid
+                WHERE slot_name = {} AND active AND confirmed_flush_lsn IS NOT NULL",
+            escape_literal(slot)
+        );
+        let rows = Connection::open(database, Purpose::Sql).await?.query(&sql).await?;
+        let Some([confirmed, name]) = rows.first().map(Vec::as_slice) else { return Ok(None) };
+        Ok(Some(Self { confirmed: wire::lsn(confirmed)?, name: name.clone() }))
+    }
+
+    /// What the readers of this `owner` call themselves.
+    pub fn name_for(owner: &str) -> String {
+        format!("{READER}{}", tag(owner))
+    }
+
+    /// Whether it says that it is another cluster's.
+    pub fn is_of_another_than(&self, owner: &str) -> bool {
+        self.name.starts_with(READER) && self.name != Self::name_for(owner)
+    }
 }
 
 /// Adds a table to a slot's publication. That loses nobody anything, and so needs no lock.

@@ -9,8 +9,6 @@
 //! `CREATE SINK` only adds a record, since it may yet fail. The first transaction of a sink's connection deletes the table's
 //! other records, which stops their sinks for good.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::catalog::Relation;
 use seamline_core::source::Sink;
@@ -19,6 +17,7 @@ use seamline_core::{Catalog, Result, SqlState};
 use super::Settings;
 use super::statements::{self, POSITIONS};
 use crate::options::{Options, invalid};
+use crate::ownership::tag;
 use crate::postgres::connection::{Connection, Purpose, within};
 use crate::postgres::path::{on_trusted_path, on_users_path};
 use crate::postgres::settings::Database;
@@ -108,9 +107,7 @@ pub async fn check_trusted(connection: &mut Connection, Settings { positions, ta
 
 /// How the names of one cluster's connections begin. A whole name has at most 63 bytes.
 fn session_prefix(owner: &str) -> String {
-    let mut hasher = DefaultHasher::new();
-    owner.hash(&mut hasher);
-    format!("seamline sink {:016x} ", hasher.finish())
+    format!("seamline sink {} ", tag(owner))
 }
 
 /// The full name that a table would get if the user created it under this one.
