@@ -13,11 +13,12 @@ import urllib.request
 import psycopg
 import pytest
 
-from harness import Cluster, in_background, patiently, refused, seamline, until
+from harness import Cluster, in_background, known_issue, patiently, refused, seamline, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.processes import is_running
 from harness.relay import Relay
+from test_time import faked
 
 
 def rebuild_log(cluster, **flags):
@@ -173,6 +174,7 @@ def test_a_site_that_is_cut_off_from_the_bucket_serves_no_old_epoch_after_a_rebu
     with Bucket() as bucket, Relay(bucket.port) as path:
         flags = bucket.flags()
         with Cluster(workers=1, **flags | {"environment": flags["environment"] | {"AWS_ENDPOINT": path.endpoint}}) as old:
+            old.sql("CREATE VIEW epochs AS SELECT current_epoch() FROM seamline.nodes")
             old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "SELECT * FROM t")
             path.drops = lambda *_: True
             flags["meta"] += "-2"
@@ -182,10 +184,33 @@ def test_a_site_that_is_cut_off_from_the_bucket_serves_no_old_epoch_after_a_rebu
             with Cluster(workers=1, **flags) as new:
                 patiently(new.sql, "INSERT INTO t VALUES (2)")
                 patiently(new.sql, "CREATE TABLE u (n int)")
-                for query in ["SELECT * FROM t", "SELECT * FROM u", "SELECT current_epoch()"]:
+                epochs = ["SELECT current_epoch()", "SELECT current_epoch() FROM seamline.nodes", "SELECT * FROM epochs"]
+                for query in ["SELECT * FROM t", "SELECT * FROM u", *epochs]:
                     with refused("57P03", "store"):
                         old.sql(query)
             assert "store" in old.value("SELECT error FROM seamline.nodes WHERE is_leader")
+
+
+@known_issue("a lease can't lapse while all of a machine's clocks stand still", strict=False)
+def test_a_site_whose_clocks_all_stood_still_serves_no_old_epoch_after_a_rebuild_elsewhere(tmp_path):
+    clock = tmp_path / "clock"
+    clock.write_text("+0")
+    clocks = faked(FAKETIME_TIMESTAMP_FILE=str(clock), FAKETIME_NO_CACHE="1", FAKETIME_DONT_FAKE_MONOTONIC="0")
+    with Bucket() as bucket, Relay(bucket.port) as path:
+        flags = bucket.flags()
+        environment = flags["environment"] | clocks | {"AWS_ENDPOINT": path.endpoint}
+        with Cluster(workers=1, **flags | {"environment": environment}) as old:
+            old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "SELECT * FROM t")
+            with old.paused(*old.nodes):
+                began, path.drops = time.monotonic(), lambda *_: True
+                flags["meta"] += "-2"
+                argv = ["rebuild-log", "--store", flags["store"], "--meta", flags["meta"]]
+                until(lambda: seamline(*argv, env=os.environ | flags["environment"]).returncode == 0, "the log is rebuilt")
+                with Cluster(workers=1, **flags) as new:
+                    patiently(new.sql, "INSERT INTO t VALUES (2)")
+                clock.write_text(f"-{int(time.monotonic() - began)}")
+            with refused("57P03"):
+                old.sql("SELECT * FROM t")
 
 
 def test_a_rebuild_elsewhere_gives_up_if_the_old_leader_wakes_meanwhile():

@@ -125,6 +125,7 @@ impl Worker {
 
     fn start_as(me: Introduction, host: Host, environment: Environment) -> Self {
         let calls = Arc::new(Calls::new(me.addresses.peer.clone(), host.clone(), environment.clone()));
+        let lease = Lease::new(environment.clock.clone());
         let shared = Arc::new(Shared {
             me,
             snapshots: Snapshots::start(environment.log.clone(), host.clone(), calls.clone()),
@@ -136,7 +137,7 @@ impl Worker {
             seat: watch::Sender::new(None),
             left_out: watch::Sender::new(None),
             announced: Notify::new(),
-            lease: Lease::default(),
+            lease,
             calls,
             costs: LatestCosts::default(),
             sessions: OnceLock::new(),

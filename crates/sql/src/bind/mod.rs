@@ -141,6 +141,8 @@ pub struct Binder<'a> {
     outermost_select: Option<Location>,
     /// The items of that select list that have side effects, by their indices.
     effects: Vec<(usize, Effect)>,
+    /// Whether `current_epoch()` has been called so far.
+    tells_epoch: bool,
     /// The innermost is last, in both.
     scopes: Vec<Scope>,
     ctes: Vec<Cte>,
@@ -216,6 +218,7 @@ impl<'a> Binder<'a> {
             volatile_calls: BTreeMap::new(),
             outermost_select: None,
             effects: Vec::new(),
+            tells_epoch: false,
             scopes,
             ctes,
             depth: 0,
@@ -382,7 +385,12 @@ impl<'a> Binder<'a> {
         let (catalog, unknown) = (self.context.catalog, Statistics::default());
         let planner = JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts };
         let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars, &planner);
-        Query { rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel }, fields, effects: Vec::new() }
+        Query {
+            rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel },
+            fields,
+            effects: Vec::new(),
+            tells_epoch: self.tells_epoch,
+        }
     }
 
     fn assume(&self, premise: Premise) {
@@ -426,6 +434,7 @@ impl<'a> Binder<'a> {
         (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         (self.ids, self.in_c) = (binder.ids, binder.in_c);
+        self.tells_epoch |= binder.tells_epoch;
         bound
     }
 

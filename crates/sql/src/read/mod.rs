@@ -130,6 +130,8 @@ pub struct Query {
     pub(crate) rel: Rel,
     pub(crate) fields: Vec<Field>,
     pub(crate) effects: Vec<(usize, Effect)>,
+    /// Whether it calls `current_epoch()`.
+    pub(crate) tells_epoch: bool,
 }
 
 impl Query {

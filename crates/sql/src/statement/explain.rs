@@ -40,6 +40,7 @@ impl Explain {
         }
         let rows = lines.into_iter().map(|line| vec![Scalar::literal(Type::Text, line)]).collect();
         Ok(Query {
+            tells_epoch: false,
             rel: Rel::Values(vec![Var { id: 1, ty: Type::Text }], rows),
             fields: Self::fields(),
             effects: Vec::new(),

@@ -93,11 +93,12 @@ impl Statement {
     }
 
     /// Whether it is a query of system views alone, and of those that tell an operator how the cluster fares.
+    /// `current_epoch()` is not of that kind, as it must never go back.
     pub fn reads_only_status(&self) -> bool {
         use SystemView::{SourceOffsets, Users};
         let is_status = |source: &&Source| matches!(source, Source::System(it) if !matches!(it, SourceOffsets | Users));
         let scanned = self.scanned();
-        matches!(self, Self::Query(_)) && !scanned.is_empty() && scanned.iter().all(is_status)
+        matches!(self, Self::Query(query) if !query.tells_epoch) && !scanned.is_empty() && scanned.iter().all(is_status)
     }
 
     /// The command that must be committed before it runs in a `zone` other than UTC, if it may give local times to a table

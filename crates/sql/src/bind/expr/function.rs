@@ -237,7 +237,10 @@ impl Binder<'_> {
             ("random", []) => Scalar::random(&mut self.ids, Type::Double),
             ("gen_random_uuid", []) => Scalar::random(&mut self.ids, Type::Uuid),
             ("pg_backend_pid", []) => Scalar::literal(Type::Int, self.context.pid),
-            ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
+            ("current_epoch", []) => {
+                self.tells_epoch = true;
+                Scalar::literal(Type::BigInt, self.context.epoch)
+            }
             ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
             ("current_database" | "current_catalog", []) => text("seamline"),
             ("current_schema", []) => {
