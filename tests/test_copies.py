@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import Upstream, patiently, refused, until
+from harness import Upstream, patiently, refused, seamline, until
 from harness.kafka import Mock
 from test_cdc import agree, await_error, leftovers, mirror
 
@@ -164,6 +164,20 @@ def test_a_worker_that_mounts_the_store_at_another_path_reads_its_share_or_says_
         assert "looks like a copy" in await_error(cluster, "events", "down")
 
 
+def test_sources_sinks_and_backups_go_on_when_a_coordinator_leads_from_another_path(mounted_twice, launch, upstream, tmp_path):
+    store, other_path = mounted_twice
+    cluster = launch(workers=2, store=store)
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    cluster.sql(f"CREATE SINK s FROM t {upstream.source('s')}")
+    coordinator = cluster.leader().name
+    for n, path in enumerate([store, other_path, store], 1):
+        cluster.restart(coordinator, store=path)
+        upstream.sql(f"INSERT INTO t VALUES ({n})")
+        until(lambda: len(upstream.sql("SELECT * FROM s")) == n, "the row has come back")
+        backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups")
+        assert backup.returncode == 0, backup.stderr
+
+
 @pytest.mark.parametrize("is_original_running", [False, True])
 def test_adopted_tables_share_one_slot_with_those_that_were_created_after_the_move(cluster, copy_of, upstream, is_original_running):
     """Two slots would tear the database's transactions."""
@@ -193,3 +207,26 @@ def test_adopted_tables_share_one_slot_with_those_that_were_created_after_the_mo
         agree(cluster, upstream, "SELECT * FROM a")
     else:
         until(lambda: leftovers(upstream) == [(slot,), (slot,)], "the old slot and publication are gone")
+
+
+@pytest.mark.parametrize("then", ["SELECT 1", "DROP TABLE t"])
+def test_a_copy_whose_tables_had_all_stopped_leaves_the_originals_slot_alone_even_if_it_is_adopted(cluster, copy_of, upstream, then):
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY, n int")
+    upstream.sql("ALTER TABLE t RENAME n TO m")
+    await_error(cluster, "t", "stopped")
+    upstream.sql("ALTER TABLE t RENAME m TO n")
+    copy = copy_of(cluster)
+    cluster.start()
+    patiently(cluster.sql, "REFRESH TABLE t")
+    upstream.sql("INSERT INTO t VALUES (1, 1)")
+    agree(cluster, upstream, "SELECT * FROM t")
+    [(_, reader, _)] = until(lambda: upstream.sql(f"{SLOTS} WHERE active AND NOT temporary"), "the original reads")
+
+    copy.start()
+    assert "ADOPT SOURCES" in await_error(copy, "t", "stopped")
+    copy.sql("ALTER SYSTEM ADOPT SOURCES", then)
+    has_left_it = lambda: copy.logged("is left in its database") or copy.sql("SELECT 1 FROM seamline.sources WHERE error ~ 'ADOPT'")
+    until(has_left_it, "the copy has left the slot to the original")
+    assert upstream.sql(f"{SLOTS} WHERE active_pid = {reader}")
+    upstream.sql("INSERT INTO t VALUES (2, 2)")
+    agree(cluster, upstream, "SELECT * FROM t")
