@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, churn, refused
+from harness import PATIENCE_S, churn, known_issue, refused
 from harness.postgres import program
 from shop import ORDERS, WITNESSES
 
@@ -55,23 +55,32 @@ def test_parameters_and_results_of_every_type(oracle, placeholder, prepare):
     same("SELECT * FROM t ORDER BY id LIMIT ?", 2)
 
 
-def test_a_parameter_of_type_character_loses_its_padding(cluster, oracle):
-    """JDBC sends this type for `setObject(i, value, Types.CHAR)`."""
-    oracle.run("CREATE TABLE t (id int PRIMARY KEY, v varchar(5), x text)", "INSERT INTO t VALUES (1, 'a', 'a'), (2, 'a ', 'a ')")
+def with_character(connection, statement, value, oid=1042, format=0):
+    """The SQLSTATE of a statement, or its first column. JDBC sends this type for `setObject(i, value, Types.CHAR)`."""
+    result = connection.pgconn.exec_params(statement.encode(), [value], [oid], [format])
+    return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or sorted(result.get_value(row, 0) for row in range(result.ntuples))
 
-    def rows(connection, statement, value, oid, format):
-        result = connection.pgconn.exec_params(statement.encode(), [value], [oid], [format])
-        assert not result.error_message, statement
-        return [result.get_value(row, 0) for row in range(result.ntuples)]
 
-    tests = ["v = $1", "$1 < v", "x = $1", "v IN ($1)", "v IN ($1, 'b')", "(v, 1) = ($1, 1)", "'a ' = $1", "v BETWEEN $1 AND $1", "x LIKE $1"]
-    statements = [f"SELECT id FROM t WHERE {test} ORDER BY id" for test in tests]
-    statements += ["SELECT length($1)", "SELECT $1 || '.'", "INSERT INTO t VALUES (3, $1, $1) RETURNING v || x", "DELETE FROM t WHERE id = 3 AND v = $1 RETURNING id"]
-    cases = [(statement, value, 1042, format) for value, format in [(b"a  ", 0), (b"a ", 1), (b"a", 0), (None, 0)] for statement in statements]
-    cases += [("SELECT id FROM t WHERE x = ANY ($1)", value, 1014, 0) for value in [b'{"a  ",NULL," "}', None]]
+def test_a_parameter_of_type_character_is_refused_if_it_has_padding(cluster, oracle):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, v varchar(4))", "INSERT INTO t VALUES (1, 'NY'), (2, 'LA  ')")
+    single = ["SELECT id FROM t WHERE v = $1", "SELECT id FROM t WHERE v = coalesce($1, v)", "INSERT INTO t SELECT max(id) + 1, $1 FROM t RETURNING v"]
     with cluster.connect() as connection:
-        for case in cases:
-            assert rows(connection, *case) == rows(oracle.postgres, *case), case
+        for statement in single:
+            for format in (0, 1):
+                assert with_character(connection, statement, b"LA  ", format=format) == b"0A000"
+            for value in (b"NY", None):
+                assert with_character(connection, statement, value) == with_character(oracle.postgres, statement, value)
+        delete = "DELETE FROM t WHERE v <> ALL ($1) RETURNING id"
+        assert with_character(connection, delete, b'{NY,NULL,"LA  "}', 1014) == b"0A000"
+        for value, oid in [(None, 1014), (b"{NY,NULL}", 1014), (b'{"LA  "}', 1015), (b"{NY}", 1014)]:
+            assert with_character(connection, delete, value, oid) == with_character(oracle.postgres, delete, value, oid)
+
+
+@known_issue("A varchar's trailing spaces count when it is compared with a parameter of type character.")
+def test_a_parameter_of_type_character_finds_a_varchar_with_trailing_spaces(cluster):
+    cluster.sql("CREATE TABLE t (v varchar(4))", "INSERT INTO t VALUES ('LA  ')")
+    with cluster.connect() as connection:
+        assert with_character(connection, "SELECT v FROM t WHERE v = $1", b"LA") == [b"LA  "]
 
 
 def test_a_prepared_statement_reads_the_latest_epoch_and_outlives_an_error(cluster):

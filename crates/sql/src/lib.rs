@@ -37,6 +37,5 @@ pub use statement::verify::Verification;
 pub use statement::write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};
 pub use statement::{Statement, Subscription};
 pub use statistics::Statistics;
-pub use value::array::unpad_elements;
 pub use value::zone::Zone;
-pub use value::{Element, Foreign, Interval, Lists, Object, Type, parse_char, print_char};
+pub use value::{Element, Foreign, Interval, Lists, Object, Type, is_padded, parse_char, print_char};

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Field};
@@ -103,13 +103,6 @@ pub fn quote(item: Option<&str>, out: &mut String) {
     out.push('"');
     item.chars().for_each(|c| out.extend("\"\\".contains(c).then_some('\\').into_iter().chain([c])));
     out.push('"');
-}
-
-/// One value of type `character[]` as a `text[]`, whose elements have no padding.
-pub fn unpad_elements(value: &ArrayRef) -> Result<ArrayRef> {
-    let unpad = |text: String| join(split(&text)?.iter().map(|item| Some(item.as_ref()?.trim_end_matches(' '))));
-    let text = Type::TEXTS.to_text(value, 0).map(unpad).transpose()?;
-    Ok(Arc::new(StringArray::from(vec![text])))
 }
 
 /// The array of these elements.

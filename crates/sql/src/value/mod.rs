@@ -123,6 +123,21 @@ pub enum Type {
     Foreign(Foreign),
 }
 
+/// `character`, and an array of it. Their values are taken as `text`.
+const CHARACTER_OID: u32 = 1042;
+const CHARACTERS_OID: u32 = 1014;
+
+/// Whether a value that was sent with this OID has padding, which `text` would take for a part of it.
+pub fn is_padded(oid: u32, value: &dyn arrow::array::Array) -> seamline_core::Result<bool> {
+    Ok(match oid {
+        CHARACTER_OID => Type::Text.to_text(value, 0).is_some_and(|text| text.ends_with(' ')),
+        CHARACTERS_OID if let Some(text) = Type::TEXTS.to_text(value, 0) => {
+            array::split(&text)?.iter().flatten().any(|item| item.ends_with(' '))
+        }
+        _ => false,
+    })
+}
+
 impl Type {
     /// Every type without bounds that is no array.
     const SCALARS: [Self; 24] = {
@@ -155,8 +170,6 @@ impl Type {
         ]
     };
     pub(crate) const OID: Self = Self::Oid(Object::Any);
-    /// `character` without a length, which only a parameter can have. It becomes `text` as it is bound, and so loses its padding.
-    pub(crate) const CHARACTER: Self = Self::Foreign(Foreign::Char(0));
     pub(crate) const TEXTS: Self = Self::Array(Element(25));
     pub(crate) const INT2VECTOR: Self = Self::Vector(Element(21));
     pub(crate) const OIDVECTOR: Self = Self::Vector(Element(26));
@@ -170,16 +183,10 @@ impl Type {
     }
 
     /// The type that takes a parameter declared with this OID.
-    pub fn of_parameter(oid: u32) -> Option<Self> {
-        if oid == 1042 { Some(Self::CHARACTER) } else { Self::from_oid(oid) }
-    }
-
-    /// The type that holds the values of the one with this OID.
     pub fn from_oid(oid: u32) -> Option<Self> {
         match oid {
-            // `character`, and an array of it.
-            1042 => Some(Self::Text),
-            1014 => Some(Self::TEXTS),
+            CHARACTER_OID => Some(Self::Text),
+            CHARACTERS_OID => Some(Self::TEXTS),
             _ => Self::all().find(|ty| ty.oid() == oid),
         }
     }

@@ -15,7 +15,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 use seamline_core::memory::{Reservation, metered};
 use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{Control, Description, Field, Parsed, Type, unpad_elements};
+use seamline_sql::{Control, Description, Field, Parsed, Type, is_padded};
 
 use super::Connection;
 use crate::postgres::results;
@@ -28,7 +28,6 @@ const DUPLICATE_STATEMENT: SqlState = SqlState::new("42P05");
 
 /// The two ways for a client to leave a parameter's type to us.
 const UNSPECIFIED_OIDS: [u32; 2] = [0, 705];
-const CHARACTER_ARRAY_OID: u32 = 1014;
 
 /// The most bytes of syntax that a prepared statement keeps. A larger one keeps its text, and is parsed at each use.
 const MAX_SYNTAX_BYTES: usize = 1 << 20;
@@ -120,7 +119,7 @@ impl Connection<'_> {
         let parsed = statements.pop();
         let is_large = syntax_bytes > MAX_SYNTAX_BYTES;
         let _memory = reserve(&name, if is_large { sql.len() } else { syntax_bytes } + 32 * message.type_oids.len())?;
-        let given = message.type_oids.iter().map(|&oid| Type::of_parameter(oid)).collect();
+        let given = message.type_oids.iter().map(|&oid| Type::from_oid(oid)).collect();
         let Description { parameters, fields } = match &parsed {
             Some(parsed) => {
                 let interrupt = self.interrupt();
@@ -157,8 +156,13 @@ impl Connection<'_> {
                 value::read(ty, format, self.session.settings().zone(), &[message.parameters[i].as_deref()])
             })?
             .map_err(|(_, error)| error)?;
-            parameters
-                .push((ty, if oid == CHARACTER_ARRAY_OID { metered(|| unpad_elements(&value))?? } else { value }));
+            if Type::from_oid(oid) == Some(ty) && metered(|| is_padded(oid, &value))?? {
+                return Err(SqlState::NOT_SUPPORTED.error(format!(
+                    "parameter ${} is a character with trailing spaces, which is not supported; trim it, or send it as varchar",
+                    i + 1
+                )));
+            }
+            parameters.push((ty, value));
         }
         let formats = match &statement.fields {
             Some(fields) => formats(&message.result_column_format_codes, fields.len())?,

@@ -47,11 +47,6 @@ fn is_power(mut expr: &Expr) -> bool {
     matches!(expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. })
 }
 
-/// The number of a placeholder such as `$1`.
-fn parameter_number(name: &str) -> Option<usize> {
-    name.strip_prefix('$')?.parse::<u16>().ok().map(usize::from).filter(|&number| number > 0)
-}
-
 fn negate_if(negated: bool, test: Scalar) -> Scalar {
     if negated { test.not() } else { test }
 }
@@ -121,18 +116,15 @@ impl Binder<'_> {
             DollarQuotedString(quoted) => Value::Quoted(quoted.value.clone(), at),
             Placeholder(_) if self.references.is_some() => return Err(unsupported("a parameter in a view")),
             Placeholder(name) => {
+                let number = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok()).map(usize::from);
                 let Some(number) =
-                    parameter_number(name).filter(|&number| self.describing || number <= self.parameters.len())
+                    number.filter(|&number| number > 0 && (self.describing || number <= self.parameters.len()))
                 else {
                     return Err(self.at(at, UNDEFINED_PARAMETER.error(format!("there is no parameter {name}"))));
                 };
                 self.parameters.resize_with(number.max(self.parameters.len()), || Parameter { ty: None, value: None });
                 match &self.parameters[number - 1] {
                     Parameter { ty: None, .. } => Value::Parameter(number - 1),
-                    Parameter { ty: Some(Type::CHARACTER), value } => {
-                        let unpadded = |value: &String| Scalar::literal(Type::Text, value.trim_end_matches(' '));
-                        value.as_ref().map_or(Scalar::null(Type::Text), unpadded).into()
-                    }
                     Parameter { ty: Some(ty), value: None } => Scalar::null(*ty).into(),
                     Parameter { ty: Some(Type::Foreign(Foreign::Enum(_))), value: Some(value) } => {
                         // The tables that have the enum may be named later in the statement, so its context checks the label.
@@ -345,25 +337,10 @@ impl Binder<'_> {
         })
     }
 
-    /// One side of a comparison. If the `other` is a parameter of type `character`, it loses its padding too, unless it is `text`.
-    fn operand(&mut self, expr: &Expr, other: &Expr) -> Result<Value> {
-        let value = self.expr(expr)?;
-        let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = unnest(other) else {
-            return Ok(value);
-        };
-        let parameter = parameter_number(name).and_then(|number| self.parameters.get(number - 1));
-        let is_padded = matches!(value.ty(), None | Some(Type::Varchar(_) | Type::Foreign(Foreign::Char(_))));
-        if !is_padded || parameter.is_none_or(|it| it.ty != Some(Type::CHARACTER)) {
-            return Ok(value);
-        }
-        let text = self.cast(value, Type::Text)?;
-        Ok(self.substitute("rtrim(a, ' ')", vec![text])?.into())
-    }
-
     /// Compares two values, or two rows of them from left to right.
     fn compare_exprs(&mut self, comparison: Comparison, left: &Expr, right: &Expr) -> Result<Scalar> {
         let (Expr::Tuple(left), Expr::Tuple(right)) = (unnest(left), unnest(right)) else {
-            return match (self.operand(left, right)?, self.operand(right, left)?) {
+            return match (self.expr(left)?, self.expr(right)?) {
                 // This is a test for NULL, which a type without equality can take too.
                 (Value::Null, Value::Typed(other)) | (Value::Typed(other), Value::Null)
                     if comparison == Comparison::Same =>
@@ -376,10 +353,7 @@ impl Binder<'_> {
         if left.len() != right.len() {
             return Err(SqlState::SYNTAX_ERROR.error("unequal number of entries in row expressions"));
         }
-        let mut operands = |own: &[Expr], others: &[Expr]| -> Result<Vec<_>> {
-            own.iter().zip(others).map(|(own, other)| self.operand(own, other)).collect()
-        };
-        let pairs = operands(left, right)?.into_iter().zip(operands(right, left)?);
+        let pairs = self.exprs(left)?.into_iter().zip(self.exprs(right)?);
         let pairs: Vec<_> =
             pairs.map(|(left, right)| self.comparable(comparison, left, right)).collect::<Result<_>>()?;
         let test = |(left, right): &(Scalar, Scalar), comparison| left.clone().compare(comparison, right.clone());
@@ -403,8 +377,7 @@ impl Binder<'_> {
             let choices = list.iter().map(|item| self.compare_exprs(Comparison::Equal, expr, item));
             return Ok(Scalar::test(Function::Or, choices.collect::<Result<_>>()?));
         }
-        let value = if let [only] = list { self.operand(expr, only)? } else { self.expr(expr)? };
-        let mut items = Vec::new();
+        let (value, mut items) = (self.expr(expr)?, Vec::new());
         for item in list {
             let reads = self.scope().reads;
             let (item, scope) = (self.expr(item)?, self.scope());
