@@ -346,6 +346,24 @@ def test_a_replacement_may_compute_a_numeric_column_in_another_way(cluster, old,
     assert cluster.value("SELECT sum::text FROM w") == cluster.value(f"SELECT ({new})::text FROM t")
 
 
+@pytest.mark.parametrize("old", ["amount + tip + amount", "(amount + tip)::numeric"])
+def test_a_replacement_may_give_a_numeric_key_fewer_digits(cluster, old):
+    cluster.sql("CREATE TABLE t (amount numeric(10,2), tip numeric(6,2))", "INSERT INTO t VALUES (1, 2), (2, 1), (4, 0.5)")
+    query = "MATERIALIZED VIEW v AS SELECT {} AS x, count(*) FROM t GROUP BY 1".format
+    cluster.sql(f"CREATE {query(old)}", "CREATE MATERIALIZED VIEW w AS SELECT x::text, count FROM v")
+    cluster.sql(f"CREATE OR REPLACE {query('amount + tip')}", "INSERT INTO t VALUES (3, 0)")
+    assert cluster.sql("SELECT * FROM w ORDER BY x") == [("3.00", 3), ("4.50", 1)]
+    assert cluster.value("SELECT count FROM v WHERE x = 4.5") == 1
+
+
+def test_a_replaced_numeric_column_that_nothing_uses_can_be_looked_up(cluster):
+    cluster.sql("CREATE TABLE t (k int, amount numeric(10,2))", "INSERT INTO t SELECT i, i FROM generate_series(1, 500) i")
+    query = "MATERIALIZED VIEW v AS SELECT k, {}(amount) AS x FROM t GROUP BY k".format
+    cluster.sql(f"CREATE {query('avg')}", "CREATE MATERIALIZED VIEW w AS SELECT k FROM v")
+    cluster.sql(f"CREATE OR REPLACE {query('sum')}", "CREATE INDEX i ON v (x)")
+    assert "index i" in cluster.value("EXPLAIN SELECT * FROM v WHERE x = 5")
+
+
 def test_a_subscriber_gets_only_the_difference_and_a_replacement_that_would_break_a_reader_is_refused(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", f"INSERT INTO t SELECT i, i FROM generate_series(1, {ROWS}) i")
     replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS {}".format

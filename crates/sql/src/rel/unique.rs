@@ -11,6 +11,7 @@ use seamline_core::plan::Ranking;
 
 use super::{JoinKind, Rel, Source};
 use crate::scalar::{Comparison, Function, Id, Node, Scalar, Var, WindowFunction};
+use crate::value::Type;
 
 /// A set of columns that identifies a row. A relation with the empty key has at most one row.
 pub type UniqueKey = BTreeSet<Id>;
@@ -18,12 +19,22 @@ pub type UniqueKey = BTreeSet<Id>;
 /// The most keys that are kept for one operator, the shortest first. A join could otherwise square their number.
 const MAX_KEYS: usize = 8;
 
-/// The column that `value` is a one-to-one function of, if it is plainly one: the column itself, or a wider integer.
+/// The column that `value` is a one-to-one function of, if it is plainly one: the column itself, or the same number in a wider type.
 pub(super) fn origin(value: &Scalar) -> Option<Id> {
     match &value.node {
         Node::Column(id) => Some(*id),
-        Node::Call(Function::Cast, from) if from[0].ty.is_integer() && value.ty.is_integer() => origin(&from[0]),
+        Node::Call(Function::Cast, from) if is_one_to_one(from[0].ty, value.ty) => origin(&from[0]),
         _ => None,
+    }
+}
+
+/// Whether a cast keeps different numbers apart.
+fn is_one_to_one(from: Type, to: Type) -> bool {
+    match (from, to) {
+        (Type::Decimal { precision, scale, .. }, Type::Decimal { precision: most, scale: same, .. }) => {
+            precision <= most && scale == same
+        }
+        _ => from.is_integer() && to.is_integer(),
     }
 }
 

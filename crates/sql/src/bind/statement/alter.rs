@@ -2,9 +2,9 @@
 
 use arrow::array::new_null_array;
 use datafusion::sql::sqlparser::ast::{DataType, ObjectName};
-use seamline_core::catalog::{ColumnChange, Constant, Kind, Relation};
+use seamline_core::catalog::{Catalog, ColumnChange, Constant, Kind, Relation};
 use seamline_core::cluster::Command;
-use seamline_core::{Result, SqlState};
+use seamline_core::{RelationId, Result, SqlState};
 
 use crate::bind::expr::sql_type;
 use crate::bind::{Binder, Table};
@@ -25,8 +25,17 @@ fn holds(stored: Type, new: Type) -> bool {
             Type::Decimal { precision: most, scale: own, declared: false },
             Type::Decimal { precision, scale, declared: false },
         ) => precision <= most && scale == own,
-        _ => stored == new,
+        _ => false,
     }
+}
+
+/// Whether a view names this column of a relation, or a named index has it in its key.
+fn is_used(catalog: &Catalog, id: RelationId, column: usize) -> bool {
+    catalog.iter().any(|(_, other)| {
+        let mut references = other.sql().into_iter().flat_map(|sql| &sql.references);
+        references.any(|it| it.relation == id && it.used.contains(&column))
+            || other.is_named() && other.index().is_some_and(|it| it.on == id && it.key.contains(&column))
+    })
 }
 
 impl Binder<'_> {
@@ -82,13 +91,21 @@ impl Binder<'_> {
 
     /// Fits the query of a view to the stored columns of the `old` one that it replaces, so that the old one's readers can go
     /// on. Columns are matched by name and type; the others are dropped or added. Returns the query, and the relation so changed.
-    pub(in crate::bind) fn in_place_of(&mut self, old: &Relation, query: Table) -> Result<(Table, Relation)> {
+    pub(in crate::bind) fn in_place_of(
+        &mut self,
+        (id, old): (RelationId, &Relation),
+        query: Table,
+    ) -> Result<(Table, Relation)> {
         let mut new = old.clone();
         let mut values = Vec::from_iter(old.columns.iter().map(|column| Scalar::null(Type::of(column))));
         let mut visible = Vec::new();
         for output in &query.columns {
             let (column, value) = (output.var.ty.column_named(output.name.clone()), Scalar::from(output.var));
-            let same = old.position(&column.name).filter(|&index| holds(Type::of(&old.columns[index]), value.ty));
+            let same = old.position(&column.name).filter(|&index| {
+                // The new value's own type serves reads better, so it gives way only to a column that must stay.
+                let stored = Type::of(&old.columns[index]);
+                stored == value.ty || holds(stored, value.ty) && is_used(self.context.catalog, id, index)
+            });
             let index = same.unwrap_or_else(|| {
                 values.push(value.clone());
                 let missing = Constant::new(new_null_array(&column.data_type, 1));

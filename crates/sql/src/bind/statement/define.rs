@@ -287,11 +287,11 @@ impl<'a> Binder<'a> {
     }
 
     /// The materialized view with this name, if it has readers or subscribers that its replacement must take over.
-    fn replaced_under_readers(&self, name: &str) -> Option<&'a Relation> {
+    fn replaced_under_readers(&self, name: &str) -> Option<(RelationId, &'a Relation)> {
         let catalog = self.context.catalog;
         let (id, old) = self.find(name).filter(|(_, old)| old.noun() == Noun::MaterializedView)?;
         let is_read = catalog.iter().any(|(_, other)| other.is_named() && other.needs().any(|needed| needed == id));
-        (is_read || catalog.retentions().contains_key(&id)).then_some(&**old).inspect(|old| self.rely_on(id, old))
+        (is_read || catalog.retentions().contains_key(&id)).then_some((id, &**old)).inspect(|_| self.rely_on(id, old))
     }
 
     /// Notes that the view being defined, if any, names a relation here.
