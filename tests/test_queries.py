@@ -439,3 +439,19 @@ def test_a_guard_by_pairs_does_not_pair_rows_by_its_own_columns_alone(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, kind int)", "INSERT INTO t SELECT n, n % 2 FROM generate_series(1, 8000) n")
     on = "a.id = (SELECT max(id) FROM t i WHERE i.id = b.id) AND CASE WHEN a.kind >= b.kind THEN b.id IN (SELECT 8000 / id FROM t) END"
     assert cluster.sql("SET statement_timeout = '3s'", f"SELECT count(b.id) FROM t a LEFT JOIN t b ON {on}") == [(177,)]
+
+
+@pytest.mark.parametrize("word", ["exists", "partition", "view"])
+def test_a_word_that_postgres_doesnt_reserve_is_a_name(oracle, word):
+    oracle.run(f"CREATE TABLE IF NOT EXISTS t (id int, {word} boolean)", "INSERT INTO t VALUES (1, true), (2, false)")
+    oracle.same_as_read_and_view(f"SELECT {word}, count(*) OVER (PARTITION BY {word}) FROM t WHERE NOT {word} OR NOT EXISTS (SELECT 1)")
+    oracle.same_as_read_and_view(f"SELECT {word}.id {word}, 1 AS one FROM t {word}")
+    oracle.same(f"SELECT * FROM (SELECT 1 {word} UNION SELECT 2 {word}) {word} (a)")
+    oracle.run("DROP TABLE IF EXISTS missing")
+
+
+def test_a_string_goes_on_in_the_next_line(cluster, oracle):
+    oracle.same_as_read_and_view("SELECT 'a'\n'b' -- c\n  'd' AS x, date '2024-'\n'01-02' AS y")
+    oracle.same("SELECT 'a' 'b'")
+    with cluster.connect() as connection:
+        assert outcome(connection, "SELECT E'a'\n'b'").sqlstate == "0A000"

@@ -17,9 +17,11 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         locate(SqlState::SYNTAX_ERROR.error(format!("syntax error: {}", error.message)), text, error.location)
     })?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let tokens = join_strings(tokens)?;
     check_nesting(&tokens)?;
     let mut tokens = grammar::adapt(tokens);
     for index in 0..tokens.len() {
+        let is_syntax = continues_clause(&tokens[..index]);
         let (own, after) = tokens[index..].split_first_mut().expect("an index in range");
         match (&mut own.token, after.first().map_or(&Token::EOF, |next| &next.token)) {
             // The parser would take the second of these, or the word, for an alias.
@@ -38,12 +40,34 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             {
                 return Err(unsupported("BETWEEN SYMMETRIC"));
             }
-            (Token::Word(word), next) if is_name(word.keyword, next) => word.keyword = Keyword::NoKeyword,
+            (Token::Word(word), next) if is_name(word.keyword, next, is_syntax) => word.keyword = Keyword::NoKeyword,
             _ => {}
         }
     }
     mark_as_of_joins(&mut tokens);
     Ok(tokens)
+}
+
+/// Makes one token of a string and its continuations on later lines.
+fn join_strings(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    let mut joined: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for next in tokens {
+        let earlier = joined.last_mut().filter(|last| last.span.end.line < next.span.start.line);
+        match (earlier.map(|last| (&mut last.token, &mut last.span)), &next.token) {
+            (Some((Token::SingleQuotedString(text), span)), Token::SingleQuotedString(more)) => {
+                text.push_str(more);
+                span.end = next.span.end;
+            }
+            (
+                Some((Token::EscapedStringLiteral(_) | Token::UnicodeStringLiteral(_), _)),
+                Token::SingleQuotedString(_),
+            ) => {
+                return Err(unsupported("continuing a string with escapes on another line"));
+            }
+            _ => joined.push(next),
+        }
+    }
+    Ok(joined)
 }
 
 /// Has the parser read the `ASOF` of `ASOF [INNER | LEFT] JOIN` as `GLOBAL`, the one flag that it allows before any join.
@@ -65,10 +89,26 @@ fn mark_as_of_joins(tokens: &mut [TokenWithSpan]) {
     }
 }
 
+/// Whether these tokens end in words that `EXISTS` or `PARTITION` completes.
+fn continues_clause(before: &[TokenWithSpan]) -> bool {
+    use Keyword::*;
+    let mut words =
+        before.iter().rev().map(|it| if let Token::Word(word) = &it.token { word.keyword } else { NoKeyword });
+    matches!((words.next(), words.next()), (Some(IF | ATTACH | DETACH), _) | (Some(NOT), Some(IF)))
+}
+
 /// Whether a word that is a keyword to `sqlparser`, which serves many dialects, is a mere name before this token.
-fn is_name(keyword: Keyword, next: &Token) -> bool {
+fn is_name(keyword: Keyword, next: &Token, continues_clause: bool) -> bool {
     use Keyword::*;
     match (keyword, next) {
+        (EXISTS | PARTITION, _) if continues_clause => false,
+        (EXISTS, _) => *next != Token::LParen,
+        (PARTITION, _) => !matches!(next, Token::Word(next) if matches!(next.keyword, BY | OF)),
+        (VIEW, Token::Word(next)) => matches!(
+            next.keyword,
+            FROM | WHERE | GROUP | HAVING | ORDER | LIMIT | OFFSET | FETCH | UNION | INTERSECT | EXCEPT
+        ),
+        (VIEW, _) => matches!(next, Token::Comma | Token::RParen | Token::SemiColon | Token::EOF),
         (ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | DIV | FORMAT | GLOB | GLOBAL | MATCH | MEMBER | MINUS, _) => {
             true
         }
