@@ -7,7 +7,7 @@ import time
 import psycopg
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, churn, in_background, refused, until
+from harness import LAGGING_COMMITS, PATIENCE_S, churn, in_background, known_issue, outcome, patiently, refused, until
 from shop import CUSTOMERS, ORDERS, PLANS, WITNESSES, orders
 
 TOTALS = WITNESSES["totals"]
@@ -238,6 +238,73 @@ def test_if_not_exists_waits_for_an_unfinished_namesake_and_never_drops_it(clust
                 with refused("57014"):
                     creation.result(PATIENCE_S)
     assert cluster.view("v").state == "ready"
+
+
+def waiting(connection, statement):
+    """Sends a CREATE, and returns the future of its outcome and its notices, once it waits for a backfill."""
+    notices = []
+    connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    creation = in_background(outcome, connection, statement)
+    until(lambda: any("waiting for its backfill" in it for it in notices), "it waits")
+    return creation, notices
+
+
+@pytest.mark.parametrize(
+    "other, n", [("DROP MATERIALIZED VIEW v", 3), ("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n + 1 AS n FROM t", 2)]
+)
+def test_if_not_exists_goes_by_the_name_when_its_namesake_goes(cluster, other, n):
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    cluster.create_view("v", "SELECT n FROM t", rate=0)
+    with cluster.connect() as connection:
+        creation, _ = waiting(connection, "CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT n + 2 AS n FROM t")
+        cluster.sql(other)
+        assert creation.result(PATIENCE_S).sqlstate is None
+    assert cluster.value("SELECT n FROM v") == n
+
+
+def test_a_lone_create_whose_view_is_dropped_warns_of_no_earlier_statement(cluster):
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    with cluster.connect() as connection:
+        connection.execute("SET backfill_rate_limit = 0")
+        creation, notices = waiting(connection, "CREATE MATERIALIZED VIEW v AS SELECT n FROM t")
+        cluster.sql("DROP MATERIALIZED VIEW v")
+        answer = creation.result(PATIENCE_S)
+    assert answer.sqlstate == "40003" and "not undone" not in f"{answer.message} {notices}"
+
+
+def test_an_index_that_is_cancelled_as_a_view_begins_to_share_it_exists_if_it_is_acknowledged(cluster):
+    """The pauses only make it likely that all of this falls into one commit."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, k int)", "INSERT INTO t SELECT i, i % 70 FROM generate_series(1, 3000) i")
+    cluster.sql("CREATE TABLE u (id int PRIMARY KEY, k int)", "INSERT INTO u SELECT i, i FROM generate_series(1, 50) i")
+    with cluster.connect() as connection:
+        connection.execute("SET backfill_rate_limit = 2000")
+        creation, _ = waiting(connection, "CREATE INDEX i ON t (k)")
+        with cluster.commits_held():
+            time.sleep(3)
+            view = in_background(outcome, cluster.connect(), "CREATE MATERIALIZED VIEW j AS SELECT t.id, u.id i FROM t JOIN u USING (k)")
+            time.sleep(1)
+            connection.cancel_safe()
+            time.sleep(1)
+        answer, _ = creation.result(PATIENCE_S), view.result(PATIENCE_S)
+    assert bool(cluster.sql("SELECT 1 FROM pg_indexes WHERE indexname = 'i'")) == (answer.sqlstate is None), answer
+
+
+@known_issue("A CREATE whose view was readable, and failed before its worker looked, says that nothing happened.", strict=False)
+def test_a_create_whose_view_was_read_and_then_failed_doesnt_say_that_nothing_happened(launch):
+    cluster = launch(workers=2, memory="512MiB")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1)")
+    texts = ", ".join(f"repeat(chr({65 + index}), n) AS c{index}" for index in range(25))
+    other = lambda statement: patiently(lambda: cluster.sql(statement, worker=1))
+    with cluster.connect() as connection:
+        connection.execute("SET backfill_rate_limit = 0")
+        creation, _ = waiting(connection, f"CREATE MATERIALIZED VIEW v AS SELECT {texts} FROM t")
+        with cluster.paused(cluster.workers[0]):
+            other("ALTER MATERIALIZED VIEW v SET backfill_rate_limit = DEFAULT")
+            until(lambda: other("SELECT state FROM seamline.views") == [("ready",)], "it is ready")
+            assert other("SELECT c0 FROM v") == [("A",)]
+            other("UPDATE t SET n = 60000000")
+            until(lambda: other("SELECT state FROM seamline.views") == [("failed",)], "it has failed")
+        assert creation.result(PATIENCE_S).sqlstate in (None, "40003")
 
 
 def test_dropping_a_view_ends_the_create_that_waits_for_it(cluster, oracle):

@@ -6,7 +6,11 @@
 - **Cause.** The session took "my view is not in the latest catalog" for "nothing happened".
 - **Fix.** One function, `undone`, gives the plain error only if the statement displaced nothing, and its own `Cancel` dropped just its own relations.
   All else is `40003`, with what happened. Tables with a source go by it too.
+- **A tester of the fix found** that a cancelled `CREATE INDEX` answered success if a view had just begun to share the index, which then lives on without its name. A nameless one now counts as gone.
+  And a lone `CREATE` that got `40003` was also warned of as its own "earlier statement".
+- **Open.** From the same tester: a view that is ready, is read and fails, all before its creator looks, gives `53000`. The catalog doesn't keep that it was readable, and its state
+  can't tell, as a ready view that trails or is a replacement is not. `40003` for every failure would take away the promised refusal.
 - **Not chosen.** Keeping a cancelled view that has dependents breaks the promise that a cancel drops it. Keeping the first replacement until the second
   is ready needs several successors of one view, each with shadows.
 - **Cost.** `40003` also where a view that another statement dropped had never been readable, or where the answer to the `Cancel` was lost.
-- **Tests.** The three whose names end in `doesnt_say_that_nothing_happened`, in `test_backfills.py` and `test_definitions.py`.
+- **Tests.** The three whose names end in `doesnt_say_that_nothing_happened`, in `test_backfills.py` and `test_definitions.py`, and those that use `waiting` in the former.

@@ -54,7 +54,7 @@ impl Session {
         };
         let Ok(cancelled) = timeout(CANCEL_PATIENCE, cancel).await else {
             let message = format!("{}, but the drop of table \"{name}\" is not confirmed", cause.message);
-            return Err(SqlState::OUTCOME_UNKNOWN.error(message));
+            return Err(SqlState::OUTCOME_UNKNOWN.error(message)).inspect_err(|error| self.uncount(error));
         };
         let (outcome, snapshot) = cancelled?;
         if snapshot.catalog().get(table).is_some() {
@@ -62,7 +62,7 @@ impl Session {
         }
         outcome.notices.into_iter().for_each(|notice| self.notice(notice));
         let error = undone(cause, &format!("table \"{name}\""), &[table, rejects_of(table)], &outcome.relations, false);
-        self.transaction().applied -= usize::from(error.state != SqlState::OUTCOME_UNKNOWN);
+        self.uncount(&error);
         Err(error)
     }
 

@@ -15,6 +15,7 @@ use seamline_core::user::Role;
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
+use super::transaction::Block;
 use super::{Interrupt, Session};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,17 +38,20 @@ impl Session {
             self.transaction().applied -= usize::from(result.is_err());
             return result;
         };
-        let result = match interrupt.guard(self.await_backfill(view, &name)).await {
+        match interrupt.guard(self.await_backfill(view, &name)).await {
             // The client hears the reason here, so nothing needs to stay behind to show it.
             Err(cause) if UNDOING.contains(&cause.state) => {
-                self.cancel_view(view, &name, cause, created.len() > 1).await
+                self.cancel_view(view, &name, cause, created.len() > 1).await.inspect_err(|error| self.uncount(error))
             }
             result => result,
-        };
-        if result.as_ref().is_err_and(|error| UNDOING.contains(&error.state)) {
-            self.transaction().applied -= 1;
         }
-        result
+    }
+
+    /// Takes a `CREATE` that ends in this error off the statements that a rollback must warn of, if it has left no trace.
+    /// Outside a block, an error that says that it may have is warning enough.
+    pub(super) fn uncount(&mut self, error: &Error) {
+        let counts = error.state == SqlState::OUTCOME_UNKNOWN && self.block() != Block::Outside;
+        self.transaction().applied -= usize::from(!counts);
     }
 
     /// Waits for the relation that `IF NOT EXISTS` has found, as for a new one. It is another statement's, so no error drops it.
@@ -55,17 +59,23 @@ impl Session {
         if self.settings.background_ddl() {
             return Ok(());
         }
-        let snapshot = persist(|| self.cluster.snapshot()).await?;
-        let gone = || SqlState::CONFLICT.error(format!("\"{name}\" has just been dropped or renamed"));
-        let (id, found) = snapshot.catalog().find(name).ok_or_else(gone)?;
-        let is_readable = found.is_ready() && !snapshot.trailing().is_some_and(|it| it.was_never_whole(id));
-        if is_readable || found.noun() != noun {
-            return Ok(());
-        }
-        drop(snapshot);
-        match noun {
-            Noun::Table => self.until_copied(id, name).await,
-            _ => self.await_backfill(id, &format!("{noun} \"{name}\"")).await,
+        loop {
+            let snapshot = persist(|| self.cluster.snapshot()).await?;
+            let gone = || SqlState::CONFLICT.error(format!("\"{name}\" has just been dropped or renamed"));
+            let (id, found) = snapshot.catalog().find(name).ok_or_else(gone)?;
+            let is_readable = found.is_ready() && !snapshot.trailing().is_some_and(|it| it.was_never_whole(id));
+            if is_readable || found.noun() != noun {
+                return Ok(());
+            }
+            drop(snapshot);
+            let result = match noun {
+                Noun::Table => self.until_copied(id, name).await,
+                _ => self.await_backfill(id, &format!("{noun} \"{name}\"")).await,
+            };
+            // One that has been dropped may have left its name to another.
+            if !result.as_ref().is_err_and(|error| error.state == SqlState::CANCELLED) {
+                return result;
+            }
         }
     }
 
@@ -141,8 +151,10 @@ impl Session {
             loop {
                 let outcome = persist(|| self.cluster.command(command.clone())).await?;
                 // A view that had just become ready is skipped, and may have failed since.
-                if let (_, state @ (None | Some(ViewState::Ready { .. }))) = self.committed_state(view).await? {
-                    return Result::<_>::Ok((outcome, state));
+                if let (snapshot, state @ (None | Some(ViewState::Ready { .. }))) = self.committed_state(view).await? {
+                    // An index that views share outlives its name, but is then gone for the client.
+                    let is_nameless = snapshot.catalog().get(view).is_some_and(|it| !it.is_named());
+                    return Result::<_>::Ok((outcome, state.filter(|_| !is_nameless)));
                 }
             }
         };
