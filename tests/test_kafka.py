@@ -341,6 +341,21 @@ def test_a_table_does_not_wait_for_its_groups_coordinator(cluster, mock, fault):
     until(lambda: mock.committed("seamline-t", "t", 0) == 2, "the group has heard")
 
 
+@known_issue("a leader that falls silent with its connection open is noticed only after a minute", strict=False)
+def test_a_leader_that_falls_silent_is_reported_soon(cluster, mock):
+    mock.create("silent", 4)
+    for partition, leader in enumerate([1, 1, 1, 2]):
+        mock.lead("silent", partition, leader)
+        mock.send("silent", [{"n": 1}], partition)
+    mock.coordinate("seamline-t", 3)
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('silent')}")
+    await_offsets(cluster, {f"silent/{partition}": 0 for partition in range(4)})
+    time.sleep(2)
+    mock.delay(2, 600_000)
+    time.sleep(15)
+    assert cluster.value("SELECT state FROM seamline.sources") == "down"
+
+
 def test_a_leader_that_cannot_be_reached_is_reported_though_nothing_was_read_of_its_partition(cluster, mock):
     mock.create("t", 4)
     for partition, leader in enumerate([1, 1, 1, 2]):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import threading
 import time
 from datetime import date, datetime
@@ -11,7 +12,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import LAGGING_COMMITS, PATIENCE_S, Clock, Delete, Stream, Table, in_background, known_issue, until
+from harness import LAGGING_COMMITS, PATIENCE_S, Clock, Delete, Stream, Table, in_background, known_issue, patiently, until
 from harness.relay import Relay
 
 LOG = pa.schema({"n": pa.int64()})
@@ -192,6 +193,29 @@ def test_a_stream_that_was_left_at_a_hung_worker_does_not_fence_the_newer_one(cl
             newer.send(offset, [(offset,)])
             time.sleep(0.01)
         newer.await_offset(99)
+
+
+def test_a_stream_that_was_left_at_a_hung_worker_writes_nothing_after_a_recovery(cluster):
+    """The successor's stream has ended with its generation, so there is none to lose to."""
+    first = log_stream(cluster, [1])
+    first.await_offset(1)
+
+    def resumes():
+        with contextlib.suppress(flight.FlightUnavailableError):
+            return log_stream(cluster, [2], worker=1).await_offset(2) or True
+
+    with cluster.paused(cluster.workers[0]):
+        older = Stream(cluster, "log", LOG, client=first.client)
+        for offset in [2, 3]:
+            older.send(offset, [(offset,)])
+        until(resumes, "the producer has gone on elsewhere")
+        leader = cluster.leader(worker=1)
+        cluster.stop(leader, signal.SIGKILL)
+        cluster.revive(leader)
+        patiently(cluster.sql, "FLUSH", worker=1)
+    with contextlib.suppress(pa.ArrowException):
+        older.await_offset(3)
+    assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM log") == [(2,)]
 
 
 @known_issue("a stream that the network delays until its producer has opened another fences that one")

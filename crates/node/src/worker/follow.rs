@@ -14,7 +14,7 @@ use seamline_control::message::{FromLeader, Ticket, ToLeader};
 use seamline_core::{Commit, Epoch, Result, Timeline};
 use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::oneshot;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::snapshots::check_not_behind;
 use super::{Seat, Shared, recovering};
@@ -215,6 +215,7 @@ impl Shared {
 
     fn take_seat(&self, seat: Option<Arc<Seat>>) {
         if let Some(old) = self.seat.send_replace(seat) {
+            *self.seat_ended_at.lock() = Some(Instant::now());
             old.end();
         }
         *self.warming.lock() = None;

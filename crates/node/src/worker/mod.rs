@@ -80,6 +80,8 @@ struct Shared {
     seat: watch::Sender<Option<Arc<Seat>>>,
     /// Why it is left out, if it is.
     left_out: watch::Sender<Option<String>>,
+    /// When it last learnt that a generation of its own had ended.
+    seat_ended_at: Mutex<Option<Instant>>,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -138,6 +140,7 @@ impl Worker {
             leader: watch::Sender::new(None),
             seat: watch::Sender::new(None),
             left_out: watch::Sender::new(None),
+            seat_ended_at: Mutex::new(None),
             announced: Notify::new(),
             lease,
             calls,

@@ -5,7 +5,8 @@
 //! and says how long it is. A stream ends with its generation; the next home starts from the committed offset.
 //!
 //! Streams are ordered by when they reached the cluster, as an opening can take seconds to reach the home. It carries its
-//! age there, so no two clocks are compared.
+//! age there, so no two clocks are compared. A home knows only its own generation's streams, so an opening that was held up
+//! while an earlier one ran is refused: it may have been overtaken there.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -35,6 +36,9 @@ use crate::network::{Encoded, Link, Purpose};
 const RESEND_GAP: Duration = Duration::from_millis(15);
 /// The longest that a generation's first intake waits for resent batches. Those that miss it wait for a whole epoch.
 const MAX_RESEND_WAIT: Duration = Duration::from_millis(250);
+/// For how long before a generation's end an opening may have arrived, and still go on to the next: as long as a crash
+/// takes to be noticed, and less than a hang that could have been seen.
+const MAX_OVERLAP: Duration = Duration::from_millis(400);
 
 /// A table, and a producer's name.
 pub(super) type Key = (RelationId, String);
@@ -84,6 +88,7 @@ enum FromHome {
 
 impl Shared {
     pub(super) async fn produce(&self, key: Key, arrived: Instant) -> Result<Box<dyn Producer>> {
+        self.check_not_held_up(&key, arrived)?;
         let purpose = |generation| Purpose::Produce(generation, key.0, key.1.clone(), arrived.elapsed());
         let home_in =
             |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
@@ -118,7 +123,18 @@ impl Shared {
         Ok(Box::new(Away(batches)))
     }
 
+    /// Fails if a stream had `arrived` while a generation ran that has ended since.
+    fn check_not_held_up(&self, key: &Key, arrived: Instant) -> Result<()> {
+        if self.seat_ended_at.lock().is_some_and(|ended| arrived + MAX_OVERLAP < ended) {
+            return Err(
+                SqlState::FENCED.error(format!("a stream of producer \"{}\" was held up through a recovery", key.1))
+            );
+        }
+        Ok(())
+    }
+
     async fn open_at_home(&self, seat: Arc<Seat>, key: Key, arrived: Instant) -> Result<AtHome> {
+        self.check_not_held_up(&key, arrived)?;
         let stream = StreamId { arrived, number: seat.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
         let snapshot = confirm_home(&self.snapshots, &seat).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
