@@ -161,6 +161,26 @@ def test_a_table_that_is_added_during_a_transaction_gets_its_later_changes(clust
     assert upstream.sql(f"SELECT '{start}'::pg_lsn > '{before_commit}'") == [(True,)]
 
 
+def test_the_user_may_be_set_to_act_as_another_role(cluster, upstream):
+    """That role can't end the user's connections: the sender that an older release needs replaced, or those of a worker that hangs."""
+    upstream.claim_version(150012)
+    upstream.administer("CREATE ROLE owners REPLICATION ROLE app", "ALTER DATABASE app OWNER TO owners", "ALTER ROLE app SET role = owners")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t')}")
+    upstream.sql("INSERT INTO t VALUES (1)")
+    agree(cluster, upstream, "SELECT * FROM t")
+    with upstream.superuser() as superuser, upstream.connect() as leftover:
+        [[slot]] = upstream.sql("SELECT pubname FROM pg_publication")
+        leftover.execute(f"SET application_name = '{slot}'")
+        waiting = in_background(leftover.execute, f"SELECT pg_advisory_lock(hashtextextended('{slot}', 0) & x'7fffffffffffffff'::int8)")
+        until(lambda: superuser.execute("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted").fetchall(), "it is next")
+        cluster.kill()
+        waiting.result()
+        cluster.start()
+        upstream.sql("INSERT INTO t VALUES (2)")
+        agree(cluster, upstream, "SELECT * FROM t")
+
+
 def test_a_transaction_of_many_epochs_is_in_one_commit(launch, upstream):
     cluster = launch(commit_every=1, memory="256MiB")
     mirror(cluster, upstream, "a", "id int PRIMARY KEY, note text")

@@ -170,6 +170,11 @@ impl Connection {
         Ok(rows)
     }
 
+    /// For a query that looks into this user's other connections, or ends them. A role that it is set to act as can do neither.
+    pub async fn query_as_login_role(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
+        self.query(&format!("SET ROLE NONE; {sql}; RESET ROLE")).await
+    }
+
     /// Runs a statement outside a transaction, unless it would wait for a lock for longer than this. Returns whether it has.
     pub async fn run_unless_locked(&mut self, sql: &str, wait: Duration) -> Result<bool> {
         let sql = format!("SET LOCAL lock_timeout = {}; {sql}", wait.as_millis());

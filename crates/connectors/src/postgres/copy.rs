@@ -178,7 +178,7 @@ impl TableCopy<'_> {
             sleep(BLOCKING_POLL).await;
         }
         has_given_way.store(true, Ordering::Relaxed);
-        connection.query(&format!("SELECT pg_terminate_backend({backend})")).await?;
+        connection.query_as_login_role(&format!("SELECT pg_terminate_backend({backend})")).await?;
         pending().await
     }
 

@@ -47,7 +47,7 @@ impl Keeper {
                 AND (classid::int8 << 32 | objid::int8) = {key}"
         );
         while connection.column(&format!("SELECT pg_try_advisory_lock({key})")).await? != ["t"] {
-            connection.query(&holders).await?;
+            connection.query_as_login_role(&holders).await?;
             sleep(POLL).await;
         }
         Ok(Self { connection, literal, identifier: escape_identifier(slot) })
@@ -79,7 +79,7 @@ impl Keeper {
     }
 
     async fn repeat_until_empty(&mut self, sql: &str) -> Result<()> {
-        while !self.connection.query(sql).await?.is_empty() {
+        while !self.connection.query_as_login_role(sql).await?.is_empty() {
             sleep(POLL).await;
         }
         Ok(())
@@ -108,7 +108,7 @@ impl Keeper {
                 WHERE slot_name = {} AND coalesce(wait_event_type, '') NOT IN ('Client', 'Activity')",
             self.literal
         );
-        Ok(self.connection.query(&busy).await?.is_empty())
+        Ok(self.connection.query_as_login_role(&busy).await?.is_empty())
     }
 
     /// The end of the log, which the slot's reader will soon pass: a transaction with an id has its commit flushed.
