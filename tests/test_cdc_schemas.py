@@ -599,6 +599,58 @@ def test_a_null_that_may_be_a_default_has_the_table_copied_again(cluster, upstre
     agree(cluster, upstream, "SELECT * FROM t")
 
 
+def trigger(body):
+    return f"""CREATE OR REPLACE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; END $$;
+        CREATE OR REPLACE TRIGGER fire BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION fire()"""
+
+
+def follow_with_a_stored_default(cluster, upstream, ddl):
+    run = as_release_15_5(upstream)
+    upstream.sql("CREATE TABLE t (a int PRIMARY KEY, n int); INSERT INTO t VALUES (1), (2); ALTER TABLE t ADD b int DEFAULT 5", ddl)
+    follow(cluster, upstream, "t")
+    return run
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "NEW.n = 1",
+        "IF NEW IS DISTINCT FROM OLD OR to_jsonb(OLD) ? 'x' OR OLD IS NULL THEN\n  -- Not the old one.\n NEW.n = OLD.a; END IF",
+        "IF (TG_OP = 'DELETE') THEN RETURN OLD; END IF",
+        pytest.param("IF NEW.n < 0 THEN RETURN OLD; END IF", marks=known_issue("a trigger that may return OLD puts every updated NULL in doubt")),
+    ],
+    ids=["stamps", "compares", "deletes", "might"],
+)
+def test_a_trigger_that_returns_the_new_row_brings_no_second_copy(cluster, upstream, body):
+    follow_with_a_stored_default(cluster, upstream, trigger(f"{body}; RETURN NEW"))
+    upstream.sql("UPDATE t SET b = NULL WHERE a = 1")
+    agree(cluster, upstream, "SELECT * FROM t")
+    assert not cluster.logged("has been copied again")
+
+
+@pytest.mark.parametrize("body", ["RETURN OLD", "NEW := old; RETURN NEW", "RETURN coalesce(OLD, NEW)"])
+def test_a_triggers_function_that_is_replaced_to_return_the_old_row_loses_no_default(cluster, upstream, body):
+    run = follow_with_a_stored_default(cluster, upstream, trigger("RETURN NEW"))
+    catch_up(cluster, upstream)
+    upstream.sql(trigger(body).partition("$$;")[0] + "$$")
+    catch_up(cluster, upstream)
+    run("UPDATE t SET n = 0")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+@known_issue("a trigger that returns OLD isn't seen if it comes and goes between two checks")
+def test_a_trigger_that_came_and_went_loses_no_default(cluster, upstream):
+    run = follow_with_a_stored_default(cluster, upstream, "SELECT")
+    run(f"{trigger('RETURN OLD')}; UPDATE t SET n = 0; DROP TRIGGER fire ON t")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_full_identity_that_came_and_went_loses_no_default_in_a_key(cluster, upstream):
+    run = follow_with_a_stored_default(cluster, upstream, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, b)")
+    run("ALTER TABLE t REPLICA IDENTITY FULL; DELETE FROM t WHERE a = 2; ALTER TABLE t REPLICA IDENTITY DEFAULT")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
 def test_ddl_that_changes_no_value_stops_nothing(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, unused int, v varchar(5), m mood)",

@@ -4,7 +4,12 @@
 - **Found by.** A tester of clients and connectors.
 - **Cause.** Such rows take the value from the catalog, and the server sends NULL instead: 15.5 and 16.1 do, and 14.11, 15.6 and 16.2 don't. The deletion then named a row that isn't there, or another one.
 - **Fix.** On those releases a shape has the stored defaults. An old row's NULL becomes the default if the table has no NULL in that column, and otherwise the table is copied again. [The options](../sources.md#values-that-the-log-leaves-out).
-- **Also checked.** A key that has such a column. A rewrite that clears the default while its rows are still in the log. A trigger that returns `OLD`, which gives the *new* row that NULL under any identity; one that comes and goes between two checks isn't seen.
+- **Also checked.** A key that has such a column. A rewrite that clears the default while its rows are still in the log. A trigger that returns `OLD`, which gives the *new* row that NULL under any identity.
+- **Found by a tester of this fix.** A regression: any `BEFORE UPDATE` trigger counted, so a table with the usual one for `updated_at` was copied without end. Now one counts only if its function may return `OLD`: PL/pgSQL that names it
+  other than for a field, a comparison, a conversion or a deletion, or C that isn't known. And a key's default was lost if the identity was `FULL` only between two checks; a key's is now kept under any identity.
+- **Open.** A trigger that returns `OLD`, and comes and goes between two checks, isn't seen. One that only might still puts each updated NULL in doubt. To look the row up upstream settles nothing once it has changed again;
+  only the stored row could, which the connector doesn't have. Neither was built.
 - **Cost.** Only on those releases: a scan of the column at each session if the table has no key, and a second copy for each NULL in doubt, which on a busy table may be one after another. The reason says how to end that.
-  Everywhere, the digest reads `pg_trigger` too, and a link's stored JSON has one more field.
-- **Tests.** `test_an_old_row_whose_default_is_logged_as_null_is_deleted_without_a_second_copy`, `test_a_null_that_may_be_a_default_has_the_table_copied_again`. They imitate the defect on any release.
+  Everywhere, the digest reads `pg_trigger` and those functions' rows too, and a link's stored JSON has one more field.
+- **Tests.** `test_an_old_row_whose_default_is_logged_as_null_is_deleted_without_a_second_copy`, `test_a_null_that_may_be_a_default_has_the_table_copied_again`. The four after them, on triggers and a full identity.
+  They imitate the defect on any release.

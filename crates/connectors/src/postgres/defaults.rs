@@ -66,7 +66,7 @@ impl Defaults {
             let lacking = old.as_mut().filter(|old| *identifies && old[place] == Value::Null);
             let writes_null = new.is_some_and(|new| new[place] == Value::Null);
             if let Some(default) = by_member.get(&member) {
-                if lacking.is_some() && *has_nulls || writes_null && is_update && default.has_update_trigger {
+                if lacking.is_some() && *has_nulls || writes_null && is_update && default.may_keep_old_row {
                     return Err(format!(
                         "this release of PostgreSQL logs the default of {name} like a NULL; \
                          to avoid such copies, upgrade it, or run VACUUM FULL on the table"

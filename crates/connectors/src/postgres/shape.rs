@@ -104,8 +104,8 @@ pub struct Column {
 pub struct UnsentDefault {
     /// As it prints.
     pub value: String,
-    /// Whether the member has a `BEFORE UPDATE` trigger for each row, which may have the old row written again as it is.
-    pub has_update_trigger: bool,
+    /// Whether the member has a `BEFORE UPDATE` trigger that may return `OLD`, and so have that row written again as it is.
+    pub may_keep_old_row: bool,
 }
 
 /// How a column's collation differs from `C`.
