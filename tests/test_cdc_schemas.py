@@ -391,8 +391,15 @@ def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_child_that_came_and_went(clus
     read_backlog(cluster, upstream, INHERIT_HIGH, f"DROP TABLE high; {later}", then=await_statistics, tables=tables)
 
 
-def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition_has_come(cluster, upstream):
-    """Upstream, `t` has the row 200 just when `marker` has one. The second partition comes and goes when half of the backlog is read."""
+COMMITTING = known_issue("a check misses a partition whose commit is logged but not yet visible, if it goes before the next", strict=False)
+
+
+@pytest.mark.parametrize("is_committing", [False, pytest.param(True, marks=COMMITTING)])
+def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition_has_come(cluster, upstream, is_committing):
+    """Upstream, `t` has the row 200 just when `marker` has one. The second partition comes and goes when half of the backlog is read.
+    If it `is_committing`, its commit has been logged before, and waits for a standby until then."""
+    come = f"{CREATE_HIGH}; INSERT INTO t VALUES (200); INSERT INTO marker VALUES (1)"
+    waiters = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
     filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, {})".format
     has_come, was_read = threading.Event(), threading.Event()
 
@@ -405,8 +412,8 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
             was_read.wait(PATIENCE_S)
         elif connection.sent > 30e6 and not has_come.is_set():
             has_come.set()
-            come = f"{CREATE_HIGH}; INSERT INTO t VALUES (200); INSERT INTO marker VALUES (1)"
-            come_and_go(come, f"{filler(12000)}; DELETE FROM marker; DROP TABLE high", "INSERT INTO t VALUES (3)")
+            arrive = f"SELECT pg_cancel_backend(pid) {waiters}; LOCK t" if is_committing else come
+            come_and_go(arrive, f"{filler(12000)}; DELETE FROM marker; DROP TABLE high", "INSERT INTO t VALUES (3)")
 
     def has_ended():
         has_backlog = patiently(cluster.value, "SELECT count(*) FROM other")
@@ -417,6 +424,8 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
             assert last == 200 or not markers
             return last == 3
 
+    upstream.administer("ALTER DATABASE app SET synchronous_commit = local")
+    upstream.administer("ALTER SYSTEM SET synchronous_standby_names = absent", "SELECT pg_reload_conf()")
     upstream.sql(WITH_LOW, "CREATE TABLE other (id serial PRIMARY KEY, note text); CREATE TABLE marker (id int PRIMARY KEY)")
     with Relay(upstream.port) as relay:
         relay.drops, url = watch, upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
@@ -425,6 +434,9 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
         # A keepalive would end the batch before the partition comes.
         relay.change = lambda data: data if was_read.is_set() else KEEPALIVE.sub(b"", data)
         come_and_go(*[filler(1000)] * 60, CREATE_HIGH, "DROP TABLE high")
+        if is_committing:
+            in_background(upstream.sql, "SET synchronous_commit = on", come)
+            until(lambda: upstream.sql(f"SELECT 1 {waiters}"), "the commit has been logged")
         cluster.start()
         until(has_ended, "the backlog has been read")
 
