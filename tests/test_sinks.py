@@ -536,6 +536,34 @@ def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, 
     await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
 
 
+@pytest.mark.parametrize(
+    "columns",
+    [
+        "tenant int UNIQUE, email text, id int UNIQUE, parent int REFERENCES report (id)",
+        "tenant int UNIQUE, email text, id int NOT NULL UNIQUE",
+        "tenant int, email text, id int UNIQUE, UNIQUE (tenant, email)",
+    ],
+    ids=["referred to", "not null", "narrow"],
+)
+def test_the_key_is_the_unique_index_that_best_identifies_a_row(small, receiver, columns):
+    receiver.sql(f"CREATE TABLE report (note text, {columns})")
+    small.sql("CREATE TABLE t (tenant int, email text, id int)", "INSERT INTO t VALUES (NULL, 'a', 1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("UPDATE report SET note = 'mine'")
+    small.sql("UPDATE t SET email = 'b'")
+    await_epoch(small, receiver)
+    assert receiver.sql("SELECT email, note FROM report") == [("b", "mine")]
+
+
+def test_two_chains_of_updates_get_through_around_a_deletion(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE, note text)")
+    small.sql("CREATE TABLE t (id int, rank int)", "INSERT INTO t SELECT n, n FROM generate_series(1, 26) n")
+    small.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE rank > 0", sink(receiver, "report", "v"))
+    await_epoch(small, receiver)
+    small.sql("UPDATE t SET rank = CASE id WHEN 13 THEN 0 ELSE rank + 1 END")
+    await_equal(small, receiver, "(SELECT id, rank FROM report) sent", "v")
+
+
 @known_issue("a receiver's cascade from a row whose key has changed takes the own columns of rows that stay")
 def test_rows_keep_their_own_columns_when_their_parent_gets_another_key(small, receiver):
     receiver.sql("CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, parent int REFERENCES report (code) ON DELETE CASCADE, note text)")

@@ -195,8 +195,10 @@ def test_a_stream_that_was_left_at_a_hung_worker_does_not_fence_the_newer_one(cl
         newer.await_offset(99)
 
 
-def test_a_stream_that_was_left_at_a_hung_worker_writes_nothing_after_a_recovery(cluster):
+def test_a_stream_that_was_left_at_a_hung_worker_writes_nothing_after_a_recovery(launch):
     """The successor's stream has ended with its generation, so there is none to lose to."""
+    cluster = launch(workers=3)
+    cluster.sql("CREATE TABLE log (n bigint)")
     first = log_stream(cluster, [1])
     first.await_offset(1)
 
@@ -209,9 +211,7 @@ def test_a_stream_that_was_left_at_a_hung_worker_writes_nothing_after_a_recovery
         for offset in [2, 3]:
             older.send(offset, [(offset,)])
         until(resumes, "the producer has gone on elsewhere")
-        leader = cluster.leader(worker=1)
-        cluster.stop(leader, signal.SIGKILL)
-        cluster.revive(leader)
+        cluster.stop(cluster.workers[2], signal.SIGKILL)
         patiently(cluster.sql, "FLUSH", worker=1)
     with contextlib.suppress(pa.ArrowException):
         older.await_offset(3)

@@ -30,8 +30,9 @@ use crate::postgres::wire::violation;
 
 /// The pause after an audit, as a multiple of the time that it took.
 const AUDIT_PAUSE: u32 = 20;
-/// How often a transaction that has all rows compares the table with them and writes it, at most.
-const MAX_ROUNDS: usize = 16;
+/// How often a transaction that has all rows compares the table with them and writes it, at most. A chain of 15
+/// updates may take a round for each, and so may another that waits for a deletion.
+const MAX_ROUNDS: usize = 32;
 /// How often a second connection asks whether the receiver is still at work on a statement.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 
