@@ -212,7 +212,7 @@ def test_a_stream_that_was_left_at_a_hung_worker_writes_nothing_after_a_recovery
             older.send(offset, [(offset,)])
         until(resumes, "the producer has gone on elsewhere")
         cluster.stop(cluster.workers[2], signal.SIGKILL)
-        patiently(cluster.sql, "FLUSH", worker=1)
+        patiently(lambda: cluster.sql("FLUSH", worker=1))
     with contextlib.suppress(pa.ArrowException):
         older.await_offset(3)
     assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM log") == [(2,)]
