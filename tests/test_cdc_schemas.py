@@ -640,7 +640,7 @@ def test_a_trigger_that_returns_the_new_row_brings_no_second_copy(cluster, upstr
     assert not cluster.logged("has been copied again")
 
 
-@pytest.mark.parametrize("body", ["RETURN OLD", "NEW := old; RETURN NEW", "RETURN coalesce(OLD, NEW)"])
+@pytest.mark.parametrize("body", ["RETURN OLD", "NEW := old; RETURN NEW", "RETURN coalesce(OLD, NEW)", "RETURN coalesce(OLD.*, NEW.*)"])
 def test_a_triggers_function_that_is_replaced_to_return_the_old_row_loses_no_default(cluster, upstream, body):
     run = follow_with_a_stored_default(cluster, upstream, trigger("RETURN NEW"))
     catch_up(cluster, upstream)

@@ -236,7 +236,8 @@ def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
 
 @known_issue("a Kafka batch whose offset is damaged, which no checksum covers, is taken at its word", strict=False)
 def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
-    """The batch of the offsets 3 to 5 says that it begins at 2. It is known by that offset, its format and its count of messages."""
+    """The batch of the offsets 3 to 5 says that it begins at 2. It is known by that offset, its format and its count of messages.
+    A slow producer may cut other batches, which then pass unharmed."""
     with Relay() as relay, Tansu(tmp_path, relay) as broker:
         broker.create("t", 1)
         cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")

@@ -218,6 +218,31 @@ def test_a_stream_that_was_left_at_a_hung_worker_writes_nothing_after_a_recovery
     assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM log") == [(2,)]
 
 
+@pytest.mark.parametrize("restarted", [0, 1])
+def test_a_stream_that_was_left_at_a_hung_scanner_writes_nothing_after_its_home_has_restarted(launch, restarted):
+    """Neither of the two has then seen a generation end."""
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint)")
+    scanner = cluster.start_newcomer("scanner", backfill_only=True)
+    until(lambda: ("scanner", "backfill-only", 0, None) in cluster.states(), "it is listed")
+    client = flight.connect(scanner.flight)
+    warming = Stream(cluster, "log", LOG, "other", client=client)
+    warming.send(1, [(0,)])
+    warming.await_offset(1)
+    with cluster.paused(scanner.process):
+        older = Stream(cluster, "log", LOG, client=client)
+        for offset in [1, 2]:
+            older.send(offset, [(offset,)])
+        time.sleep(1)
+        log_stream(cluster, [1]).await_offset(1)
+        cluster.stop(worker := cluster.workers[restarted], signal.SIGKILL)
+        cluster.revive(worker)
+        patiently(cluster.sql, "FLUSH")
+    with contextlib.suppress(pa.ArrowException):
+        older.await_offset(2)
+    assert patiently(logged, cluster) == [0, 1]
+
+
 @known_issue("a stream that the network delays until its producer has opened another fences that one")
 def test_a_stream_that_the_network_has_delayed_does_not_fence_the_newer_one(cluster):
     """The cluster gets the same bytes at the same times as from a successor that starts by resending."""

@@ -309,6 +309,14 @@ def test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_
     assert later.catch_up(cluster) == Counter(cluster.sql("SELECT * FROM totals"))
 
 
+def test_a_subscriber_stays_when_a_numeric_column_gets_fewer_digits(cluster):
+    view = "MATERIALIZED VIEW means AS SELECT g, {}(n::numeric(10, 2)) AS n FROM t GROUP BY g".format
+    cluster.sql(f"CREATE {view('avg')}")
+    with staying(cluster, "means") as (_, rows):
+        cluster.sql(f"CREATE OR REPLACE {view('sum')}")
+        assert rows() == sorted(cluster.sql("SELECT * FROM means"))
+
+
 def test_a_subscriber_does_not_resume_once_columns_have_other_names(cluster):
     away = Subscriber("t")
     away.catch_up(cluster)

@@ -75,7 +75,7 @@ fn seeds_that_once_failed_pass() {
 #[test]
 #[should_panic(expected = "it has not kept up with the live changes")]
 fn a_view_is_built_although_the_cache_is_cramped() {
-    simulate(&["5620481", "--quiet"]);
+    simulate(&["5640141", "--quiet"]);
 }
 
 /// A known issue. The view that it reads spends all its time on catching up, and so is never built again.

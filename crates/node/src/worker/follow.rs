@@ -215,7 +215,7 @@ impl Shared {
 
     fn take_seat(&self, seat: Option<Arc<Seat>>) {
         if let Some(old) = self.seat.send_replace(seat) {
-            *self.seat_ended_at.lock() = Some(Instant::now());
+            *self.seat_ended_at.lock() = Instant::now();
             old.end();
         }
         *self.warming.lock() = None;

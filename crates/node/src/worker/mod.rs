@@ -80,8 +80,8 @@ struct Shared {
     seat: watch::Sender<Option<Arc<Seat>>>,
     /// Why it is left out, if it is.
     left_out: watch::Sender<Option<String>>,
-    /// When it last learnt that a generation of its own had ended.
-    seat_ended_at: Mutex<Option<Instant>>,
+    /// When it last learnt that a generation of its own had ended; or else when it started, as its last process's may have.
+    seat_ended_at: Mutex<Instant>,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -140,7 +140,7 @@ impl Worker {
             leader: watch::Sender::new(None),
             seat: watch::Sender::new(None),
             left_out: watch::Sender::new(None),
-            seat_ended_at: Mutex::new(None),
+            seat_ended_at: Mutex::new(Instant::now()),
             announced: Notify::new(),
             lease,
             calls,

@@ -125,7 +125,7 @@ impl Shared {
 
     /// Fails if a stream had `arrived` while a generation ran that has ended since.
     fn check_not_held_up(&self, key: &Key, arrived: Instant) -> Result<()> {
-        if self.seat_ended_at.lock().is_some_and(|ended| arrived + MAX_OVERLAP < ended) {
+        if arrived + MAX_OVERLAP < *self.seat_ended_at.lock() {
             return Err(
                 SqlState::FENCED.error(format!("a stream of producer \"{}\" was held up through a recovery", key.1))
             );

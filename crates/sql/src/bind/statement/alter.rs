@@ -29,13 +29,14 @@ fn holds(stored: Type, new: Type) -> bool {
     }
 }
 
-/// Whether a view names this column of a relation, or a named index has it in its key.
+/// Whether a view names this column of a relation, a named index has it in its key, or a subscriber may have it.
 fn is_used(catalog: &Catalog, id: RelationId, column: usize) -> bool {
-    catalog.iter().any(|(_, other)| {
-        let mut references = other.sql().into_iter().flat_map(|sql| &sql.references);
-        references.any(|it| it.relation == id && it.used.contains(&column))
-            || other.is_named() && other.index().is_some_and(|it| it.on == id && it.key.contains(&column))
-    })
+    catalog.retentions().contains_key(&id)
+        || catalog.iter().any(|(_, other)| {
+            let mut references = other.sql().into_iter().flat_map(|sql| &sql.references);
+            references.any(|it| it.relation == id && it.used.contains(&column))
+                || other.is_named() && other.index().is_some_and(|it| it.on == id && it.key.contains(&column))
+        })
 }
 
 impl Binder<'_> {
