@@ -191,6 +191,39 @@ def test_a_site_that_is_cut_off_from_the_bucket_serves_no_old_epoch_after_a_rebu
             assert "store" in old.value("SELECT error FROM seamline.nodes WHERE is_leader")
 
 
+def test_a_snapshot_of_a_log_that_was_given_up_is_not_read_once_that_log_is_rebuilt_in_place():
+    """One that was read before the cut is still good."""
+    with Bucket() as bucket, Relay(bucket.port) as path:
+        flags = bucket.flags()
+
+        def rebuild(meta):
+            argv = ["rebuild-log", "--store", flags["store"], "--meta", meta]
+            until(lambda: seamline(*argv, env=os.environ | flags["environment"]).returncode == 0, "the log is rebuilt")
+
+        with (
+            Cluster(workers=1, **flags | {"environment": flags["environment"] | {"AWS_ENDPOINT": path.endpoint}}) as old,
+            psycopg.connect(old.workers[0].sql, autocommit=True) as early,
+            psycopg.connect(old.workers[0].sql, autocommit=True) as late,
+        ):
+            old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+            for connection in early, late:
+                connection.execute("SET transaction_timeout = '10min'")
+                connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            early.execute("SELECT 1")
+            path.drops = lambda *_: True
+            rebuild(flags["meta"] + "-2")
+            with Cluster(workers=1, **flags | {"meta": flags["meta"] + "-2"}) as new:
+                patiently(new.sql, "INSERT INTO t VALUES (2)")
+            late.execute("SELECT * FROM seamline.nodes")
+            rebuild(flags["meta"])
+            path.drops = lambda *_: False
+            assert patiently(old.value, "SELECT sum(n) FROM t") == 3
+            early.execute("SELECT current_epoch()")
+            with refused("57P03", "begin it again"):
+                late.execute("SELECT current_epoch()")
+            old.nodes = old.workers
+
+
 @known_issue("a lease can't lapse while all of a machine's clocks stand still", strict=False)
 def test_a_site_whose_clocks_all_stood_still_serves_no_old_epoch_after_a_rebuild_elsewhere(tmp_path):
     clock = tmp_path / "clock"

@@ -28,7 +28,7 @@ use crate::clock::Uptime;
 use crate::expr::Selection;
 use crate::subscription::News;
 use crate::write::{Put, Write};
-use crate::{Catalog, Changes, Epoch, Lineage, RelationId, Result, Trailing};
+use crate::{Catalog, Changes, Epoch, Generation, Lineage, RelationId, Result, Trailing};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -42,9 +42,10 @@ pub trait Cluster: Send + Sync {
         self.snapshot().await
     }
 
-    /// Fails unless all snapshots so far were the latest when they were asked for.
-    async fn confirm_snapshots(&self) -> Result<()> {
-        Ok(())
+    /// Whether a snapshot is known to have been the latest when it was asked for. If not, a new one may be.
+    /// Fails if that can't be known of any.
+    async fn vouches_for(&self, _snapshot: &dyn Snapshot) -> Result<bool> {
+        Ok(true)
     }
 
     /// Applies a statement. Returns how many rows it wrote, once its epoch is committed.
@@ -100,6 +101,11 @@ pub trait Cluster: Send + Sync {
 pub trait Snapshot: Send + Sync {
     /// The epoch.
     fn epoch(&self) -> Epoch;
+
+    /// The commit log's latest generation when it was taken.
+    fn generation(&self) -> Generation {
+        Generation(0)
+    }
 
     /// The history that has led to it. Whoever keeps its place outside the cluster keeps a [`Position`](crate::Position).
     fn lineage(&self) -> Lineage {

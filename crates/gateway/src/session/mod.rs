@@ -196,13 +196,15 @@ impl Session {
             };
             return Ok(Description { parameters: given.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields });
         }
-        let (snapshot, parsed) = (self.snapshot().await?, parsed.clone());
-        let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
-        let described = self.in_context(catalog, &*snapshot, move |context| parsed.describe(context, &given)).await;
-        if described.is_err() {
-            self.cluster.confirm_snapshots().await?;
+        loop {
+            let (snapshot, parsed, given) = (self.snapshot().await?, parsed.clone(), given.clone());
+            let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
+            let described = self.in_context(catalog, &*snapshot, move |context| parsed.describe(context, &given)).await;
+            if described.is_ok() || self.confirm_snapshot(&*snapshot).await? {
+                return described;
+            }
+            self.move_on_from(snapshot).await;
         }
-        described
     }
 
     /// Runs a statement. One that fails because DDL overtook it has done nothing, and is planned again.
@@ -476,6 +478,18 @@ impl Session {
             self.recent = Some(snapshot.clone());
         }
         Ok(snapshot)
+    }
+
+    /// Whether a statement may answer from its `snapshot`. If not, it must take another, and fails if the transaction can't.
+    async fn confirm_snapshot(&mut self, snapshot: &dyn Snapshot) -> Result<bool> {
+        let is_vouched_for = self.cluster.vouches_for(snapshot).await?;
+        let Some(pin) = &mut self.transaction().pin else { return Ok(is_vouched_for) };
+        pin.is_confirmed |= is_vouched_for;
+        if pin.is_used && !pin.is_confirmed {
+            let reason = "the cluster has recovered since this transaction took its snapshot: begin it again";
+            return Err(SqlState::UNAVAILABLE.error(reason));
+        }
+        Ok(pin.is_confirmed)
     }
 
     async fn plan(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Planned, Arc<dyn Snapshot>)> {

@@ -44,8 +44,11 @@ impl Session {
             let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
             let planned = self.in_context(catalog.clone(), &*snapshot, planning(None)).await;
             // An error too, such as that a table is missing, is an answer from the snapshot.
-            if !planned.as_ref().is_ok_and(|planned| planned.statement.reads_only_status()) {
-                self.cluster.confirm_snapshots().await?;
+            if !planned.as_ref().is_ok_and(|planned| planned.statement.reads_only_status())
+                && !self.confirm_snapshot(&*snapshot).await?
+            {
+                self.move_on_from(snapshot).await;
+                continue;
             }
             let mut planned = planned?;
             self.login.require(&catalog, planned.statement.role(self.login.name()))?;
@@ -101,7 +104,7 @@ impl Session {
     }
 
     /// Lets go of a commit, and waits a while for a later one.
-    async fn move_on_from(&mut self, snapshot: Arc<dyn Snapshot>) {
+    pub(super) async fn move_on_from(&mut self, snapshot: Arc<dyn Snapshot>) {
         let epoch = snapshot.epoch();
         drop(snapshot);
         (self.transaction().pin, self.recent) = (None, None);

@@ -180,6 +180,8 @@ pub struct Pin {
     pub expires: Instant,
     /// Whether a statement has run at it. Until then, the transaction may still take a later one.
     pub is_used: bool,
+    /// Whether the cluster has ever vouched for it.
+    pub is_confirmed: bool,
     _timer: AbortOnDropHandle<()>,
 }
 
@@ -192,7 +194,7 @@ impl Pin {
             sleep_until(expires).await;
             expiring.lock().take();
         });
-        Self { snapshot, expires, is_used: false, _timer: AbortOnDropHandle::new(timer) }
+        Self { snapshot, expires, is_used: false, is_confirmed: false, _timer: AbortOnDropHandle::new(timer) }
     }
 
     pub fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {

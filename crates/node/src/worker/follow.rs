@@ -183,7 +183,7 @@ impl Shared {
                 self.snapshots.hear_of(epoch);
                 self.snapshots.hears_leader.store(true, Ordering::Relaxed);
                 if let Some(seat) = seat_in(generation) {
-                    self.lease.hear_of_commit(epoch);
+                    self.lease.hear_of_commit(generation, epoch);
                     seat.hear_of(epoch);
                 }
             }

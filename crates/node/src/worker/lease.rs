@@ -6,13 +6,16 @@
 //! The leader looks for that entry once it has the workers' manifests, so each commit renews their leases from its barrier,
 //! at no cost. Only a worker that has had no part in a commit for a whole [`LEASE`] asks the bucket itself.
 //!
+//! While the lease had lapsed, the log may have been given up and then rebuilt in place, which raises its generation. So a
+//! lease that follows a lapse vouches for no snapshot of an earlier generation.
+//!
 //! The monotonic clock stops while a machine is suspended, and the wall clock may be set back. So a lease ends by either.
 
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use seamline_core::{Epoch, Result};
+use seamline_core::{Epoch, Generation, Result};
 use seamline_store::Bucket;
 use seamline_store::log::{CommitLog, LEASE, Mirror};
 use tokio::time::Instant;
@@ -28,6 +31,8 @@ struct Moment {
 pub(super) struct Lease {
     wall: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     since: Mutex<Option<Moment>>,
+    /// The generation in which it was last renewed after a lapse.
+    floor: Mutex<Generation>,
     /// The last epoch that was to be committed with this worker's manifest, and when its barrier arrived.
     proposed: Mutex<Option<(Epoch, Moment)>>,
     /// Held while the bucket is asked, so that waiting reads share the answer.
@@ -36,16 +41,22 @@ pub(super) struct Lease {
 
 impl Lease {
     pub(super) fn new(wall: Arc<dyn Fn() -> SystemTime + Send + Sync>) -> Self {
-        Self { wall, since: Mutex::default(), proposed: Mutex::default(), asking: Default::default() }
+        Self {
+            wall,
+            since: Mutex::default(),
+            floor: Mutex::new(Generation(0)),
+            proposed: Mutex::default(),
+            asking: Default::default(),
+        }
     }
 
     pub(super) fn hear_of_barrier(&self, to_commit: Epoch) {
         *self.proposed.lock() = Some((to_commit, self.now()));
     }
 
-    pub(super) fn hear_of_commit(&self, epoch: Epoch) {
+    pub(super) fn hear_of_commit(&self, generation: Generation, epoch: Epoch) {
         if let Some((_, barrier_at)) = self.proposed.lock().filter(|(proposed, _)| *proposed == epoch) {
-            self.renew(barrier_at);
+            self.renew(barrier_at, generation);
         }
     }
 
@@ -53,13 +64,22 @@ impl Lease {
         Moment { monotonic: Instant::now(), wall: (self.wall)() }
     }
 
-    fn renew(&self, from: Moment) {
+    fn renew(&self, from: Moment, generation: Generation) {
+        if !self.covers(self.now()) {
+            let mut floor = self.floor.lock();
+            *floor = generation.max(*floor);
+        }
         let mut since = self.since.lock();
         *since = since.max(Some(from));
     }
 
     fn covers(&self, Moment { monotonic, wall }: Moment) -> bool {
         self.since.lock().is_some_and(|since| monotonic < since.monotonic + LEASE && wall < since.wall + LEASE)
+    }
+
+    /// Whether the lease, once it is [confirmed](Self::confirm), also holds for a snapshot of `generation`.
+    pub(super) fn reaches_back_to(&self, generation: Generation) -> bool {
+        generation >= *self.floor.lock()
     }
 
     /// Fails unless no other log had taken the place of `log` when this call began.
@@ -77,7 +97,7 @@ impl Lease {
                     "the store lacks the commit log's latest entry: has `seamline rebuild-log` made another log?";
                 return Err(unavailable(reason));
             }
-            self.renew(asked_at);
+            self.renew(asked_at, latest.generation);
         }
         Ok(())
     }
@@ -91,9 +111,19 @@ mod tests {
     fn a_lease_ends_by_either_clock() {
         let lease = Lease::new(Arc::new(SystemTime::now));
         let start = lease.now();
-        lease.renew(start);
+        lease.renew(start, Generation(1));
         assert!(lease.covers(start));
         assert!(!lease.covers(Moment { wall: start.wall + LEASE, ..start }), "the machine was suspended");
         assert!(!lease.covers(Moment { monotonic: start.monotonic + LEASE, ..start }), "the wall clock was set back");
+    }
+
+    #[test]
+    fn only_a_lapse_keeps_a_lease_from_reaching_back() {
+        let lease = Lease::new(Arc::new(SystemTime::now));
+        lease.renew(Moment { wall: SystemTime::UNIX_EPOCH, ..lease.now() }, Generation(1));
+        lease.renew(lease.now(), Generation(2));
+        lease.renew(lease.now(), Generation(3));
+        assert!(!lease.reaches_back_to(Generation(1)));
+        assert!(lease.reaches_back_to(Generation(2)));
     }
 }

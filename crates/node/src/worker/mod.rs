@@ -343,17 +343,23 @@ impl Shared {
 #[async_trait]
 impl Cluster for Worker {
     async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
-        let snapshot = self.unconfirmed_snapshot().await?;
-        self.confirm_snapshots().await.map(|()| snapshot)
+        loop {
+            let snapshot = self.unconfirmed_snapshot().await?;
+            if self.vouches_for(&*snapshot).await? {
+                return Ok(snapshot);
+            }
+            sleep(RETRY_AFTER).await;
+        }
     }
 
     async fn unconfirmed_snapshot(&self) -> Result<Arc<dyn Snapshot>> {
         Ok(self.0.read_patiently(|| self.0.snapshots.latest()).await?)
     }
 
-    async fn confirm_snapshots(&self) -> Result<()> {
+    async fn vouches_for(&self, snapshot: &dyn Snapshot) -> Result<bool> {
         let Shared { lease, environment, host, .. } = &*self.0;
-        self.0.read_patiently(|| lease.confirm(&environment.log, host.store.bucket())).await
+        self.0.read_patiently(|| lease.confirm(&environment.log, host.store.bucket())).await?;
+        Ok(lease.reaches_back_to(snapshot.generation()))
     }
 
     async fn write(&self, mut write: Write) -> Result<u64> {

@@ -229,6 +229,10 @@ impl Snapshot for Pinned {
         self.commit.epoch
     }
 
+    fn generation(&self) -> Generation {
+        self.generation
+    }
+
     fn lineage(&self) -> Lineage {
         self.commit.lineage.clone()
     }
