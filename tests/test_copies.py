@@ -2,11 +2,14 @@
 
 import os
 import shutil
+import signal
 import subprocess
 
+import psycopg
 import pytest
 
 from harness import Upstream, patiently, refused, seamline, until
+from harness.cluster import with_flags
 from harness.kafka import Mock
 from test_cdc import agree, await_error, leftovers, mirror
 
@@ -176,6 +179,28 @@ def test_sources_sinks_and_backups_go_on_when_a_coordinator_leads_from_another_p
         until(lambda: len(upstream.sql("SELECT * FROM s")) == n, "the row has come back")
         backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups")
         assert backup.returncode == 0, backup.stderr
+
+
+def test_statements_that_fail_on_a_worker_at_a_new_path_before_it_is_admitted_stop_no_source_or_sink(mounted_twice, launch, upstream):
+    store, other_path = mounted_twice
+    cluster = launch(workers=1, store=store)
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    cluster.sql(f"CREATE SINK s FROM t {upstream.source('s')}")
+    upstream.sql("CREATE TABLE u (n int PRIMARY KEY)")
+    coordinator, [worker] = cluster.leader(), cluster.workers
+    for node in coordinator, worker:
+        cluster.stop(node, signal.SIGKILL)
+    starts = len(cluster.logged(" port="))
+    worker.pid = cluster.spawn_node(with_flags(worker.argv, {"store": other_path}), worker.name).pid
+    cluster.nodes.append(worker)
+    until(lambda: len(cluster.logged(" port=")) > starts, "the worker has its port")
+    patiently(cluster.sql, "SELECT 1")
+    for statement in f"CREATE TABLE u (n int PRIMARY KEY) {upstream.source('u')}", f"CREATE SINK z FROM t {upstream.source('z')}":
+        with pytest.raises(psycopg.OperationalError, match="no coordinator"):
+            cluster.sql(statement)
+    cluster.revive(coordinator)
+    upstream.sql("INSERT INTO t VALUES (1)")
+    until(lambda: upstream.sql("SELECT * FROM s"), "the row has come back")
 
 
 @pytest.mark.parametrize("is_original_running", [False, True])

@@ -60,7 +60,7 @@ impl Vault {
         self.store.as_ref().expect("a worker's vault is for its store")
     }
 
-    /// What this cluster's sources have as their owner.
+    /// What this cluster's sources have as their owner. That settles it, so the worker must have been admitted.
     pub(crate) async fn owner(&self) -> Result<String> {
         let Some(store) = &self.store else { return Ok(String::new()) };
         store.fingerprint().await.inspect(|owner| *self.last_owner.lock() = Some(owner.clone()))

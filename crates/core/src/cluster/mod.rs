@@ -48,6 +48,11 @@ pub trait Cluster: Send + Sync {
         Ok(true)
     }
 
+    /// Waits a while until a leader has admitted this worker. Before that, its store may yet get another fingerprint.
+    async fn await_admission(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Applies a statement. Returns how many rows it wrote, once its epoch is committed.
     async fn write(&self, write: Write) -> Result<u64>;
 

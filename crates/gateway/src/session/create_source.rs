@@ -33,6 +33,7 @@ impl Session {
             self.notice(format!("relation \"{name}\" already exists, skipping"));
             return interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
         }
+        interrupt.guard(self.cluster.await_admission()).await?;
         let Defined { relation, slot, notices } =
             interrupt.guard(seamline_connectors::define(relation, options, &catalog, &self.vault)).await?;
         let is_ready = relation.is_ready();
@@ -75,6 +76,7 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<()> {
         let table = catalog.get(id).expect("bound in this catalog");
+        interrupt.guard(self.cluster.await_admission()).await?;
         let settings = interrupt.guard(seamline_connectors::renew(table, catalog, &self.vault)).await?;
         self.command(Command::Recopy(id, settings).bound(binding), interrupt).await?;
         if self.settings.background_ddl() {

@@ -278,6 +278,7 @@ impl Session {
             Statement::CreateSink(mut relation, options) => {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
+                interrupt.guard(self.cluster.await_admission()).await?;
                 interrupt
                     .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault))
                     .await?;

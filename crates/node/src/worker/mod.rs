@@ -362,6 +362,10 @@ impl Cluster for Worker {
         Ok(lease.reaches_back_to(snapshot.generation()))
     }
 
+    async fn await_admission(&self) -> Result<()> {
+        self.0.patiently(|| async { self.0.leader().map(drop) }).await
+    }
+
     async fn write(&self, mut write: Write) -> Result<u64> {
         loop {
             match self.0.patiently(|| self.0.write(write.clone(), None)).await {
