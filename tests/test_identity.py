@@ -297,6 +297,20 @@ def test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_stor
     cluster.sql(TABLE)
 
 
+def test_up_grows_again_after_a_fresh_start_with_fewer_workers(launch):
+    cluster = launch(workers=2)
+    await_notes(cluster)
+    cluster.kill()
+    shutil.rmtree(cluster.folder / "store")
+    cluster.flags["workers"] = 1
+    cluster.start()
+    cluster.sql(TABLE, UPSERT)
+    cluster.kill()
+    cluster.flags["workers"] = 2
+    cluster.start()
+    assert_has_rows(cluster)
+
+
 def launch_with_a_replica(launch, tmp_path, part):
     """A `part` of one worker's mount comes to show a replica, which has all that the store had."""
     store, mount = tmp_path / "store", tmp_path / "mount"

@@ -3,6 +3,7 @@
 - **Showed as.** Tables were gone, and the cluster was open to all. What it acknowledged was hidden once the disk was mounted again, and nothing
   committed until its coordinator was restarted by hand.
 - **Found by.** A tester of the operator's tools. A tester of the fix then found the three ways past it, below.
+  Another found that after a fresh start with fewer workers, `up` refused to grow again: it now removes the notes of all nodes that it has ever run.
 - **Cause.** An empty mount point looks like a new store, and only a running process knew which cluster it had served.
 - **Fix.** Each node [notes that in its own folder](../identity.md#an-empty-mount-point). After a restart, a folder store with no cluster's label is an outage to
   it, and it helps to found no other cluster there. A coordinator exits once its log has another cluster's commits, so that it is restarted.
@@ -21,5 +22,5 @@
   So must they to go back to an older copy while also giving up its disk, or to put a younger cluster's store at the same path. A takeover writes one more empty file to a folder, which stays, and each node's note anew.
 - **Tests.** `test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it`,
   `test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed`, `test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_founded`,
-  `test_a_store_that_is_named_by_a_link_on_its_own_disk_is_waited_for`, `test_an_old_copy_beneath_the_mount_is_not_served`,
+  `test_up_grows_again_after_a_fresh_start_with_fewer_workers`, `test_a_store_that_is_named_by_a_link_on_its_own_disk_is_waited_for`, `test_an_old_copy_beneath_the_mount_is_not_served`,
   `test_running_workers_follow_no_leader_of_a_copy_from_earlier_in_the_same_term`, `test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place`.

@@ -107,7 +107,8 @@ impl Options {
         let store = self.store(dir)?;
         // Unmounting would have left the mount point, so the default store has been removed to start afresh.
         if self.store.is_none() && !Path::new(&store).is_symlink() && !Path::new(&store).try_exists()? {
-            nodes.iter().for_each(|node| forget_store(&node.entry.dir));
+            // Earlier runs may have had more nodes than this one.
+            std::fs::read_dir(dir)?.flatten().for_each(|folder| forget_store(&folder.path()));
         }
         // The nodes say why a store can't be opened.
         if let Ok(bucket) = Bucket::open(&store) {
