@@ -240,6 +240,21 @@ def test_an_old_copy_beneath_the_mount_is_not_served(launch, disk, has_crashed):
     assert_has_rows(cluster)
 
 
+def test_an_old_copy_that_is_itself_mounted_beneath_the_mount_is_not_served(launch, disk, tmp_path):
+    (old_disk := tmp_path / "old disk").mkdir()
+    if subprocess.run(["mount", "--bind", old_disk, disk.at]).returncode:
+        pytest.skip("needs the right to mount")
+    try:
+        cluster = launch_over_an_old_copy(launch, disk)
+        disk.unmount()
+        crash_all(cluster)
+        assert_refuses(cluster, "mount it again")
+        disk.mount()
+        assert_has_rows(cluster)
+    finally:
+        disk.unmount()
+
+
 def test_running_workers_follow_no_leader_of_a_copy_from_earlier_in_the_same_term(launch):
     cluster = launch(workers=1)
     cluster.sql(TABLE)

@@ -2,7 +2,7 @@
 
 - **Showed as.** Tables were gone, and the cluster was open to all. What it acknowledged was hidden once the disk was mounted again, and nothing
   committed until its coordinator was restarted by hand.
-- **Found by.** A tester of the operator's tools. A tester of the fix then found the three ways past it, below.
+- **Found by.** A tester of the operator's tools. A tester of the fix then found the four ways past it, below.
   Another found that after a fresh start with fewer workers, `up` refused to grow again: it now removes the notes of all nodes that it has ever run.
 - **Cause.** An empty mount point looks like a new store, and only a running process knew which cluster it had served.
 - **Fix.** Each node [notes that in its own folder](../identity.md#an-empty-mount-point). After a restart, a folder store with no cluster's label is an outage to
@@ -15,6 +15,7 @@
   - The store was named by a link on its own disk, so the note seemed to be another store's. Now it also has the path as given.
   - An old copy beneath the mount had the cluster's label, and was served, even by running nodes. Now [each term has a label](../identity.md#an-old-copy-beneath-the-mount), and a
     node needs that of the last one that committed. After a restart it does without only while the store's mount point is still one. No worker follows a leader whose commit is older than one that it has heard of.
+  - That copy was itself mounted at the same point, which so stayed a mount point. Now the note has the number of mounts there, and fewer count as an unmount.
 - **Still open.** Nodes without notes see the same files and mounts as at a first start, or after a move. Nodes that can't see the mount go, as in a container, see the same as after a
   rollback in place. Both must go on working, so no fix is possible without a new step for the operator. And restarted nodes don't tell a copy that was made within the last term from the store: that takes
   a note at each commit, which wasn't tried.
@@ -23,4 +24,4 @@
 - **Tests.** `test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it`,
   `test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed`, `test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_founded`,
   `test_up_grows_again_after_a_fresh_start_with_fewer_workers`, `test_a_store_that_is_named_by_a_link_on_its_own_disk_is_waited_for`, `test_an_old_copy_beneath_the_mount_is_not_served`,
-  `test_running_workers_follow_no_leader_of_a_copy_from_earlier_in_the_same_term`, `test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place`.
+  `test_an_old_copy_that_is_itself_mounted_beneath_the_mount_is_not_served`, `test_running_workers_follow_no_leader_of_a_copy_from_earlier_in_the_same_term`, `test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place`.

@@ -37,14 +37,16 @@ pub(super) struct Note {
     timeline: String,
     /// Where the store's file system was mounted. Empty if that is unknown.
     mount_point: PathBuf,
+    /// How many were mounted there, one over another.
+    mounts: usize,
     written_at: SystemTime,
 }
 
 impl Note {
-    /// Whether a file system is still mounted where the store's was, for all that is known.
+    /// Whether as many file systems are still mounted where the store's was, for all that is known.
     pub(super) fn is_mounted(&self) -> bool {
         let mounted = mount_points();
-        self.mount_point.as_os_str().is_empty() || mounted.is_empty() || mounted.contains(&self.mount_point)
+        mounted.is_empty() || mounted.iter().filter(|it| **it == self.mount_point).count() >= self.mounts
     }
 
     /// Whether a folder is the noted store, or what an operator has put in its place, by its `labels` and when each was written.
@@ -69,12 +71,13 @@ impl Served {
         let (file, store) = (node_folder.join(FILE), std::path::absolute(store).unwrap_or_else(|_| store.into()));
         let read = || {
             let text = fs::read_to_string(&file).ok()?;
-            let [cluster, timeline, mount_point, given, canonical] = Vec::from_iter(text.lines()).try_into().ok()?;
+            let [cluster, timeline, mounts, mount_point, given, canonical] =
+                Vec::from_iter(text.lines()).try_into().ok()?;
             let is_of_store =
                 store == Path::new(given) || store.canonicalize().is_ok_and(|it| it == Path::new(canonical));
             let written_at = file.metadata().ok()?.modified().ok()?;
             let (cluster, timeline, mount_point) = (cluster.into(), timeline.into(), mount_point.into());
-            is_of_store.then_some(Note { cluster, timeline, mount_point, written_at })
+            is_of_store.then_some(Note { cluster, timeline, mount_point, mounts: mounts.parse().ok()?, written_at })
         };
         Self { note: read(), file, store, writing: Mutex::default() }
     }
@@ -90,13 +93,15 @@ impl Served {
     fn write(&self, cluster: &str, timeline: &str) -> io::Result<()> {
         let _alone = self.writing.lock();
         let canonical = self.store.canonicalize()?;
-        let mount_point = mount_points().into_iter().filter(|it| canonical.starts_with(it)).max().unwrap_or_default();
+        let mounted = mount_points();
+        let mount_point = mounted.iter().filter(|it| canonical.starts_with(it)).max().cloned().unwrap_or_default();
+        let mounts = mounted.iter().filter(|it| **it == mount_point).count();
         // Had the disk been unmounted by now, the note would be of what lies beneath.
         fs::metadata(canonical.join(super::CLUSTER).join(term_label(cluster, timeline)))?;
         let paths = [&mount_point, &self.store, &canonical].map(|path| path.to_string_lossy()).join("\n");
         let draft = self.file.with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(format!("{cluster}\n{timeline}\n{paths}\n").as_bytes())?;
+        file.write_all(format!("{cluster}\n{timeline}\n{mounts}\n{paths}\n").as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, &self.file)?;
         File::open(self.file.with_file_name("."))?.sync_all()
