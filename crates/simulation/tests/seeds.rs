@@ -78,11 +78,11 @@ fn a_view_is_built_although_the_cache_is_cramped() {
     simulate(&["5640141", "--quiet"]);
 }
 
-/// A known issue. The view that it reads spends all its time on catching up, and so is never built again.
+/// A known issue. Its scans in the epochs wait for the bucket.
 #[test]
-#[should_panic(expected = "a view that it reads has trailed")]
-fn a_view_is_built_on_one_whose_every_change_meets_too_many_rows() {
-    simulate(&["5620443", "--quiet"]);
+#[should_panic(expected = "trails for Some(Waits), though work is free")]
+fn a_view_that_has_just_been_replaced_does_not_trail_on_an_idle_cluster() {
+    simulate(&["5705119", "--quiet"]);
 }
 
 /// A known issue. A new leader waits only for the last commit's members to tell it what they are reading.
