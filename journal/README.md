@@ -91,6 +91,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
+| [testers](testers.md) | what independent testers found once those checks were quiet, and the leads that are left |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
 | [long-runs](long-runs.md) | the last long runs of the fuzzers and the simulation, with each failure and its cause |

@@ -2,7 +2,7 @@
 
 ## At 9059453
 
-That is the last commit that changes the engine. All seeds were fresh, and the runs shared one crowded machine. **No view had a wrong row, and no write was lost.**
+All seeds were fresh, and the runs shared one crowded machine. **No view had a wrong row, and no write was lost.**
 The calls, schemas, roll-ups and sizes [below](#at-be624ef) were not repeated, although SQL's types and guards, and the checks of followed partitions, had changed a little.
 
 | run | done | goal | failed |

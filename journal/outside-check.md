@@ -42,7 +42,7 @@ What no promise rules out is not held against the cluster:
 
 ## At 9059453
 
-The last commit that changes the engine: a release build, on one crowded machine. In four runs, with 125 brief faults and 525,483 calls, no answer was wrong and nothing was lost.
+A release build, on one crowded machine. In four runs, with 125 brief faults and 525,483 calls, no answer was wrong and nothing was lost.
 Row 68 was broken once more by the crowd of large writes, at 788 MiB of 768, and that crowd also left a change unseen for 5.7 s (row 69). Seed 1044 exercised each row.
 
 | seed | clients, workers, store | faults | calls | rows broken | missed times |

@@ -218,6 +218,15 @@ def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
     assert cluster.value("SELECT day FROM t WHERE id = 1") == datetime.datetime(2023, 11, 14)
 
 
+def test_a_decimal_in_base_64_is_rejected_though_it_looks_like_a_number(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n numeric) {mock.source('t', format='debezium-json')}")
+    schema = {"fields": [{"field": "after", "fields": [{"field": "n", "name": "org.apache.kafka.connect.data.Decimal"}]}]}
+    mock.send("t", [{"schema": schema, "payload": {"op": "c", "after": {"id": id, "n": n}}} for id, n in enumerate(["1234", 12.5])])
+    await_offsets(cluster, {"t/0": 1})
+    assert cluster.sql("SELECT * FROM t") == [(1, Decimal("12.5"))]
+    assert "base 64" in cluster.value("SELECT reason FROM t_rejected")
+
+
 def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
     """librdkafka goes on parsing within the batch, where the padding reads as a message of no length."""
     with Relay() as relay, Tansu(tmp_path, relay) as broker:

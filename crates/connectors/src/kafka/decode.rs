@@ -39,8 +39,8 @@ pub struct Decoder {
     columns: Vec<(String, Type)>,
     /// By the column's name, and by that in lower case.
     places: BTreeMap<String, usize>,
-    /// The `schema` of the Debezium event at hand, and the unit of each column for which that has one, in nanoseconds.
-    schema: Option<(String, Vec<Option<i64>>)>,
+    /// The `schema` of the Debezium event at hand, and the logical type of each column for which that has one.
+    schema: Option<(String, Vec<Option<String>>)>,
     rows: Rows,
     origins: Vec<Origin>,
     raw: Vec<u8>,
@@ -167,7 +167,7 @@ impl Decoder {
     fn event(&mut self, event: &str, may_be_wrapped: bool) -> Result<(), Reason> {
         let [schema, members @ ..] = json::pick(event, ["schema", "op", "before", "after", "payload"])?;
         if may_be_wrapped && schema != self.schema.as_ref().map(|(text, _)| text.as_str()) {
-            self.schema = schema.and_then(|text| Some((text.to_owned(), self.units(text).ok()?)));
+            self.schema = schema.and_then(|text| Some((text.to_owned(), self.logical_types(text).ok()?)));
         }
         match members {
             [Some(op @ (r#""c""# | r#""r""# | r#""u""#)), before, Some(after), _] => {
@@ -179,8 +179,8 @@ impl Decoder {
         }
     }
 
-    /// The unit of time that an event's `schema` gives each column, in nanoseconds.
-    fn units(&self, schema: &str) -> Result<Vec<Option<i64>>, Reason> {
+    /// The logical type that an event's `schema` gives each column, without its package.
+    fn logical_types(&self, schema: &str) -> Result<Vec<Option<String>>, Reason> {
         let fields = |schema| json::pick(schema, ["fields"]).map(|[fields]| fields.unwrap_or("[]"));
         // As an object, so that its names go to the same columns as a row's.
         let mut logical_types = Vec::new();
@@ -196,7 +196,11 @@ impl Decoder {
             })
         })?;
         let object = format!("{{{}}}", logical_types.join(","));
-        Ok(self.values(&object)?.into_iter().map(|name| name.and_then(nanos_per_tick)).collect())
+        Ok(self
+            .values(&object)?
+            .into_iter()
+            .map(|name| name?.trim_matches('"').rsplit('.').next().map(String::from))
+            .collect())
     }
 
     /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits. Failing that,
@@ -285,8 +289,9 @@ impl Decoder {
 
     fn set(&mut self, column: usize, value: &str) -> Result<(), Reason> {
         let (name, ty) = &self.columns[column];
-        let unit = self.schema.as_ref().and_then(|(_, units)| units[column]);
-        let text = as_sql(*ty, value, &self.settings, unit).map_err(|reason| format!("column \"{name}\": {reason}"))?;
+        let logical_type = self.schema.as_ref().and_then(|(_, types)| types[column].as_deref());
+        let text = as_sql(*ty, value, &self.settings, logical_type)
+            .map_err(|reason| format!("column \"{name}\": {reason}"))?;
         if matches!(ty.element().unwrap_or(*ty), Type::Numeric | Type::Decimal { .. }) {
             self.expanded_bytes += exponents(&text);
         }
@@ -317,9 +322,9 @@ fn exponents(text: &str) -> usize {
     text.split(['e', 'E']).skip(1).filter_map(exponent).map(|digits| digits as usize).sum()
 }
 
-/// The unit of one of Debezium's or Kafka Connect's types for times and durations, given its name in quotes.
+/// The unit of one of Debezium's or Kafka Connect's types for times and durations, in nanoseconds.
 fn nanos_per_tick(logical_type: &str) -> Option<i64> {
-    match logical_type.trim_matches('"').rsplit('.').next()? {
+    match logical_type {
         "Date" => Some(86_400_000_000_000),
         "Timestamp" | "Time" => Some(1_000_000),
         "MicroTimestamp" | "MicroTime" | "MicroDuration" => Some(1000),
@@ -328,8 +333,14 @@ fn nanos_per_tick(logical_type: &str) -> Option<i64> {
     }
 }
 
-/// A JSON value, as SQL would write it for this type. `unit` is what the message says that a number counts, in nanoseconds.
-fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings, unit: Option<i64>) -> Result<Cow<'a, str>, Reason> {
+/// A JSON value, as SQL would write it for this type. `logical_type` is what the message's schema says that it is.
+fn as_sql<'a>(
+    ty: Type,
+    value: &'a str,
+    settings: &Settings,
+    logical_type: Option<&str>,
+) -> Result<Cow<'a, str>, Reason> {
+    let unit = logical_type.and_then(nanos_per_tick);
     let is_debezium = settings.format == Format::Debezium;
     let beyond = || format!("{value} is not a {ty}");
     let micros = |unit: i64| {
@@ -342,7 +353,7 @@ fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings, unit: Option<i64>) 
         (Some(b'['), Type::Array(element)) => {
             let mut items = Vec::new();
             json::elements(value, |item| {
-                let text = (item != "null").then(|| as_sql(element.ty(), item, settings, unit)).transpose()?;
+                let text = (item != "null").then(|| as_sql(element.ty(), item, settings, logical_type)).transpose()?;
                 items.push(
                     text.map_or("NULL".into(), |it| format!("\"{}\"", it.replace('\\', "\\\\").replace('"', "\\\""))),
                 );
@@ -355,6 +366,10 @@ fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings, unit: Option<i64>) 
             let mut hex = String::from("\\x");
             bytes.iter().for_each(|byte| write!(hex, "{byte:02x}").expect("writing to memory"));
             hex.into()
+        }
+        // Some of those read as another number.
+        (Some(b'"'), _) if logical_type == Some("Decimal") => {
+            return Err("it is a decimal in base 64; run Debezium with decimal.handling.mode=string".into());
         }
         (Some(b'"'), _) => json::string(value)?,
         (Some(b'-' | b'0'..=b'9'), Type::Date) if let Some(unit) = unit => {

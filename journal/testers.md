@@ -1,0 +1,24 @@
+# Testers who knew only the promises
+
+At `c140bf4` the suite, the simulation, the fuzzers and [the outside check](outside-check.md) had stopped finding wrong answers. Five testers were then given the code, the promises and the lists of known bugs, and
+a part each: the core, clients and connectors, the operator's tools, every promise, and the latest fixes. A find counted only on the unchanged program, with its nodes as processes, if it repeated, and passed without its trigger.
+
+**They reported some 26 finds within an hour, among them lost rows and wrong answers.** Their faults under load found none: 1,418 by the tester of the promises, and several hundred by the others. Nearly all came from reading
+the code for a way to break it, and lay at the edges: sources, sinks, mounts, moves, and what a statement answers. Each has [its entry](bugs/README.md), or is a [known issue](../README.md#known-issues).
+
+Each group of fixes then went to a new tester, and so did the fixes of what those found. **Every one of those testers found more,** and many finds were regressions. One fix was undone. So the testing ended for lack of time,
+and not of finds, and more bugs must be expected in the same places. The last changes have had the least of it.
+
+## Leads that nobody followed
+
+These are from the code, or were seen once, and have no test.
+
+- **Stores.** A lost newest file in `commits/` beside a sound log may stop all coordinators. The marker needs a conditional `PUT`. A disk that is full for a moment left backfills `failed`. A node whose own folder is full writes no note of its store.
+  `up` forgets the notes if `<dir>/store` vanishes, as an automounted one can. A hard-linked copy at a path that was once an alias may pass for the original.
+- **A rebuilt log.** An old site still lets in a user who was dropped on the new one. A late duplicate of a `PUT` may renew its lease. Of two rebuilds at once, the first may report success for what the second has fenced.
+  The status could not be read in an outage of the store that began just after a `CREATE VIEW`.
+- **Sources.** A copy that is adopted by mistake may take the slot while the original isn't reading it. A Kafka user without rights to the group gets no rows, and its table is `down`. A newcomer with a `--memory` of 4 MiB is admitted, and rejected a valid message.
+- **Subscribers.** One that resumes can skip readable commits just after its view has trailed.
+- **Differences from PostgreSQL.** `lead(100 / x, 600, 0)` raises errors of rows that PostgreSQL doesn't evaluate, and a `RANGE` whose end overflows a float gives `22003`. `ON CONFLICT DO UPDATE ... WHERE false` gives `21000` for repeated keys.
+  `ADD a ..., DROP a` runs in its written order. A portal takes its snapshot at Execute. `COPY` reads `\.` within a line otherwise. A parameter of a type that Seamline lacks is read as its column's. A string in the line after a
+  dollar-quoted one is accepted. `SHOW CREATE` of a view with `NATURAL JOIN` can bind otherwise after `ADD COLUMN`. A few errors have other codes.
