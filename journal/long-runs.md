@@ -1,5 +1,20 @@
 # The last long runs
 
+## After the testers' finds
+
+[Those fixes](testers.md) change the engine again, and with it each seed's story. Of the long runs, only the simulation was repeated: 8,000 evolving seeds at `93da88f`, and some 3,000 at `741df12`, where time ran out. No view had a wrong row.
+Of random views, only 500 were run, with one of the fixes in SQL.
+
+| seeds | what happened | outcome |
+| --- | --- | --- |
+| 5704364, 5704368, 5712002, 5712879 | a new view was refused after 50 s without progress | open; the error of 5620481 below, and not traced further |
+| 5702639 | a takeover without cause | open; not traced, but [one such is known](simulation.md#a-needless-takeover) |
+| 5711555 | an object was deleted that an open read needed | open; the error of 3740041 below, and not traced further |
+| 5705119 | a view trailed on an idle cluster, as its scans waited for the bucket | open, and a test that is expected to fail |
+| 5710853 | a view was still there after its cancel or drop had been answered | open, and a test that is expected to fail; not traced |
+
+Seeds 5620481 and 5620443 no longer fail, though nothing was aimed at them. 5640141 has taken the place of the first in the suite, once a second reader had found the same thrashing cache in it. No seed was found for the second, which so has no test.
+
 ## At 9059453
 
 All seeds were fresh, and the runs shared one crowded machine. **No view had a wrong row, and no write was lost.**
@@ -21,7 +36,7 @@ The calls, schemas, roll-ups and sizes [below](#at-be624ef) were not repeated, a
 | simulation 5640371 | a cancel had no effect | the check: the view was ready in the commit under way, and failed in a stall before the answer | mended |
 | simulation 5640506 | a replacement was not swapped in | the check: it trailed, but was looked up at an epoch that a swap had skipped | mended |
 
-A second reader agreed with each change to a check. Each open seed of the simulation but 5640141 is a test that is expected to fail.
+A second reader agreed with each change to a check. At that commit, each open seed of the simulation but 5640141 was a test that is expected to fail.
 
 ## At be624ef
 

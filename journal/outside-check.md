@@ -40,6 +40,23 @@ What no promise rules out is not held against the cluster:
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
 - Beside a large request, another statement may get `53200`, and a new view may be refused. So may one on a full disk, or while a tower's view is replaced.
 
+## At 741df12
+
+A release build, on one crowded machine, after nearly all [the testers' finds](testers.md) had been fixed. Later commits change only the choice of a sink's key, Debezium's decimals, and which triggers count on old servers.
+In three runs, with 115 brief faults and 359,683 calls, no row was broken and no time was missed.
+
+| seed | clients, workers, store | faults | calls |
+| --- | --- | --- | --- |
+| 3001 | stories, 2 workers, a bucket | 38 | 115,605 |
+| 3002 | stories, 8 workers, a folder | 34 | 126,595 |
+| 3003 | towers, 3 workers, a bucket, 16 partitions | 43 | 117,483 |
+
+## At c140bf4
+
+A tester ran this check five times (173 faults), and a checker of their own twenty times (1,245 faults, some overlapping; 2 to 18 workers; wrong clocks). No acknowledged row was lost, and no read, subscriber or sink had wrong rows.
+With the tests of known issues and their own finds, they judged 63 rows to hold, and 18 to be broken: 13, 22, 31 and 46 by new finds, and 16, 20, 25, 42, 47, 49, 52, 54, 55, 61, 63, 68, 69 and 78 by known issues.
+Rows 22 and 42 have been fixed since, and 31 and 46 in part. Under row 13, a `CREATE` that is cancelled still takes along the views that others have built on it, but now says so.
+
 ## At 9059453
 
 A release build, on one crowded machine. In four runs, with 125 brief faults and 525,483 calls, no answer was wrong and nothing was lost.

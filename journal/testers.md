@@ -7,7 +7,7 @@ a part each: the core, clients and connectors, the operator's tools, every promi
 the code for a way to break it, and lay at the edges: sources, sinks, mounts, moves, and what a statement answers. Each has [its entry](bugs/README.md), or is a [known issue](../README.md#known-issues).
 
 Each group of fixes then went to a new tester, and so did the fixes of what those found. **Every one of those testers found more,** and many finds were regressions. One fix was undone. So the testing ended for lack of time,
-and not of finds, and more bugs must be expected in the same places. The last changes have had the least of it.
+and not of finds, and more bugs must be expected in the same places. The last two, to the choice of a sink's key and to the triggers that count on old servers, were not tested by another; nor was the rejection of Debezium's decimals.
 
 ## Leads that nobody followed
 
@@ -15,7 +15,7 @@ These are from the code, or were seen once, and have no test.
 
 - **Stores.** A lost newest file in `commits/` beside a sound log may stop all coordinators. The marker needs a conditional `PUT`. A disk that is full for a moment left backfills `failed`. A node whose own folder is full writes no note of its store.
   `up` forgets the notes if `<dir>/store` vanishes, as an automounted one can. A hard-linked copy at a path that was once an alias may pass for the original.
-- **A rebuilt log.** An old site still lets in a user who was dropped on the new one. A late duplicate of a `PUT` may renew its lease. Of two rebuilds at once, the first may report success for what the second has fenced.
+- **A rebuilt log.** An old site still lets in a user who was dropped on the new one. A read may wait without end if the log's generation falls. A late duplicate of a `PUT` may renew its lease. Of two rebuilds at once, the first may report success for what the second has fenced.
   The status could not be read in an outage of the store that began just after a `CREATE VIEW`.
 - **Sources.** A copy that is adopted by mistake may take the slot while the original isn't reading it. A Kafka user without rights to the group gets no rows, and its table is `down`. A newcomer with a `--memory` of 4 MiB is admitted, and rejected a valid message.
 - **Subscribers.** One that resumes can skip readable commits just after its view has trailed.

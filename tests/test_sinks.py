@@ -542,12 +542,24 @@ def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, 
         "tenant int UNIQUE, email text, id int UNIQUE, parent int REFERENCES report (id)",
         "tenant int UNIQUE, email text, id int NOT NULL UNIQUE",
         "tenant int, email text, id int UNIQUE, UNIQUE (tenant, email)",
+        "tenant int UNIQUE, email text, id int NOT NULL UNIQUE, parent int REFERENCES report (tenant)",
     ],
-    ids=["referred to", "not null", "narrow"],
+    ids=["referred to", "not null", "narrow", "not null before referred to"],
 )
 def test_the_key_is_the_unique_index_that_best_identifies_a_row(small, receiver, columns):
     receiver.sql(f"CREATE TABLE report (note text, {columns})")
     small.sql("CREATE TABLE t (tenant int, email text, id int)", "INSERT INTO t VALUES (NULL, 'a', 1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("UPDATE report SET note = 'mine'")
+    small.sql("UPDATE t SET email = 'b'")
+    await_epoch(small, receiver)
+    assert receiver.sql("SELECT email, note FROM report") == [("b", "mine")]
+
+
+def test_the_key_is_that_of_the_sinks_table_if_the_receiver_has_it(small, receiver):
+    receiver.sql("CREATE TABLE report (email text NOT NULL UNIQUE, tenant int, id int, note text, UNIQUE (tenant, id))")
+    small.sql("CREATE TABLE t (email text, tenant int, id int, PRIMARY KEY (id, tenant))", "INSERT INTO t VALUES ('a', 1, 1)")
+    small.sql(sink(receiver, "report", "t"))
     await_epoch(small, receiver)
     receiver.sql("UPDATE report SET note = 'mine'")
     small.sql("UPDATE t SET email = 'b'")

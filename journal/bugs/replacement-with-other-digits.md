@@ -10,5 +10,5 @@
 - **Open.** More digits, or another scale. A cast to the old type would round, overflow, or show other zeros. We tried storing computed columns as true `numeric`s, by casting them in the query, which lets every replacement pass.
   But reads then can't use an index or a key on such a column, as on any view's `sum`. And on 2M rows (one run, a busy machine) the result took 3.5 times the space by `EXPLAIN`'s estimate, its backfill 5 times as long, and reads 4 to 6 times.
   What would do is to plan the readers anew at the swap, and theirs in turn, as their own columns change too. That has not been built.
-- **Cost.** A column that is in use and stays a true `numeric`, as from `avg` to `sum`, can't be looked up by an index. Such a replacement used to be refused.
+- **Cost.** A column that is in use, if only by a subscriber that may yet resume, and stays a true `numeric`, as from `avg` to `sum`, can't be looked up by an index. Such a replacement used to be refused.
 - **Tests.** `test_a_replacement_may_compute_a_numeric_column_in_another_way`, and the two after it; `test_a_subscriber_stays_when_a_numeric_column_gets_fewer_digits`.

@@ -85,6 +85,13 @@ fn a_view_that_has_just_been_replaced_does_not_trail_on_an_idle_cluster() {
     simulate(&["5705119", "--quiet"]);
 }
 
+/// A known issue, which has not been traced. The view's scan ends while the cancel waits for a commit.
+#[test]
+#[should_panic(expected = "is acknowledged, but not committed")]
+fn a_view_that_is_dropped_as_its_scan_ends_is_gone() {
+    simulate(&["5710853", "--quiet"]);
+}
+
 /// A known issue. A new leader waits only for the last commit's members to tell it what they are reading.
 #[test]
 #[should_panic(expected = "goes while w1 reads")]

@@ -13,13 +13,14 @@ mod claim;
 mod receiver;
 mod statements;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::subscription::Retention;
-use seamline_core::{RelationId, Result, SqlState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -65,9 +66,9 @@ async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId) -> Result<()>
         );
     }
     // Before the receiver is tried, so that the changes are kept while it is down.
-    retained(cluster, id).await?;
+    let key = input_key(&sink, retained(cluster, id).await?.catalog());
     let report = |trouble: &_| job.report(id, Some(trouble));
-    let mut receiver = Receiver::connect(job.vault.open(&destination.settings)?, &sink, &report).await?;
+    let mut receiver = Receiver::connect(job.vault.open(&destination.settings)?, &sink, &key, &report).await?;
     loop {
         let record = receiver.begin().await?;
         // Only now, so that no other worker can have recorded a later commit of this history.
@@ -106,6 +107,13 @@ async fn advance(
 fn input(sink: &Relation) -> (RelationId, Vec<usize>) {
     let read = &sink.sql().expect("a sink has a query").references[0];
     (read.relation, read.columns.iter().map(|(index, _)| *index).collect())
+}
+
+/// The places, among a sink's columns, of the primary key of the table that it reads. A view has none.
+fn input_key(sink: &Relation, catalog: &Catalog) -> BTreeSet<usize> {
+    let (relation, columns) = input(sink);
+    let key = catalog.get(relation).map_or(&[][..], |it| it.key());
+    (0..columns.len()).filter(|&place| key.contains(&columns[place])).collect()
 }
 
 /// The latest commit, after any renewal that was due of the lease on the changes that a sink reads.

@@ -8,6 +8,7 @@
 //! any change of the table's definition brings about, when the receiver's statistics show writes that weren't the sink's, and
 //! otherwise as often as is cheap.
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 use std::time::Duration;
 
@@ -71,7 +72,12 @@ pub struct Receiver<'a> {
 }
 
 impl<'a> Receiver<'a> {
-    pub async fn connect(settings: Settings, sink: &Relation, report: Report<'a>) -> Result<Self> {
+    pub async fn connect(
+        settings: Settings,
+        sink: &Relation,
+        input_key: &BTreeSet<usize>,
+        report: Report<'a>,
+    ) -> Result<Self> {
         let (mut connection, table) = (Connection::open(&settings.database, Purpose::Sql).await?, &settings.table);
         let prepare = async {
             claim::check_trusted(&mut connection, &settings).await?;
@@ -82,7 +88,7 @@ impl<'a> Receiver<'a> {
             let conversions = connection.query(&statements::conversions(table, sink)).await?;
             let has_own_columns = connection.column(&statements::columns(table)).await?.len() > sink.columns.len();
             let has_own_data = has_own_columns || !connection.column(&statements::references(table)).await?.is_empty();
-            let statements = Statements::new(table, sink, &keys, &conversions, has_own_data);
+            let statements = Statements::new(table, sink, input_key, &keys, &conversions, has_own_data);
             connection.query(&statements.set_up).await.map(|_| (statements, definition, has_own_columns))
         };
         let (statements, definition, has_own_columns) = within(PATIENCE, prepare).await?;

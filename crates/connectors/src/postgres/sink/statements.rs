@@ -10,6 +10,8 @@
 //!
 //! What reads or writes the receiving table, or makes values of its types, runs [`on_trusted_path`].
 
+use std::collections::BTreeSet;
+
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Position;
 use seamline_core::catalog::{Column, Relation};
@@ -72,21 +74,25 @@ struct Key {
 }
 
 impl Key {
-    /// The first of the [`unique_keys`] that has only columns of the sink.
-    fn choose(sink: &Relation, keys: &[Vec<String>]) -> Option<Self> {
-        keys.chunk_by(|one, next| one[0] == next[0]).find_map(|rows| {
+    /// One of the [`unique_keys`] that have only columns of the sink: the primary key, or else the one that is the key of what the
+    /// sink reads, or else the first.
+    fn choose(sink: &Relation, keys: &[Vec<String>], input_key: &BTreeSet<usize>) -> Option<Self> {
+        let sent = keys.chunk_by(|one, next| one[0] == next[0]).filter_map(|rows| {
             let columns = rows.iter().map(|row| sink.position(&row[1])).collect::<Option<_>>()?;
             let [is_primary, is_built_in, takes_nulls] = [2, 3, 4].map(|flag| rows[0][flag] == "t");
             Some(Self { columns, is_primary, is_built_in, takes_nulls })
-        })
+        });
+        sent.min_by_key(|key| (!key.is_primary, BTreeSet::from_iter(key.columns.iter().copied()) != *input_key))
     }
 }
 
 impl Statements {
-    /// `keys` has the rows of [`unique_keys`], and `conversions` those of [`conversions`].
+    /// `keys` has the rows of [`unique_keys`], and `conversions` those of [`conversions`]. `input_key` has the places, among
+    /// the sink's columns, of the primary key of the table that it reads, if there is one.
     pub fn new(
         table: &str,
         sink: &Relation,
+        input_key: &BTreeSet<usize>,
         keys: &[Vec<String>],
         conversions: &[Vec<String>],
         has_own_data: bool,
@@ -96,7 +102,7 @@ impl Statements {
         let (names, fields) = (list(&name), list(&|index| format!("c{index}")));
         let row = format!("ROW({})", list(&|index| format!("t.{}", name(index))));
         let text = format!("{row}::{TEXT}");
-        let key = Key::choose(sink, keys);
+        let key = Key::choose(sink, keys, input_key);
         let has_key_of = |key: &Key, row: &str| {
             let comparable = |value: String| match key.is_built_in && !key.takes_nulls {
                 true => value,
@@ -303,8 +309,8 @@ pub fn unique_keys(table: &str) -> String {
             (to_jsonb(pg_index) ->> 'indnullsnotdistinct')::boolean
         FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])
         WHERE indrelid = {} AND indisunique AND indisvalid AND indexprs IS NULL AND indpred IS NULL
-        ORDER BY indisprimary DESC, EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = indexrelid) DESC,
-            bool_and(attnotnull) OVER (PARTITION BY indexrelid) DESC, indnkeyatts, indkey::int2[], indexrelid",
+        ORDER BY indisprimary DESC, bool_and(attnotnull) OVER (PARTITION BY indexrelid) DESC,
+            EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = indexrelid) DESC, indnkeyatts, indkey::int2[], indexrelid",
         oid(table)
     )
 }
