@@ -43,7 +43,7 @@ What no promise rules out is not held against the cluster:
 ## At 741df12
 
 A release build, on one crowded machine, after nearly all [the testers' finds](testers.md) had been fixed. Later commits change only the choice of a sink's key, Debezium's decimals, and which triggers count on old servers.
-In three runs, with 115 brief faults and 359,683 calls, no row was broken and no time was missed.
+In three runs, with 115 brief faults and 359,683 calls, no row was broken and no time was missed. Row 26 was not exercised.
 
 | seed | clients, workers, store | faults | calls |
 | --- | --- | --- | --- |

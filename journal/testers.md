@@ -7,7 +7,7 @@ a part each: the core, clients and connectors, the operator's tools, every promi
 the code for a way to break it, and lay at the edges: sources, sinks, mounts, moves, and what a statement answers. Each has [its entry](bugs/README.md), or is a [known issue](../README.md#known-issues).
 
 Each group of fixes then went to a new tester, and so did the fixes of what those found. **Every one of those testers found more,** and many finds were regressions. One fix was undone. So the testing ended for lack of time,
-and not of finds, and more bugs must be expected in the same places. The last two, to the choice of a sink's key and to the triggers that count on old servers, were not tested by another; nor was the rejection of Debezium's decimals.
+and not of finds, and more bugs must be expected in the same places. The last two, to the choice of a sink's key and to the triggers that count on old servers, have had the least of it, as has the rejection of Debezium's decimals.
 
 ## Leads that nobody followed
 
