@@ -6,8 +6,8 @@ a part each: the core, clients and connectors, the operator's tools, every promi
 **They reported some 26 finds within an hour, among them lost rows and wrong answers.** Their faults under load found none: 1,418 by the tester of the promises, and several hundred by the others. Nearly all came from reading
 the code for a way to break it, and lay at the edges: sources, sinks, mounts, moves, and what a statement answers. Each has [its entry](bugs/README.md), or is a [known issue](../README.md#known-issues).
 
-Each group of fixes then went to a new tester, and so did the fixes of what those found. **Every one of those testers found more,** and many finds were regressions. One fix was undone. So the testing ended for lack of time,
-and not of finds, and more bugs must be expected in the same places. The last two, to the choice of a sink's key and to the triggers that count on old servers, have had the least of it, as has the rejection of Debezium's decimals.
+Each group of fixes then went to a new tester, and so did the fixes of what those found. **Every one of those testers found more,** and many finds were regressions. Three changes were undone. So the testing ended for lack of time,
+and not of finds, and more bugs must be expected in the same places. Nobody else has tested the last two undoings.
 
 ## Leads that nobody followed
 

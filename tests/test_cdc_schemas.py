@@ -629,7 +629,7 @@ def follow_with_a_stored_default(cluster, upstream, ddl):
         "NEW.n = 1",
         "IF NEW IS DISTINCT FROM OLD OR to_jsonb(OLD) ? 'x' OR OLD IS NULL THEN\n  -- Not the old one.\n NEW.n = OLD.a; END IF",
         "IF (TG_OP = 'DELETE') THEN RETURN OLD; END IF",
-        "IF OLD.* <> NEW.* AND false THEN INSERT INTO t SELECT OLD.*; END IF",
+        pytest.param("IF false THEN INSERT INTO t SELECT OLD.*; END IF", marks=known_issue("a trigger that logs OLD.* is taken to return it")),
         pytest.param("IF NEW.n < 0 THEN RETURN OLD; END IF", marks=known_issue("a trigger that may return OLD puts every updated NULL in doubt")),
     ],
     ids=["stamps", "compares", "deletes", "logs", "might"],
@@ -641,7 +641,7 @@ def test_a_trigger_that_returns_the_new_row_brings_no_second_copy(cluster, upstr
     assert not cluster.logged("has been copied again")
 
 
-@pytest.mark.parametrize("body", ["RETURN OLD", "NEW := old; RETURN NEW", "RETURN coalesce(OLD, NEW)", "RETURN coalesce(OLD.*, NEW.*)", "RETURN keep_row(OLD)"])
+@pytest.mark.parametrize("body", ["RETURN OLD", "NEW := old; RETURN NEW", "RETURN coalesce(OLD, NEW)", "RETURN coalesce(OLD.*, NEW.*)", "RETURN keep_row(OLD)", "/* no insert into t */ RETURN OLD"])
 def test_a_triggers_function_that_is_replaced_to_return_the_old_row_loses_no_default(cluster, upstream, body):
     upstream.sql("CREATE FUNCTION keep_row(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1'")
     run = follow_with_a_stored_default(cluster, upstream, trigger("RETURN NEW"))

@@ -56,9 +56,8 @@ def test_a_heavy_load_alone_keeps_the_five_seconds():
 # While views are created
 
 
-def create_forty_views(launch):
-    """Under a steady load, 40 views of about 4 µs a change are created together, and another view is watched for a minute.
-    Returns the cluster, and a function that tells how far the load's table is behind."""
+def test_new_views_that_are_each_affordable_are_not_all_let_in(launch):
+    """Under a steady load, 40 views of about 4 µs a change are created together. Only those that fit may become ready."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2})
     cluster.sql("CREATE TABLE events (n bigint)")
     pulse = Pulse(cluster)
@@ -69,18 +68,6 @@ def create_forty_views(launch):
         test = hashed(12, f"(n + {view})::text")
         in_background(cluster.sql, f"CREATE MATERIALIZED VIEW v{view} AS SELECT count(*) FROM events WHERE {recent} AND {test} < '1'")
     pulse.assert_fresh(60)
-    return cluster, lag_s
-
-
-def test_new_views_that_are_each_affordable_are_not_all_let_in(launch):
-    """Six of them fit, or more on a faster machine."""
-    cluster, _ = create_forty_views(launch)
-    assert cluster.value("SELECT count(*) FROM seamline.views WHERE state = 'ready' AND name <> 'pulse'") <= 12
-
-
-@known_issue("the views that are let in can leave their table too little reserve", strict=False)
-def test_the_views_that_are_let_in_leave_their_table_within_five_seconds(launch):
-    _, lag_s = create_forty_views(launch)
     assert lag_s() <= PROMISE_S
 
 

@@ -7,7 +7,7 @@
 - **Also checked.** A key that has such a column. A rewrite that clears the default while its rows are still in the log. A trigger that returns `OLD`, which gives the *new* row that NULL under any identity.
 - **Found by a tester of this fix.** A regression: any `BEFORE UPDATE` trigger counted, so a table with the usual one for `updated_at` was copied without end. Now one counts only if its function may return `OLD`: PL/pgSQL that names it
   other than for a field, a comparison, a conversion or a deletion, or C that isn't known. And a key's default was lost if the identity was `FULL` only between two checks; a key's is now kept under any identity.
-  The next tester found that `OLD.*` had passed for a field; it no longer does. The one after found that a function named like `keep_row` passed for `ROW`, and that a trigger that only logs `OLD.*` now counted; both are mended.
+  The next tester found that `OLD.*` had passed for a field; it no longer does. The one after found that a function named like `keep_row` passed for `ROW`, and that a trigger that only logs `OLD.*` now counted. The first is mended. A cure for the second hid a `RETURN OLD` behind a comment, and was undone.
 - **Open.** A trigger that returns `OLD`, and comes and goes between two checks, isn't seen. One that only might still puts each updated NULL in doubt. To look the row up upstream settles nothing once it has changed again;
   only the stored row could, which the connector doesn't have. Neither was built.
 - **Cost.** Only on those releases: a scan of the column at each session if the table has no key, and a second copy for each NULL in doubt, which on a busy table may be one after another. The reason says how to end that.

@@ -9,7 +9,8 @@
   A third tester found four more losses, which are mended: a foreign key that was added during a transaction, so the definition is checked again before the commit; a deletion, made singly, that cascaded to rows whose update was waiting;
   `NULLS NOT DISTINCT`; and a `REINDEX` that changed which index was the key. A fifth stays, and is documented: a row whose key changes is another row, and the receiver's own cascade from it takes what it takes.
   A fourth found that the choice of a key, by then the first unique column, could fall on one that changes or is NULL; and that two chains of updates around a deletion ran out of rounds. Both are mended.
-  A fifth showed that the choice could still be poor, so the key of the sink's own table now goes first. For a view it remains a guess, unless the receiver has a primary key or one unique index.
+  A fifth showed that the choice could still be poor, so the key of the sink's own table now goes first. For a view it remains a guess, unless the receiver has a primary key or one unique index:
+  to rank `NOT NULL` above a foreign key's reference was tried, lost other rows, and was undone.
 - **Cost.** For a table with data of its own: the right to `UPDATE`, and a sort of each epoch's changes. A collision has all rows compared, and a key with an extension's type or `NULLS NOT DISTINCT` has the table scanned. Rows that exchange unique values, and a trigger that changes a sent column in an update,
   keep the sink `down`; the only way past them would be to delete the receiver's data.
 - **Tests.** `test_a_row_that_stays_keeps_its_own_columns_and_the_rows_that_refer_to_it`, `test_a_receivers_constraints_hold_up_no_change_that_ends_within_them`,

@@ -44,7 +44,6 @@ SELECT json_build_object(
                             WHEN lanname = 'plpgsql' THEN regexp_replace(prosrc, concat_ws('|',
                                 '^\s*--.*', 'old\s*\.(?!\s*\*)', 'old(\.\*)?\s+is\M', 'distinct\s+from\s+old',
                                 '\m((row_)?to_jsonb?|hstore|row)\s*\(\s*old(\.\*)?\s*\)', 'old\.\*\s*(<>|!=|=)',
-                                'insert\s+into((?!returning)[^;])*',
                                 'if[\s(]+tg_op\s*=\s*''delete''[\s)]*then\s+return\s+old'), ' ', 'gin') ~* '\mold\M'
                             WHEN lanname = 'c' THEN probin !~ '/(autoinc|insert_username|lo|moddatetime)$'
                             ELSE lanname !~ '^(internal|plperl|plpython|pltcl)' END)) t(may_keep_old_row)

@@ -309,8 +309,8 @@ pub fn unique_keys(table: &str) -> String {
             (to_jsonb(pg_index) ->> 'indnullsnotdistinct')::boolean
         FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])
         WHERE indrelid = {} AND indisunique AND indisvalid AND indexprs IS NULL AND indpred IS NULL
-        ORDER BY indisprimary DESC, bool_and(attnotnull) OVER (PARTITION BY indexrelid) DESC,
-            EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = indexrelid) DESC, indnkeyatts, indkey::int2[], indexrelid",
+        ORDER BY indisprimary DESC, EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = indexrelid) DESC,
+            bool_and(attnotnull) OVER (PARTITION BY indexrelid) DESC, indnkeyatts, indkey::int2[], indexrelid",
         oid(table)
     )
 }
