@@ -57,8 +57,8 @@ impl Obstacle {
                 let own = maintenance.map(|it| format!(", it would add {}", percent(it))).unwrap_or_default();
                 format!(
                     "the cluster has had no room for it: live changes take {} of the time{own}, and more than {} would \
-                     endanger the existing views' freshness. Add workers, drop views, or try again at a lower load, or \
-                     when a bulk load has ended",
+                     endanger the existing views' freshness; views that have only just become ready count twice. Add \
+                     workers, drop views, or try again later, at a lower load, or when a bulk load has ended",
                     percent(load),
                     percent(MAX_LOAD)
                 )

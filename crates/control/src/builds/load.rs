@@ -3,6 +3,9 @@
 //! A change waits for one intake, runs in the next, and is then uploaded. So if intakes come 2 s apart and take 2 s at
 //! most, a second is left for the upload, and the promise holds. At a load of [`MAX_LOAD`] they take 1.6 s, and may still
 //! become a quarter dearer. No new view is given any of that reserve.
+//!
+//! A view is measured for a moment, in which the machine may run at twice its later speed, and once ready it can't be taken
+//! back. So the room is given away by halves: what the [`Newcomers`] have added counts twice, until it has been watched for a while.
 
 use std::time::Duration;
 
@@ -12,6 +15,8 @@ pub(crate) const MAX_PERIOD: Duration = Duration::from_secs(2);
 pub(super) const MAX_LOAD: f64 = 0.8;
 /// How far back the average reaches: an intake of this long ago counts for a third.
 const AVERAGED_OVER: Duration = Duration::from_secs(4);
+/// How long after the first of them views count as newcomers. A new view waits for room for longer than this.
+const WATCHED_FOR: Duration = Duration::from_secs(45);
 
 /// An intake that all workers have run.
 #[derive(Clone, Copy)]
@@ -31,6 +36,22 @@ pub(super) struct Load {
     /// The longest epoch of statements since that intake. Their clients wait for each commit, so however much of the
     /// time such epochs take, only their length makes anything late.
     longest_statements: Duration,
+    newcomers: Option<Newcomers>,
+}
+
+/// The views that have lately been given room.
+struct Newcomers {
+    load_before: f64,
+    /// The sum of what was measured for them.
+    maintenance: f64,
+    watched: Duration,
+}
+
+impl Newcomers {
+    /// Their part of this `load`. Their maintenance may be overstated, and the load may have risen by itself.
+    fn part_of(&self, load: f64) -> f64 {
+        (load - self.load_before).clamp(0.0, self.maintenance)
+    }
 }
 
 impl Load {
@@ -47,6 +68,8 @@ impl Load {
         // One intake is no trend, however long the stall before it or in it.
         let kept = (-period.max(took).min(MAX_PERIOD).div_duration_f64(AVERAGED_OVER)).exp();
         self.average = self.average * kept + self.latest * (1.0 - kept);
+        self.newcomers.iter_mut().for_each(|it| it.watched += period);
+        self.newcomers.take_if(|it| it.watched >= WATCHED_FOR);
     }
 
     pub fn average(&self) -> f64 {
@@ -59,8 +82,11 @@ impl Load {
 
     /// Takes room for a view that adds this much, if there is enough. The next view can then not be given the same.
     pub fn reserve(&mut self, maintenance: f64) -> bool {
-        let fits = self.average.max(self.latest) + maintenance <= MAX_LOAD;
-        if fits {
+        let load = self.average.max(self.latest);
+        let fits = load + self.newcomers.as_ref().map_or(0.0, |it| it.part_of(load)) + maintenance <= MAX_LOAD;
+        if fits && maintenance > 0.0 {
+            let first = Newcomers { load_before: load, maintenance: 0.0, watched: Duration::ZERO };
+            self.newcomers.get_or_insert(first).maintenance += maintenance;
             (self.average, self.latest) = (self.average + maintenance, self.latest + maintenance);
         }
         fits

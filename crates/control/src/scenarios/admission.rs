@@ -51,27 +51,40 @@ fn ready_count(story: &Story) -> usize {
     story.catalog.views().filter(|(_, view)| matches!(view.state, ViewState::Ready { .. })).count()
 }
 
-/// Forty views that have caught up at once, beside intakes of 100 ms and so many more for each that is ready.
-fn forty(symptoms: fn(&Barrier, &mut EpochReport), each: u64) -> Story {
+/// Forty views that have caught up at once, after so many `seconds` beside intakes of 100 ms and so many more for `each` that is ready.
+fn forty(symptoms: fn(&Barrier, &mut EpochReport), each: u64, seconds: u64) -> Story {
     let mut story = Story::running(true);
     story.create("t", None).symptoms(symptoms).live(10, false, |_| 100).resume();
     (0..40).for_each(|view| _ = story.create(&format!("v{view}"), Some(2)));
-    story.finish_stages("a", 2).finish_stages("b", 2).live(60, false, |it| 100 + each * ready_count(it) as u64);
+    story.finish_stages("a", 2).finish_stages("b", 2).live(seconds, false, |it| 100 + each * ready_count(it) as u64);
     story
 }
 
 #[test]
 fn of_forty_views_only_those_that_fit_enter_and_the_rest_are_refused() {
-    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240);
-    assert_eq!(ready_count(&story), 6);
+    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 60);
+    assert_eq!(ready_count(&story), 5);
     let failures = Vec::from_iter(story.catalog.iter().filter_map(|(_, it)| it.failure()));
-    assert_eq!(failures.len(), 34);
-    assert!(failures[0].contains("77% of the time, it would add 12%"), "{}", failures[0]);
+    assert_eq!(failures.len(), 35);
+    assert!(failures[0].contains("65% of the time, it would add 12%"), "{}", failures[0]);
+}
+
+#[test]
+fn views_that_enter_together_leave_room_for_a_machine_at_half_speed() {
+    let mut story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 20);
+    assert_eq!(ready_count(&story), 3);
+    assert_eq!(ready_count(story.live(40, false, |it| 200 + 480 * ready_count(it) as u64)), 3);
+}
+
+#[test]
+fn views_that_cost_less_than_was_measured_all_enter() {
+    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.04)), 2, 40);
+    assert_eq!(ready_count(&story), 40);
 }
 
 #[test]
 fn cheap_views_all_enter_in_one_barrier() {
-    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.01)), 20);
+    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.008)), 16, 60);
     assert!(story.trace.iter().any(|line| line.matches(":ready").count() == 40));
 }
 

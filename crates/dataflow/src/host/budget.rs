@@ -37,9 +37,9 @@ use crate::{Host, Spending};
 
 /// Ordinary views take a microsecond or two for each change.
 const TIME_PER_CHANGE: Duration = Duration::from_micros(10);
-/// The processor time on each thread that the readers of bulk changes get in all, in multiples of the patience: that of an intake.
+/// The processor time on each thread that the readers of bulk changes get in all, in multiples of the patience.
 const BULK_TIME: f64 = 1.5;
-/// The same for all other views. Quotas hold them to half of it, so only a sudden rise in their cost comes to this.
+/// The same for all other views. Quotas hold them to a third of it, so only a sudden rise in their cost comes to this.
 const ORDINARY_TIME: f64 = 3.0;
 /// Working views are checked far more often than this. A longer gap is a pause of the process or an outage, and counts for no more.
 const MAX_GAP: Duration = Duration::from_millis(250);

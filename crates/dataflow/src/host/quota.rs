@@ -8,7 +8,7 @@
 //! the same limit, which is the highest at which the last intake would have fitted. So a flood holds back only its own producers.
 //! Workers tell each other their [`Demand`]s and run an epoch in step, so all come to about the same figures.
 //!
-//! A single write that takes longer than a whole intake is a *bulk change*, and its readers are likely to trail. Their table
+//! A single write that takes longer than [`MAX_WRITE_TIME`] is a *bulk change*, and its readers are likely to trail. Their table
 //! is then *overwhelmed* until a commit has them whole again: it takes a fraction of its quota, which leaves them time to catch up.
 //!
 //! A wrong cost does little harm. One that is too high makes the next intake small, and that measures it anew. With one that
@@ -23,8 +23,11 @@ use seamline_core::RelationId;
 use serde::{Deserialize, Serialize};
 
 /// The time that all rows of an intake are to take. A change waits for one intake and runs in the next, so twice this, twice
-/// the fixed costs and an upload make up the staleness in a flood.
-const INTAKE_TIME: Duration = Duration::from_millis(1500);
+/// the fixed costs and an upload make up the staleness in a flood. Both are filled before either has shown what its rows cost, so
+/// this leaves the promise room for them to take twice as long as expected, as they do when a processor comes to be shared.
+const INTAKE_TIME: Duration = Duration::from_secs(1);
+/// A single write that is expected to take longer is a bulk change. Its readers [are given](super::budget) no more.
+const MAX_WRITE_TIME: Duration = Duration::from_millis(1500);
 /// The seconds that a row is taken to need on one thread, for its table and for each view, until an epoch has measured those.
 /// Most take far less, but the first two intakes of a flood go by this figure.
 const UNMEASURED_SECONDS_PER_ROW: f64 = 3e-6;
@@ -121,7 +124,7 @@ impl Quotas {
 
     /// The tables to which these demands make bulk changes.
     pub fn bulk_changes(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
-        let is_bulk = |it: &&Demand| self.seconds(it.table, it.largest) > INTAKE_TIME.as_secs_f64();
+        let is_bulk = |it: &&Demand| self.seconds(it.table, it.largest) > MAX_WRITE_TIME.as_secs_f64();
         demands.iter().filter(is_bulk).map(|it| it.table).collect()
     }
 
@@ -209,8 +212,31 @@ mod tests {
             for first in [10, 5_000_000] {
                 let mut quotas = quotas(1);
                 let rows = (0..30).fold(first, |rows, _| take_in(&mut quotas, rows, fixed));
-                assert!((149_000..151_000).contains(&rows), "{rows} rows after {first}, with {fixed} s fixed");
+                assert!((99_000..101_000).contains(&rows), "{rows} rows after {first}, with {fixed} s fixed");
             }
+        }
+    }
+
+    /// The seconds that each of twenty intakes of a flood takes, if that many times as long as on a machine at full speed.
+    /// Each is filled as the one before it begins.
+    fn flood(stretch: impl Fn(usize) -> f64) -> Vec<f64> {
+        let mut quotas = quotas(1);
+        let mut filled = vec![30_000; 2];
+        let run = |intake| {
+            let seconds = 1e-5 * filled[intake] as f64;
+            filled.push(take_in(&mut quotas, filled[intake], seconds * (stretch(intake) - 1.0)));
+            seconds * stretch(intake)
+        };
+        (0..20).map(run).collect()
+    }
+
+    #[test]
+    fn two_intakes_of_a_flood_leave_time_for_an_upload_although_the_speed_of_the_machine_changes() {
+        let halved = flood(|intake| if intake < 10 { 1.0 } else { 2.0 });
+        // Slow first intakes pass for a fixed cost, which makes all later ones longer.
+        let slow_fast_slow = flood(|intake| if (2..10).contains(&intake) { 1.0 } else { 1.6 });
+        for seconds in [halved, slow_fast_slow] {
+            assert!(seconds.windows(2).all(|pair| pair[0] + pair[1] < 4.5), "{seconds:.1?}");
         }
     }
 
@@ -224,17 +250,17 @@ mod tests {
             quotas.share_out(&tables.map(|table| Demand { table, rows, largest: 1 }));
             rows = quotas.by_table()[&tables[0]].rows;
         }
-        assert!((49_000..51_000).contains(&rows), "{rows}");
+        assert!((32_700..34_000).contains(&rows), "{rows}");
     }
 
     #[test]
     fn one_long_epoch_shrinks_a_quota_for_a_few_intakes_and_never_lets_them_run_away() {
         let mut quotas = quotas(1);
         take_in(&mut quotas, 1000, 0.0);
-        take_in(&mut quotas, 150_000, 0.0);
-        let mut rows = vec![take_in(&mut quotas, 150_000, 60.0)];
+        take_in(&mut quotas, 100_000, 0.0);
+        let mut rows = vec![take_in(&mut quotas, 100_000, 60.0)];
         (0..8).for_each(|intake| rows.push(take_in(&mut quotas, rows[intake], 0.0)));
-        assert!(rows[8] > 140_000 && rows.iter().all(|&rows| rows < 230_000), "{rows:?}");
+        assert!(rows[8] > 93_500 && rows.iter().all(|&rows| rows < 153_000), "{rows:?}");
     }
 
     #[test]
@@ -247,11 +273,11 @@ mod tests {
 
     #[test]
     fn floods_share_equally_what_the_other_queues_leave() {
-        assert_eq!(fair_limit(vec![9.0, 0.25], 1), 1.25);
-        assert_eq!(fair_limit(vec![1.25, 0.25, 0.75], 1), 0.625);
-        assert_eq!(fair_limit(vec![0.5, 0.5, 0.25], 1), 0.5 + 0.25 / 3.0, "a load that fits is not held back");
-        assert_eq!(fair_limit(Vec::new(), 4), 0.375);
-        assert_eq!(fair_limit(vec![0.375], 4), 0.75);
+        assert_eq!(fair_limit(vec![9.0, 0.25], 1), 0.75);
+        assert_eq!(fair_limit(vec![0.75, 0.25, 0.5], 1), 0.375);
+        assert_eq!(fair_limit(vec![0.25, 0.25, 0.125], 1), 0.25 + 0.375 / 3.0, "a load that fits is not held back");
+        assert_eq!(fair_limit(Vec::new(), 4), 0.25);
+        assert_eq!(fair_limit(vec![0.25], 4), 0.5);
     }
 
     #[test]
