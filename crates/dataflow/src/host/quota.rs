@@ -90,6 +90,9 @@ impl TableCost {
         if many.rows >= 2 * few.rows {
             let of_few = many.time.saturating_sub(few.time).mul_f64(few.rows as f64 / (many.rows - few.rows) as f64);
             (self.fixed, self.anchor) = (few.time.saturating_sub(of_few), Some(sample));
+        } else if 8 * many.rows <= 9 * few.rows {
+            // Against a time from before the machine slowed down, half the rows would seem to save nothing.
+            self.anchor = Some(Sample { rows: anchor.rows, ..sample });
         }
         let least = sample.time.mul_f64(MIN_VARIABLE_SHARE * INTAKE_TIME.div_duration_f64(sample.epoch_time).min(1.0));
         self.seconds_per_row = sample.time.saturating_sub(self.fixed).max(least).as_secs_f64() / sample.rows as f64;
@@ -232,11 +235,11 @@ mod tests {
 
     #[test]
     fn two_intakes_of_a_flood_leave_time_for_an_upload_although_the_speed_of_the_machine_changes() {
-        let halved = flood(|intake| if intake < 10 { 1.0 } else { 2.0 });
+        let halved = flood(|intake| if intake < 10 { 1.0 } else { 2.1 });
         // Slow first intakes pass for a fixed cost, which makes all later ones longer.
         let slow_fast_slow = flood(|intake| if (2..10).contains(&intake) { 1.0 } else { 1.6 });
         for seconds in [halved, slow_fast_slow] {
-            assert!(seconds.windows(2).all(|pair| pair[0] + pair[1] < 4.5), "{seconds:.1?}");
+            assert!(seconds.windows(2).all(|pair| pair[0] + pair[1] < 4.3), "{seconds:.1?}");
         }
     }
 
