@@ -1,7 +1,7 @@
 # The five seconds: measure, keep a reserve, say no
 
 > Each rule says how it was built, or that it wasn't. [The promise still breaks](#what-admission-came-to) where the live load alone is too much, and
-> `tests/test_freshness.py` shows that as an expected failure. Five sections have measurements, of which [the last](#runs-to-their-end) is the newest; the rest is argument, and says where it is weak.
+> `tests/test_freshness.py` shows that as an expected failure. Six sections have measurements, of which [the last](#a-machine-whose-speed-varies) is the newest; the rest is argument, and says where it is weak.
 
 ## The problem
 
@@ -209,6 +209,24 @@ The standard run, with no flags and its data in memory, ran alone on all 32 core
 
 The medians differ by 6%, which is less than the runs do. At `f13f1ff`, `--scenario small-memory` took 17.9 s, with 2.93 s of staleness and 844 MiB.
 
+## A machine whose speed varies
+
+Two tests failed now and then, and both for one reason: **a virtual machine's speed is not constant.** On one thread the same row took from 15 to 23 µs, and on two a view took from 1.8 to 3.9 µs a change, within one minute and on cores
+that nothing else of ours used. We take it that the host's hyperthreads are shared. Both rules took the speed of the moment for the speed to come.
+
+- **Quotas.** Two intakes are filled before the first shows its cost. At 1.5 s each, a machine that became 1.6 times as slow used up the five seconds. An intake now takes a second. With the worker stopped for 8 ms in every 20 from the
+  middle of a flood on, five runs of six had gone over 5 s; now none of six did, and the worst had 4.5 s.
+- **Admission.** Eight views that were created together on a fast machine filled it to 0.76 with seven, quite rightly. It then slowed to half, and their table fell 13 s behind. So the views of the last 45 s now count twice, as far as the load has really
+  risen by them. One view may still have all the room, and a view that waits is not refused before those 45 s are over.
+
+| option | why it lost |
+| --- | --- |
+| Count each measured maintenance half as much again | Tried, and that was the run with seven: the load soon shows the true cost, and the margin goes to the next view. It would also refuse one costly view on an idle cluster. |
+| Call a cluster full at 0.5 | It refuses views at half of the capacity, as [0.7 did](#rescans-and-cores). |
+| Put back a part of the next intake when the last was long | All that is admitted goes into one epoch, with its offsets. Too large a change for what it gains. |
+
+**What remains.** A cluster that has been filled to 0.8 over some minutes still falls behind if its machines then become a quarter slower, and a flood goes over 5 s at about 2.3 times.
+
 ## The bound
 
 Let *P* be the time from one intake to the next, *T* an intake's length, and *U* the time from its end until it is committed. A change waits for one intake and runs in the next, so
@@ -227,8 +245,8 @@ They can't bound *U* when the store stalls, or help a table whose own writes and
 | a view's **maintenance** | The processor time of a catch-up after its scan, for each change, times the rate at which its tables change, over the worker's threads. The worst worker's counts. If the first changes show over 0.05, it lets about 2 s of them gather and is timed again, so that a fixed cost counts as it would on a busy cluster. It is 0 unless its tables have been changing for 2.5 s, by 250 rows a second on that worker. | `runtime/maintenance.rs`, reported in `BuildProgress` |
 | a table's **cost** | Seconds for an intake, as fixed + rows × per-row. The wall time of the puts is shared out by rows, and that of the flows by the views' processor time. | each worker, in `runtime/pacing.rs` |
 
-A cost's fixed part comes from the line through two samples, of which one has at least twice the other's rows; until then it is zero. Against noise, two thirds of the time, up to 1.5 s, count as
-per-row whatever the line says. A view that no sample covers counts for 3 µs a row. Each worker tells all others in the epoch's first frame how many rows it has put into each table, and they run in step.
+A cost's fixed part comes from the line through two samples, of which one has at least twice the other's rows; until then it is zero. Against noise, two thirds of the time, up to a second, count as
+per-row whatever the line says; and the older sample takes the time of any later one with about its rows, in case the machine's speed has changed. A view that no sample covers counts for 3 µs a row. Each worker tells all others in the epoch's first frame how many rows it has put into each table, and they run in step.
 So all come to about the same costs, with no help from the leader, and keep them across a recovery.
 
 ## The rules
@@ -236,12 +254,12 @@ So all come to about the same costs, with no help from the leader, and keep them
 **1. Costly intakes come 2 s apart.** The interval is what `--freshness` leaves, or 4 *T* if that is longer, but at most 2 s. So load means what the bound needs, the fixed part is paid less often, and a busy cluster has idle time for merges.
 *Deletes* the rule of half the promise in `Cadence::interval`.
 
-**2. An intake takes 1.5 s of rows, fairly between tables.** Each pair of a worker and a table is a queue. All queues have one limit in seconds: the highest at which the last intake would have fitted (max-min fairness).
+**2. An intake takes a second of rows, fairly between tables.** Each pair of a worker and a table is a queue. All queues have one limit in seconds: the highest at which the last intake would have fitted (max-min fairness).
 A write waits *before* it is admitted, so all that is admitted still goes into the next epoch. A batch that spans tables waits in order with all of them. A write that exceeds its quota by itself goes in alone, one in each epoch.
 Fixed costs are left out, as [counting them](busy-cluster.md#statements-in-a-flood) kept a cluster behind for good. A table at its quota pushes back on its own producers only, and calls for the next intake.
 Bytes remain a bound on memory alone, and the inbox no longer grows.
 
-**3. What exceeds a whole intake is a bulk change.** Its table's readers trail, as after a `TRUNCATE`, and no other view waits.
+**3. A write of over 1.5 s is a bulk change.** Its table's readers trail, as after a `TRUNCATE`, and no other view waits.
 - If the table's own part fits, the write is applied in one epoch. Its readers get 1.5 s of each thread in all, and those that haven't finished by then trail. So a cost that was overestimated makes no view trail.
 - A source's transaction of more than one batch is [**staged**](sources.md#staging). Its parts are resolved, one at a time, against the table and its *stage*, an arrangement that no manifest lists, and the resulting *changes* go to the latter.
   The batch with the offsets then moves the runs (`State::move_rows`). Changes add, so this works with keys too. An upstream `TRUNCATE` swaps runs as well. A failure forgets the stage. Clients' writes are not staged.
@@ -251,7 +269,7 @@ Bytes remain a bound on memory alone, and the inbox no longer grows.
 
 **4. Views share each limit of an epoch, so it holds for any number of them.** No view is stopped for its processor time in an epoch's first second, nor within its *slice*: half a second divided by the number of views, and its usual time, up to 16 ms.
 - What views take beyond 10 µs a change comes out of one second. It falls to a quarter of that once the flows have run for two seconds by the wall clock, not counting pauses of the process.
-- All that they take comes out of 3 s for each thread, which is twice what rule 2 aims at; or out of 1.5 s, for a bulk change. Once the latter has passed by the wall clock, half of it is enough.
+- All that they take comes out of 3 s for each thread, which is three times what rule 2 aims at; or out of 1.5 s, for a bulk change. Once the latter has passed by the wall clock, half of it is enough.
 - A flow's scans may wait 1.5 s for the bucket, with 200 ms at most for one request, so that an outage is nobody's fault. Lookups aren't counted: they grow with the changes, and so come under rule 2.
 - Edits share one second by the wall clock. Once it is spent, the workers vote to postpone the rest, and the next two commits take only cheap edits. Those that have waited longest take turns with the newest.
 - Pages of reads run on a pool of their own, and those of large or costly reads on another, at the lowest priority. Each has its own turns at the store. Only a first page and a read of a few keys stay where they are, for a few milliseconds.
@@ -267,6 +285,7 @@ staleness, around a set point of 4 s, and starts again from a sixteenth. Backpre
 - **The disk cache has two classes.** An object is *hot* for 600 commits after an epoch has read or written it, or a merge of a ready relation, or a second home. Other objects have the free room, or an eighth of the cache, and evict only each other.
 
 **6. A view enters only if load + maintenance is at most 0.8.** The leader adds the maintenance of each view that it lets in to the load at once, so forty can't all be given the same room. Any number that fit enter in one barrier.
+- For 45 s after a view has entered, it and those that follow it [count twice](#a-machine-whose-speed-varies).
 - A view whose tables are changing has to meet some changes first. If intakes are short, one is brought forward for that.
 - A view waits for room for 50 s, with `throttled_by` = `live load`. Then it gets `53000`, with the load, its maintenance, and what to do. **If the cluster is full, each further `CREATE` is refused at once** until it no longer is, before it enters the catalog.
 - A trailing view had its room, and rejoins as before. So had one that is built again because of damage. A replacement gets no credit for the view that it replaces, as both run for a while.
@@ -294,7 +313,7 @@ Worked by hand, from the tests' own figures. Names are shortened.
 
 | test | rule | why it passes |
 | --- | --- | --- |
-| `new_views_that_are_each_affordable` | 5, 6 | Each has a maintenance of 4 µs × 60,000 a second / 2 threads = 0.12. Six at most enter, at a *T* of 1.6 s. The rest are refused. |
+| `new_views_that_are_each_affordable` | 5, 6 | Each has a maintenance of 4 µs × 60,000 a second / 2 threads = 0.12. Three enter at once, and two more after 45 s. The rest are refused. |
 | `a_backfill_leaves_the_disk_cache` | 5 | The live table's 100 MB or so are hot after the control, and the scan has the rest of 192 MiB. |
 | `a_limited_view_that_cannot_keep_up` | 5 | It needs three cores and has one. It is 10 s behind soon after its keys change, scans no more, and is refused 50 s later; the test allows 70. |
 | `one_large_insert` | 3 | 4M rows × 20 views × 1 µs is far over an intake. The table's own part is under a second, and its views trail after 1.5 s. |
@@ -327,7 +346,7 @@ In `control/src/scenarios`, unless another place is named.
 | 3 | A table takes no second bulk change while readers trail from the first. In `dataflow/tests/engine`, under recoveries: a staged write appears whole at one commit, or not at all. |
 | 4 | In `budget.rs`: 900 runaway views take about 2 s; waits are charged; a view at its usual cost survives them, and any a pause. In `rest.rs`: the turns of edits. |
 | 5 | A full cluster stops a backfill, until it has room; intakes of 1.5 s, a short flood and flushes don't; staleness does, but not for good. |
-| 6 | Of forty views at 0.12, six enter; cheap ones all enter in one barrier; none enters unmeasured, or by a recovery; a full cluster refuses a view, and the next at once; a bulk load that ends doesn't. In `maintenance.rs`: the samples. |
+| 6 | Of forty views at 0.12, three enter and later two, or none if the machine has slowed down; cheap ones all enter in one barrier; none enters unmeasured, or by a recovery; a full cluster refuses a view, and the next at once; a bulk load that ends doesn't. In `maintenance.rs`: the samples. |
 | 7 | Each of the three cases makes one replacement; its refusal leaves the old view; readers swap in the same commit; a `DROP` or a user's replacement cancels it. |
 | 8 | Debt keeps a view out. In `fuel.rs`, on a paused clock: the eighth holds, and doesn't in debt. |
 | 9 | A cold newcomer never gains partitions; a late drain goes to the second homes; paused merges resume. |
@@ -352,7 +371,7 @@ give it `Backfill::covering` as of the commit's epoch. To measure, run at most t
 - **Refusals.** A cluster over 0.8 takes no new view, and that includes any beside a bulk load of over 50 s, however far its backfill had come.
 - **Time to ready.** One more intake for each view on changing tables, or about three for a costly one; up to 2.5 s just after a long bulk load. `CREATE OR REPLACE` also builds the view's readers, and holds their state twice meanwhile.
 - **Usual staleness** on a busy cluster goes from about 2.7 s to 3.5 s, so one sudden long epoch has less room than it had.
-- **Throughput in a flood** is lower, as epochs no longer grow to 3 s. A `DROP` then waits for up to 1.5 s plus the fixed cost, which is close to the 2 s that `--scenario jam` allows.
+- **Throughput in a flood** is lower, as epochs no longer grow to 3 s. A `DROP` then waits for up to two intakes, which is over the 2 s that `--scenario jam` allows.
 - **A large write** makes its own table's views trail, where they used to hold up all others; and a staged one holds up the other tables of its slot.
 - **A broadcast join** that is replaced stores its large side, even if its small side never changes. `region_daily` [has taken 230 ms](busy-cluster.md#where-the-time-went) for a rescan, so watch for replacements that slow the standard run.
 - **Formats:** barriers, reports, `Overrun` in commits, and the flag of a staged write.

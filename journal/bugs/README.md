@@ -42,6 +42,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
 - [A field in another case displaced the one with a Kafka column's name](kafka-field-in-another-case.md)
 - [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
+- [A flood made all views late when its machine slowed down](flood-on-a-machine-that-slowed-down.md)
 - [A flood of idle sessions ended older ones](flood-of-sessions.md)
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
 - [A folder store kept the files that a crash left half written](half-written-objects.md)
@@ -215,6 +216,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
 - [Views that began to trail at different epochs made the commit record too large for the log](commit-record-outgrew-the-log.md)
 - [Views that didn't fit were let in, and a backfill was never stopped](views-that-did-not-fit.md)
+- [Views that fitted at a fast moment overloaded the cluster afterwards](views-admitted-at-a-fast-moment.md)
 - [Views that trailed took a worker past its memory, with their scan positions alone](scan-positions-for-every-partition.md)
 - [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
 - [With `allow_stale_reads`, a `READ ONLY` block read two epochs](stale-read-in-a-block.md)
