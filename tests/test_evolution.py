@@ -384,3 +384,9 @@ def test_a_subscriber_gets_only_the_difference_and_a_replacement_that_would_brea
     cluster.sql(replace("SELECT id, n FROM t"))
     assert cluster.sql("SELECT * FROM w") == [(1, 1)]
     subscriber.agrees()
+
+
+@pytest.mark.parametrize("default", ["'2020-01-01 10:00+02'", "('2020-01-01 10:00+02')", "timestamptz '2020-01-01 10:00+02'", "NULL"])
+def test_a_default_keeps_its_value_when_its_column_gets_a_time_zone(oracle, default):
+    oracle.run(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp DEFAULT {default})", "INSERT INTO t (id) VALUES (1)")
+    oracle.run("ALTER TABLE t ALTER at TYPE timestamptz", "INSERT INTO t (id) VALUES (2)", "SELECT * FROM t")

@@ -455,3 +455,15 @@ def test_a_string_goes_on_in_the_next_line(cluster, oracle):
     oracle.same("SELECT 'a' 'b'")
     with cluster.connect() as connection:
         assert outcome(connection, "SELECT E'a'\n'b'").sqlstate == "0A000"
+
+
+@pytest.mark.parametrize("rows", ["(1, ' [1]'::json), (2, ' 2')", "(1, ARRAY[1]), (2, NULL), (3, ARRAY[2])", "(1, NULL), (2, ARRAY[2])"])
+def test_json_agg_spaces_its_elements_as_postgres_does(oracle, rows):
+    oracle.same(f"SELECT json_agg(x ORDER BY id)::text FROM (VALUES {rows}) v (id, x)")
+
+
+@known_issue("The parser takes these for syntax errors, unless they have parentheses.")
+@pytest.mark.parametrize("query", ["SELECT * FROM t a LEFT JOIN t b NATURAL JOIN t c ON a.k = b.k", "SELECT true BETWEEN k < 2 AND true FROM t"])
+def test_valid_sql_is_no_syntax_error(oracle, query):
+    oracle.run("CREATE TABLE t (k int)", "INSERT INTO t VALUES (1)")
+    oracle.same_as_read_and_view(query, may_refuse=True)

@@ -6,7 +6,7 @@ import signal
 import psycopg
 import pytest
 
-from harness import Cluster, in_background, patiently, refused, until
+from harness import Cluster, in_background, known_issue, outcome, patiently, refused, until
 from harness.bucket import etcd
 from test_subscribe import Subscriber
 
@@ -143,6 +143,64 @@ def test_a_transaction_reads_a_trailing_view_as_the_view_has_it(cluster, views):
             return notices and found
 
         assert until(read_while_it_trails, "a transaction has met the view as it trails") == held
+
+
+def assert_a_transaction_reads_the_same_while_it_trails(cluster, query, read):
+    """`read` is of the view `v`, which has the rows of `query`."""
+    unbanned = f"SELECT * FROM ({query}) q WHERE NOT EXISTS (SELECT FROM banned WHERE id < 0)"
+    cluster.sql("CREATE TABLE banned (id int)", f"CREATE MATERIALIZED VIEW v AS {unbanned}")
+    with cluster.connect() as connection:
+        held, notices = outcome(connection, read), []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+
+        def read_while_it_trails():
+            for statement in ["INSERT INTO banned SELECT generate_series(1, 1000)", "TRUNCATE banned", "BEGIN READ ONLY", "SELECT * FROM plain"]:
+                connection.execute(statement)
+            found = outcome(connection, read)
+            connection.execute("ROLLBACK")
+            return any("computing its query" in notice for notice in notices) and [found]
+
+        [found] = until(read_while_it_trails, "a transaction has met the view as it trails")
+        assert (found.sqlstate, found.rows) == (held.sqlstate, held.rows)
+
+
+UNREAD_ERROR = known_issue("A transaction that computes a trailing view doesn't raise the errors of rows that it doesn't ask for.")
+
+
+@pytest.mark.parametrize(
+    "query, read",
+    [
+        ("SELECT t.id, value FROM t JOIN kinds USING (kind) WHERE is_number", "SELECT id FROM v WHERE value::int > 5"),
+        ("SELECT id, value::int AS n FROM t", "SELECT count(*) FROM v"),
+        pytest.param("SELECT id, value::int AS n FROM t", "SELECT * FROM v WHERE id = 1", marks=UNREAD_ERROR),
+    ],
+    ids=["a_row_that_it_lacks", "a_column_that_is_not_read", "a_row_that_is_not_read"],
+)
+def test_a_transaction_gets_the_errors_of_a_trailing_view_and_no_others(cluster, query, read):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, kind int, value text)", "INSERT INTO t VALUES (1, 1, '7'), (2, 2, 'seven')")
+    cluster.sql("CREATE TABLE kinds (kind int PRIMARY KEY, is_number bool)", "INSERT INTO kinds VALUES (1, true), (2, false)")
+    assert_a_transaction_reads_the_same_while_it_trails(cluster, query, read)
+
+
+RECENT = "at > now() - interval '1 day'"
+SHARED_COMPARISON = known_issue("A view that has one comparison on both sides of a window breaks its ties otherwise than its query.")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT name, CASE WHEN now() < '2000-01-01' THEN a ELSE g END AS x, row_number() OVER (PARTITION BY g) AS place FROM t",
+        "SELECT q.* FROM days, LATERAL (SELECT name, row_number() OVER (ORDER BY g) AS place FROM t WHERE date_trunc('day', at) = day) q",
+        pytest.param(f"SELECT name, {RECENT} AS recent, row_number() OVER (ORDER BY {RECENT}) AS place FROM t", marks=SHARED_COMPARISON),
+    ],
+    ids=["a_branch_on_the_time", "correlated_by_an_expression", "a_comparison_twice"],
+)
+def test_a_view_and_its_query_break_ties_by_the_same_columns(cluster, query):
+    cluster.sql("CREATE TABLE t (at timestamptz, a int, name text, g int)", "CREATE TABLE days (day timestamptz)")
+    cluster.sql("INSERT INTO t VALUES ('2020-01-01 03:00', 3, 'a', 1), ('2020-01-01 02:00', 2, 'b', 1), ('2020-01-01 01:00', 1, 'c', 1)")
+    cluster.sql("INSERT INTO days VALUES ('2020-01-01')")
+    assert_a_transaction_reads_the_same_while_it_trails(cluster, query, "SELECT name, place FROM v ORDER BY name")
+    assert cluster.sql("SELECT count(*) FROM v", "VERIFY MATERIALIZED VIEW v") == []
 
 
 def test_an_expression_that_runs_away_is_stopped_within_its_row_and_can_be_dropped(cluster):

@@ -37,6 +37,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
+- [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
@@ -114,9 +115,11 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A table's offset passed DDL that its rows didn't show](offset-past-invisible-ddl.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
+- [A transaction got other errors from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
+- [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
@@ -232,5 +235,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
 - [`REFRESH TABLE` succeeded, but the old table was still followed](refresh-table-undone.md)
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
+- [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)

@@ -33,7 +33,7 @@ pub enum ColumnChange {
     Widen {
         /// The SQL type for which that was checked.
         from: String,
-        /// The column's name and its new type.
+        /// The column's name and its new type, and its default if that has to be written otherwise.
         to: Column,
     },
 }
@@ -79,13 +79,15 @@ impl Relation {
         self.evolution.version += 1;
     }
 
-    /// Gives a column the type of `wider`.
+    /// Gives a column the type of `wider`, and its default if it has one.
     pub fn widen_column(&mut self, index: usize, wider: Column) {
         self.set_visible(self.visible());
         if self.columns[index].has_local_times() && !wider.has_local_times() {
             self.evolution.once_local.push(index);
         }
-        (self.columns[index].data_type, self.columns[index].sql_type) = (wider.data_type, wider.sql_type);
+        let column = &mut self.columns[index];
+        (column.data_type, column.sql_type) = (wider.data_type, wider.sql_type);
+        column.default = wider.default.or(column.default.take());
     }
 
     /// Has SQL see these columns, in this order.

@@ -60,8 +60,13 @@ impl Rel {
                 Some((input.aggregate(keys, aggregates), tests))
             }
             Self::Window(input, mut windows) => {
-                let (input, mut tests) = input.lift(outer, ids)?;
+                let (mut input, mut tests) = input.lift(outer, ids)?;
                 for side in own_sides(&mut tests, &input.ids(), outer)? {
+                    // The columns that it is computed from vary within a partition, and must not come to break its ties.
+                    if side.as_var().is_none() {
+                        let (var, value) = ids.define(side.clone());
+                        (input, *side) = (input.extend(vec![(var, value)]), var.into());
+                    }
                     windows.iter_mut().for_each(|(_, window)| window.partition.push(side.clone()));
                 }
                 Some((Self::Window(Box::new(input), windows), tests))

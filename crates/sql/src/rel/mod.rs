@@ -275,6 +275,17 @@ impl Rel {
         Self::Project(Box::new(self), columns)
     }
 
+    /// The same rows, as if they were stored: nothing that can fail is moved beneath it, and no value that can is left out.
+    /// It is a sort that has nothing to do, which no query gives.
+    pub fn fenced(self, ids: &mut Ids) -> Self {
+        let (input, rank) = (Box::new(self), ids.var(Type::BigInt));
+        Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false }
+    }
+
+    fn is_fence(&self) -> bool {
+        matches!(self, Self::Sort { order, offset: 0, limit: None, .. } if order.is_empty())
+    }
+
     /// With more columns.
     pub fn extend(self, columns: Vec<(Var, Scalar)>) -> Self {
         let own = keep(self.columns());

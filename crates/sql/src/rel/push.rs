@@ -34,7 +34,7 @@ impl Rel {
     /// The rows of this that pass `tests`.
     #[recursive]
     pub(super) fn push(self, mut tests: Vec<Scalar>) -> Self {
-        let is_inner = self.loses_padding_to(&tests);
+        let (is_inner, is_fence) = (self.loses_padding_to(&tests), self.is_fence());
         let pushed = match self {
             Self::Values(..) | Self::Scan(..) => self,
             Self::Filter(input, own) => {
@@ -84,7 +84,9 @@ impl Rel {
                 Self::Values(input.columns(), vec![nulls]).filter(vec![Scalar::boolean(false)])
             }
             Self::Sort { input, order, offset, limit, rank, has_many_rows } => {
-                Self::Sort { input: Box::new(input.push(Vec::new())), order, offset, limit, rank, has_many_rows }
+                let may_cross = |test: &mut Scalar| is_fence && !test.can_fail() && !test.is_volatile();
+                let below = tests.extract_if(.., may_cross).collect();
+                Self::Sort { input: Box::new(input.push(below)), order, offset, limit, rank, has_many_rows }
             }
             Self::Join { kind: JoinKind::Inner, .. } => {
                 let (mut inputs, mut own) = (Vec::new(), Vec::new());

@@ -290,6 +290,11 @@ impl Scalar {
         if self.can_fail() { Self::call(Function::OrNull, vec![self], ty) } else { self }
     }
 
+    /// A literal's value, in a form that the binder doesn't take for a constant.
+    pub fn unfolded(self) -> Self {
+        Self { ty: self.ty, node: Node::Call(Function::OrNull, vec![self]) }
+    }
+
     /// The positions in this array, from 1, as an array of integers of this type.
     pub fn positions(&self, ty: Type) -> Self {
         let length = Self::call(Function::Arrays(Arrays::Length), vec![self.clone()], Type::Int).cast(Type::BigInt);

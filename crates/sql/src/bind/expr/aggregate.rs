@@ -27,6 +27,8 @@ pub struct Operands {
     pub order: Vec<Sort>,
     /// The type of the list that is being made, if the value is the text of an element.
     pub list: Option<Type>,
+    /// Whether that text begins with a line break, which the first element is not to have.
+    pub breaks_lines: bool,
 }
 
 impl Binder<'_> {
@@ -95,7 +97,7 @@ impl Binder<'_> {
             order.push(Sort::ascending(value.clone().equality_key()?));
         }
         // The text of an element is never NULL, so it isn't skipped.
-        let mut list = None;
+        let (mut list, mut breaks_lines) = (None, false);
         if let ("array_agg", [value]) = (call.name.as_str(), &mut values[..]) {
             list = Some(value.ty.array()?);
             *value = Scalar::call(Function::Arrays(Arrays::Quote), vec![value.clone()], Type::Text);
@@ -104,7 +106,8 @@ impl Binder<'_> {
             let document =
                 Scalar::call(Function::Documents(Documents::From), vec![self.printed(value.clone(), true)], Type::Json);
             // PostgreSQL starts a new line for each array but the first.
-            let start = if value.ty.element().is_some() { "\n " } else { "" };
+            breaks_lines = value.ty.element().is_some();
+            let start = if breaks_lines { "\n " } else { "" };
             *value = append(Scalar::literal(Type::Text, start), document.cast(Type::Text))
                 .or_else(Scalar::literal(Type::Text, "null"));
         } else if let (Some(ty), [key, value]) = (call.name.strip_suffix("_object_agg"), &values[..]) {
@@ -121,12 +124,13 @@ impl Binder<'_> {
                 *operand = operand.clone().only_if(test.clone());
             }
         }
-        Ok(Operands { values, order, list })
+        Ok(Operands { values, order, list, breaks_lines })
     }
 }
 
 /// The aggregate with this name.
-pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds: Folds) -> Result<Scalar> {
+pub fn expand(name: &str, operands: Operands, mut folds: Folds) -> Result<Scalar> {
+    let Operands { values, order, list, breaks_lines } = operands;
     let mismatch = || undefined(name, &values.iter().cloned().map(Value::from).collect::<Vec<_>>());
     let value = match values.as_slice() {
         [] => return Ok((folds.column)(Aggregate::of(Fold::Count, Vec::new()))),
@@ -141,7 +145,7 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
                 _ => ("{ ", ", ", " }"),
             };
             let mut elements = string_agg(element.clone(), text(comma), order, folds)?;
-            if name == "json_agg" {
+            if breaks_lines {
                 let start = Function::Strings(Strings::Trim { start: true, end: false });
                 elements = Scalar::call(start, vec![elements, text("\n ")], Type::Text);
             }

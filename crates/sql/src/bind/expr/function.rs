@@ -224,7 +224,12 @@ impl Binder<'_> {
             let time = TimestampMicrosecondArray::from(vec![time::timestamp_of(time)]);
             Scalar::literal(Type::TimestampTz, Type::TimestampTz.to_text(&time, 0).unwrap_or_default())
         };
-        let now = |binder: &mut Self| if binder.in_view { binder.clock() } else { literal(binder.now) };
+        let now = |binder: &mut Self| match (binder.in_view, binder.rebound) {
+            (true, _) => binder.clock(),
+            // What a literal folded away, the view still has, and breaks its ties by.
+            (false, Some(_)) => literal(binder.now).unfolded(),
+            (false, None) => literal(binder.now),
+        };
         let setting = self.context.setting;
         Ok(match (name, arguments.as_slice()) {
             ("now" | "current_timestamp" | "transaction_timestamp", []) => now(self),

@@ -283,7 +283,7 @@ impl Binder<'_> {
         };
         let (ty, order) = (var.ty.array()?, table.rel.expose_order(&mut self.ids));
         let element = Scalar::call(Function::Arrays(Arrays::Quote), vec![var.into()], Type::Text);
-        let operands = Operands { values: vec![element], order, list: Some(ty) };
+        let operands = Operands { values: vec![element], order, list: Some(ty), breaks_lines: false };
         let array =
             self.summarize(table.rel, |column| expand("array_agg", operands, Folds { distinct: false, column }));
         Ok(array?.or_else(Scalar::literal(ty, "{}")))

@@ -1,8 +1,8 @@
 //! `ALTER TABLE`'s changes of columns, and the columns of a view that replaces one with readers.
 
 use arrow::array::new_null_array;
-use datafusion::sql::sqlparser::ast::{DataType, ObjectName};
-use seamline_core::catalog::{Catalog, ColumnChange, Constant, Kind, Relation};
+use datafusion::sql::sqlparser::ast::{DataType, Expr, ObjectName};
+use seamline_core::catalog::{Catalog, Column, ColumnChange, Constant, Kind, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::{RelationId, Result, SqlState};
 
@@ -144,6 +144,18 @@ impl Binder<'_> {
                 "changing a column from type {from} to {to}, which would rewrite its table,"
             )));
         }
-        Ok(ColumnChange::Widen { from: column.sql_type.clone(), to: to.column_named(name.into()) })
+        // As a `timestamptz`, a string would have the offset that it has so far been without.
+        let is_untyped = |text: &&String| reparse(text, |it| it.parse_expr()).is_ok_and(|it| is_literal(&it));
+        let default = column.default.as_ref().filter(|_| (from, to) == (Type::Timestamp, Type::TimestampTz));
+        let default = default.filter(is_untyped).map(|text| format!("{text}::timestamp"));
+        let to = Column { default, ..to.column_named(name.into()) };
+        Ok(ColumnChange::Widen { from: column.sql_type.clone(), to })
+    }
+}
+
+fn is_literal(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => is_literal(inner),
+        other => matches!(other, Expr::Value(_)),
     }
 }

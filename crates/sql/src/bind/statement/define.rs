@@ -24,7 +24,7 @@ use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupport
 use crate::introspect::definition;
 use crate::parse::{NewColumn, NewIndex, NewView, fold, offset, quote, quote_string, reparse};
 use crate::read::Query;
-use crate::rel::{Rel, Source, Ties};
+use crate::rel::{Rel, Source, Ties, keep};
 use crate::scalar::{Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::serial::serial_default;
@@ -347,7 +347,7 @@ impl<'a> Binder<'a> {
     /// The query of a view, with one output for each of the view's stored columns.
     ///
     /// A materialized one stands in for its stored rows. So it sees the types that they were computed with, and
-    /// breaks ties as they did, whichever of its columns are read.
+    /// breaks ties and raises errors as they did, whichever of its columns are read.
     pub(in crate::bind) fn expand(&mut self, id: RelationId, view: &Relation, sql: &Sql) -> Result<Table> {
         let text = definition::query(sql, self.context.catalog);
         let query = reparse(&text, |parser| parser.parse_query())?;
@@ -361,7 +361,8 @@ impl<'a> Binder<'a> {
             binder.rebound = Some(id);
             let table = binder.query(&query)?;
             let vars = table.vars();
-            Ok(Table { rel: table.rel.break_ties(&mut binder.ids, &vars, Ties::Everywhere), ..table })
+            let rel = table.rel.break_ties(&mut binder.ids, &vars, Ties::Everywhere);
+            Ok(Table { rel: rel.project(keep(vars)).fenced(&mut binder.ids), ..table })
         })?;
         let columns = Vec::from_iter(table.columns.iter().map(|it| Output { untyped: None, ..it.clone() }));
         if view.evolution.version == 0 && !sql.is_materialized {
