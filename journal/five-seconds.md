@@ -217,7 +217,7 @@ that nothing else of ours used. We take it that the host's hyperthreads are shar
 - **Quotas.** Two intakes are filled before the first shows its cost. At 1.5 s each, a machine that became 1.6 times as slow used up the five seconds. An intake now takes a second. With the worker stopped for 8 ms in every 20 from the
   middle of a flood on, five runs of six had gone over 5 s; now none of six did, and the worst had 4.5 s.
 - **Admission.** Eight views that were created together on a fast machine filled it to 0.76 with seven, quite rightly. It then slowed to half, and their table fell 13 s behind. So the views of the last 45 s now count twice, as far as the load has really
-  risen by them. One view may still have all the room, and a view that waits is not refused before those 45 s are over.
+  risen by them. One view may still have all the room, none is charged more than ten times its own cost for them, and a view that waits is not refused before those 45 s are over.
 
 | option | why it lost |
 | --- | --- |

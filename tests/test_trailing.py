@@ -145,10 +145,12 @@ def test_a_transaction_reads_a_trailing_view_as_the_view_has_it(cluster, views):
         assert until(read_while_it_trails, "a transaction has met the view as it trails") == held
 
 
+UNBANNED = "NOT EXISTS (SELECT FROM banned WHERE id < 0)"
+
+
 def assert_a_transaction_reads_the_same_while_it_trails(cluster, query, read):
     """`read` is of the view `v`, which has the rows of `query`."""
-    unbanned = f"SELECT * FROM ({query}) q WHERE NOT EXISTS (SELECT FROM banned WHERE id < 0)"
-    cluster.sql("CREATE TABLE banned (id int)", f"CREATE MATERIALIZED VIEW v AS {unbanned}")
+    cluster.sql("CREATE TABLE IF NOT EXISTS banned (id int)", f"CREATE MATERIALIZED VIEW v AS SELECT * FROM ({query}) q WHERE {UNBANNED}")
     with cluster.connect() as connection:
         held, notices = outcome(connection, read), []
         connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
@@ -201,6 +203,13 @@ def test_a_view_and_its_query_break_ties_by_the_same_columns(cluster, query):
     cluster.sql("INSERT INTO days VALUES ('2020-01-01')")
     assert_a_transaction_reads_the_same_while_it_trails(cluster, query, "SELECT name, place FROM v ORDER BY name")
     assert cluster.sql("SELECT count(*) FROM v", "VERIFY MATERIALIZED VIEW v") == []
+
+
+@pytest.mark.parametrize("query", ["name FROM best LIMIT 2", "string_agg(name, ',') FROM best", "name, row_number() OVER () FROM best"])
+def test_a_trailing_view_does_not_take_on_the_order_of_one_that_it_reads(cluster, query):
+    cluster.sql("CREATE TABLE t (name text, score int)", "INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 3), ('d', 5), ('e', 4)")
+    cluster.sql("CREATE TABLE banned (id int)", f"CREATE MATERIALIZED VIEW best AS SELECT * FROM t WHERE {UNBANNED} ORDER BY score DESC LIMIT 4")
+    assert_a_transaction_reads_the_same_while_it_trails(cluster, f"SELECT {query}", "SELECT * FROM v ORDER BY 1")
 
 
 def test_an_expression_that_runs_away_is_stopped_within_its_row_and_can_be_dropped(cluster):

@@ -115,7 +115,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A table's offset passed DDL that its rows didn't show](offset-past-invisible-ddl.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
-- [A transaction got other errors from a trailing view than the view has](errors-of-a-trailing-view.md)
+- [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)

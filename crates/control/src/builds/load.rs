@@ -17,6 +17,8 @@ pub(super) const MAX_LOAD: f64 = 0.8;
 const AVERAGED_OVER: Duration = Duration::from_secs(4);
 /// How long after the first of them views count as newcomers. A new view waits for room for longer than this.
 const WATCHED_FOR: Duration = Duration::from_secs(45);
+/// They count against a view for at most this many times its own maintenance, as little is gained by keeping out a cheap one.
+const MAX_CHARGE: f64 = 10.0;
 
 /// An intake that all workers have run.
 #[derive(Clone, Copy)]
@@ -83,7 +85,8 @@ impl Load {
     /// Takes room for a view that adds this much, if there is enough. The next view can then not be given the same.
     pub fn reserve(&mut self, maintenance: f64) -> bool {
         let load = self.average.max(self.latest);
-        let fits = load + self.newcomers.as_ref().map_or(0.0, |it| it.part_of(load)) + maintenance <= MAX_LOAD;
+        let charge = self.newcomers.as_ref().map_or(0.0, |it| it.part_of(load)).min(MAX_CHARGE * maintenance);
+        let fits = load + charge + maintenance <= MAX_LOAD;
         if fits && maintenance > 0.0 {
             let first = Newcomers { load_before: load, maintenance: 0.0, watched: Duration::ZERO };
             self.newcomers.get_or_insert(first).maintenance += maintenance;

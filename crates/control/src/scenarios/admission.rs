@@ -77,6 +77,18 @@ fn views_that_enter_together_leave_room_for_a_machine_at_half_speed() {
 }
 
 #[test]
+fn a_cheap_view_does_not_wait_for_a_costly_newcomer_to_be_watched() {
+    let story = forty(
+        |_, report| {
+            report.builds.iter_mut().for_each(|it| it.maintenance = Some(if it.view == V { 0.5 } else { 0.001 }))
+        },
+        25,
+        5,
+    );
+    assert_eq!(ready_count(&story), 40);
+}
+
+#[test]
 fn views_that_cost_less_than_was_measured_all_enter() {
     let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.04)), 2, 40);
     assert_eq!(ready_count(&story), 40);
@@ -84,7 +96,7 @@ fn views_that_cost_less_than_was_measured_all_enter() {
 
 #[test]
 fn cheap_views_all_enter_in_one_barrier() {
-    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.008)), 16, 60);
+    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.01)), 20, 60);
     assert!(story.trace.iter().any(|line| line.matches(":ready").count() == 40));
 }
 
