@@ -580,15 +580,33 @@ def test_two_chains_of_updates_get_through_around_a_deletion(small, receiver):
     await_equal(small, receiver, "(SELECT id, rank FROM report) sent", "v")
 
 
-@known_issue("a receiver's cascade from a row whose key has changed takes the own columns of rows that stay")
-def test_rows_keep_their_own_columns_when_their_parent_gets_another_key(small, receiver):
-    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, parent int REFERENCES report (code) ON DELETE CASCADE, note text)")
-    small.sql("CREATE TABLE t (id int, code int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1)", sink(receiver, "report", "t"))
-    await_epoch(small, receiver)
-    receiver.sql("UPDATE report SET note = 'mine'")
-    small.sql("UPDATE t SET id = 9 WHERE id = 1")
+@pytest.mark.parametrize("key", ["PRIMARY KEY", "UNIQUE"])
+@pytest.mark.parametrize("change", ["id = 9 WHERE id = 1", "id = CASE id WHEN 1 THEN 9 ELSE id END, n = 1"], ids=["stays", "is updated"])
+def test_rows_keep_their_own_columns_when_their_parent_gets_another_key(small, receiver, key, change):
+    """The old parent can't be deleted without its child, so the sink is down until the receiver no longer cascades."""
+    parent = "CONSTRAINT parent FOREIGN KEY (parent) REFERENCES report (code)"
+    receiver.sql(f"""CREATE TABLE report (id int {key}, code int UNIQUE, parent int, n int, note text, {parent} ON DELETE CASCADE);
+        CREATE TABLE remarks (id int REFERENCES report (id) ON DELETE CASCADE)""")
+    small.sql("CREATE TABLE t (id int, code int, parent int, n int)", "INSERT INTO t VALUES (1, 1, NULL, 0), (2, 2, 1, 0)")
+    small.sql(sink(receiver, "report", "t"))
+    annotate(small, receiver)
+    small.sql(f"UPDATE t SET {change}")
+    await_down(small, "would take along the row (2,2,1,")
+    assert annotated(receiver) == [1, 2]
+    receiver.sql(f"ALTER TABLE report DROP CONSTRAINT parent, ADD {parent}")
+    await_equal(small, receiver, "(SELECT id, code, parent, n FROM report) sent", "t")
+    assert annotated(receiver) == [2]
+
+
+def test_a_cascade_that_takes_only_new_rows_and_those_that_go_holds_up_nothing(small, receiver):
+    receiver.sql("""CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, parent int REFERENCES report (code) ON DELETE CASCADE, note text);
+        CREATE TABLE remarks (id int REFERENCES report ON DELETE CASCADE)""")
+    small.sql("CREATE TABLE t (id int, code int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, NULL)")
+    small.sql(sink(receiver, "report", "t"))
+    annotate(small, receiver)
+    small.sql("UPDATE t SET id = id + 10 WHERE id < 3")
     await_equal(small, receiver, "(SELECT id, code, parent FROM report) sent", "t")
-    assert receiver.sql("SELECT note FROM report WHERE id = 2") == [("mine",)]
+    assert annotated(receiver) == [3]
 
 
 def test_a_table_with_nothing_of_its_own_is_not_held_up_by_a_trigger_for_updates(small, receiver):

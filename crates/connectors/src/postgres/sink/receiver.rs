@@ -21,7 +21,7 @@ use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_sql::Type;
 use tokio::time::{Instant, sleep};
 
-use super::statements::{self, POSITIONS, Statements};
+use super::statements::{self, CascadeCheck, POSITIONS, Statements};
 use super::{Settings, claim};
 use crate::job::DOWN;
 use crate::postgres::PATIENCE;
@@ -186,9 +186,10 @@ impl<'a> Receiver<'a> {
     }
 
     /// Given all rows, brings the table to them and their checksum. One round may not do: a deletion can cascade to rows that
-    /// were right, and an update may need a unique value that another has yet to give up.
+    /// were right, and an update may need a unique value that another has yet to give up. Fails if such a cascade has taken the
+    /// receiver's own data along, which to insert the row again wouldn't bring back.
     async fn write_all(&mut self, checksum: i128) -> Result<()> {
-        let (mut last_found, mut collision) = (None, None);
+        let (mut last_found, mut collision, mut cascade_check) = (None, None, None);
         for round in 0..MAX_ROUNDS {
             if round > 0 {
                 self.link.query(statements::CLEAR_NET).await?;
@@ -197,6 +198,12 @@ impl<'a> Receiver<'a> {
             let Statements { make_way, writes, .. } = &self.statements;
             let [before, deletions, after] = self.link.numbers(&format!("{writes}; {make_way} {writes}")).await?;
             self.expected_writes = self.expected_writes.map(|count| count + after - before);
+            if round == 0 && deletions > 0 {
+                cascade_check = self.statements.cascade_check.clone();
+            }
+            if let Some(check) = &cascade_check {
+                self.check_cascades(check, round).await?;
+            }
             self.link.query("SAVEPOINT round").await?;
             collision = self.write(deletions > 0).await?.err();
             if let Some(singly) = self.statements.apply_singly.as_ref().filter(|_| collision.is_some()) {
@@ -216,6 +223,17 @@ impl<'a> Receiver<'a> {
                 "{table} doesn't keep the rows that are sent: a trigger or a rule changes them, or another client does"
             ))
         }))
+    }
+
+    /// Fails if a row is missing at the start of this `round` that was there at the start of the first.
+    async fn check_cascades(&mut self, check: &CascadeCheck, round: usize) -> Result<()> {
+        let query = if round == 0 { &check.note_missing } else { &check.find_lost };
+        let Some(row) = self.link.query(query).await?.concat().pop() else { return Ok(()) };
+        Err(DOWN.error(format!(
+            "a deletion from {} would take along the row {row}, which stays, and what the receiver has added to it: \
+             make the foreign key that cascades ON DELETE NO ACTION, or change the trigger that does",
+            self.link.settings.table
+        )))
     }
 
     /// Writes the changes to the table. Returns by how much that has changed its checksum, and how many rows were added or removed,

@@ -47,6 +47,8 @@ pub struct Statements {
     /// Given all the rows that the table should have, deletes its present ones; or, if it has data of its own, subtracts them from
     /// those. Returns how many deletions that leaves to be made.
     pub make_way: String,
+    /// If the table has data of its own: what finds out whether a deletion has taken along a row that stays.
+    pub cascade_check: Option<CascadeCheck>,
     /// Applies changes that have no deletions. Returns how much it has taken from the checksum, how much it has added, and how
     /// many rows it has updated.
     pub insert: String,
@@ -61,6 +63,16 @@ pub struct Statements {
     /// The same of all transactions, as far as their connections have reported them. Before PostgreSQL 15 even this
     /// connection's own may be missing for a while, so there it returns no row.
     pub all_writes: String,
+}
+
+/// Statements to be run after [`Statements::make_way`]. A row that has to be inserted then, and wasn't missing at first, has
+/// been removed by the transaction's own deletions, and what the receiver had added to it is gone.
+#[derive(Clone)]
+pub struct CascadeCheck {
+    /// Notes the rows that have to be inserted, until the transaction ends.
+    pub note_missing: String,
+    /// Returns the start of one that has to be, and wasn't noted.
+    pub find_lost: String,
 }
 
 /// The columns of a unique index, as places among the sink's.
@@ -133,6 +145,7 @@ impl Statements {
         let [lost, updates, gained] =
             ["deleted", "updated", "inserted"].map(|it| format!("(SELECT {returned} FROM {it})"));
         let all = "n AS NOT MATERIALIZED (TABLE pg_temp.seamline_net)";
+        let cascade_check = has_own_data.then(|| CascadeCheck::new(table, key.as_ref()));
         let (apply, apply_singly) = match key.filter(|_| has_own_data) {
             None => (format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0"), None),
             Some(key) => {
@@ -192,6 +205,7 @@ impl Statements {
                 )
             }),
             make_way: on_trusted_path(table, &make_way),
+            cascade_check,
             insert: on_trusted_path(table, &format!("WITH {all}, {inserted} SELECT 0, {gained}, 0")),
             apply: on_trusted_path(table, &apply),
             apply_singly: apply_singly.map(|it| on_trusted_path(table, &it)),
@@ -201,6 +215,21 @@ impl Statements {
                 "SELECT sum({own} + {reported}) FROM {parts} parts HAVING current_setting('server_version_num')::int >= 150000"
             ),
         }
+    }
+}
+
+impl CascadeCheck {
+    fn new(table: &str, key: Option<&Key>) -> Self {
+        let changes = match key {
+            Some(key) => format!("(SELECT * FROM ({}) paired WHERE NOT is_update)", paired(key)),
+            None => "pg_temp.seamline_net".into(),
+        };
+        let missing = format!("SELECT typed::{TEXT} FROM {changes} n, pg_catalog.generate_series(1, n.weight)");
+        let note = format!("CREATE TEMPORARY TABLE seamline_missing ON COMMIT DROP AS {missing}");
+        let find = format!(
+            "SELECT pg_catalog.left(typed, 100) FROM ({missing} EXCEPT ALL TABLE pg_temp.seamline_missing) lost LIMIT 1"
+        );
+        Self { note_missing: on_trusted_path(table, &note), find_lost: on_trusted_path(table, &find) }
     }
 }
 
