@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 const REGRESSIONS: &[u64] = &[
     6, 79, 106, 216, 1714, 2372, 3419, 7399, 9514, 10939, 101362, 102471, 204757, 212948, 504930, 1000059, 1000080,
     1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335, 5640371,
-    5640506, 7620355,
+    5640506, 5710853, 7620355,
 ];
 
 /// What only the seeds from 5,000,000 on are meant to bring about.
@@ -83,13 +83,6 @@ fn a_view_is_built_although_the_cache_is_cramped() {
 #[should_panic(expected = "trails for Some(Waits), though work is free")]
 fn a_view_that_has_just_been_replaced_does_not_trail_on_an_idle_cluster() {
     simulate(&["5705119", "--quiet"]);
-}
-
-/// A known issue, which has not been traced. The view's scan ends while the cancel waits for a commit.
-#[test]
-#[should_panic(expected = "is acknowledged, but not committed")]
-fn a_view_that_is_dropped_as_its_scan_ends_is_gone() {
-    simulate(&["5710853", "--quiet"]);
 }
 
 /// A known issue. A new leader waits only for the last commit's members to tell it what they are reading.

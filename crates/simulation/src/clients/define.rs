@@ -208,8 +208,11 @@ impl Session {
         match audit.latest().expect("a commit").catalog.get(id).filter(|it| it.is_named()) {
             Some(view) => {
                 // A view that was ready when the cancel was decided may have failed by the commit that answers it.
-                // Only a stall makes a ready view fail.
-                let has_been_ready = audit.since(before).any(|at| at.catalog.get(id).is_some_and(|it| it.is_ready()));
+                // Only a stall makes a ready view fail. If it has been replaced, it may have been ready only under its earlier id.
+                let ids = [Some(id), view.view().and_then(|it| it.built_as)];
+                let has_been_ready = audit
+                    .since(before)
+                    .any(|at| ids.iter().flatten().any(|&id| at.catalog.get(id).is_some_and(|it| it.is_ready())));
                 let was_ready = view.is_ready() || has_been_ready && Mark::WorkStalled.count() > 0;
                 let was_too_late = is_cancel && was_ready && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
