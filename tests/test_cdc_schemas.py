@@ -391,24 +391,33 @@ def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_child_that_came_and_went(clus
     read_backlog(cluster, upstream, INHERIT_HIGH, f"DROP TABLE high; {later}", then=await_statistics, tables=tables)
 
 
-COMMITTING = known_issue("a check misses a partition whose commit is logged but not yet visible, if it goes before the next", strict=False)
+COMMITTING = known_issue("a check misses a full table whose attachment is logged but not yet visible, if it goes before the next", strict=False)
+FILL_HIGH = f"{CREATE_HIGH}; INSERT INTO t VALUES (200)"
 
 
-@pytest.mark.parametrize("is_committing", [False, pytest.param(True, marks=COMMITTING)])
-def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition_has_come(cluster, upstream, is_committing):
+@pytest.mark.parametrize(
+    "is_committing, arrival",
+    [(False, FILL_HIGH), (True, FILL_HIGH), pytest.param(True, ATTACH_HIGH, marks=COMMITTING)],
+    ids=["created", "committing its creation", "committing its attachment"],
+)
+def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition_has_come(cluster, upstream, is_committing, arrival):
     """Upstream, `t` has the row 200 just when `marker` has one. The second partition comes and goes when half of the backlog is read.
-    If it `is_committing`, its commit has been logged before, and waits for a standby until then."""
-    come = f"{CREATE_HIGH}; INSERT INTO t VALUES (200); INSERT INTO marker VALUES (1)"
+    If it `is_committing`, its commit has been logged before, and waits for a standby until then. The backlog may then be held back
+    until the drop, so the stream also goes on once the cluster has given it up for silent, and has been read after that."""
+    come = f"{arrival}; INSERT INTO marker VALUES (1)"
     waiters = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
     filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, {})".format
-    has_come, was_read = threading.Event(), threading.Event()
+    has_come, has_stalled, was_given_up, was_read = (threading.Event() for _ in range(4))
 
     def come_and_go(*statements):
         upstream.sql(*statements, "SELECT pg_stat_force_next_flush()", "SELECT")
 
     def watch(connection, data, is_request):
         connection.sent = getattr(connection, "sent", 0) + len(data)
-        if connection.sent > 70e6:  # In the transaction that drops it.
+        if is_committing and has_stalled.is_set() and b"START_REPLICATION" in data:
+            was_given_up.set()
+        elif connection.sent > 70e6:  # In the transaction that drops it.
+            has_stalled.set()
             was_read.wait(PATIENCE_S)
         elif connection.sent > 30e6 and not has_come.is_set():
             has_come.set()
@@ -416,9 +425,11 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
             come_and_go(arrive, f"{filler(12000)}; DELETE FROM marker; DROP TABLE high", "INSERT INTO t VALUES (3)")
 
     def has_ended():
+        if is_settled := was_given_up.is_set():
+            patiently(cluster.sql, "FLUSH")
         has_backlog = patiently(cluster.value, "SELECT count(*) FROM other")
         with suppress(psycopg.errors.ObjectNotInPrerequisiteState), ExitStack() as afterwards:
-            if has_backlog:
+            if has_backlog or is_settled:
                 afterwards.callback(was_read.set)
             [(last, markers)] = patiently(cluster.sql, "SELECT (SELECT max(id) FROM t), (SELECT count(*) FROM marker)")
             assert last == 200 or not markers

@@ -122,6 +122,8 @@ impl Follow<'_, '_> {
         let (mut silence, mut has_heard, mut was_idle) = (pin!(sleep(SILENCE)), false, false);
         // The log up to just this place is admitted at once, like one transaction. The message that passes it is put off.
         let (mut held_until, mut put_off) = (None, None);
+        // What the check at that place has seen, and the id of the latest transaction in the log.
+        let (mut was_seen, mut transaction) = (self.validator.lock().await.has_seen(), 0);
         let mut restarts = if self.has_stale_caches().await? { log.offsets_ahead() } else { BTreeSet::new() };
         loop {
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
@@ -150,6 +152,13 @@ impl Follow<'_, '_> {
                     if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
                         return Ok(misfits);
                     }
+                    match event {
+                        Event::Begin(.., id) => transaction = id,
+                        // A partition that was logged before the check but visible only after it, and that has gone again. It
+                        // would be missing at the check's place, so the next check sets another.
+                        _ if log.is_unknown(&event) && !was_seen(transaction) => held_until = None,
+                        _ => {}
+                    }
                     if let misfits = log.take(event, &row_sizes)? && !misfits.is_empty() {
                         // The catalog knows better whether a new copy would help.
                         return Ok(Some(self.validate(&mut log).await?).filter(|it| !it.is_empty()).unwrap_or(misfits));
@@ -177,7 +186,9 @@ impl Follow<'_, '_> {
             // Only once for a batch, or else frequent truncations could keep it from ending. A check has seen the catalog as it
             // was at that very place, so no rows are missing there, whatever has come and gone since.
             if let (None, Some(from)) = (held_until.take(), log.whole_from()) {
-                held_until = Some(from.min(within(PATIENCE, self.validator.lock().await.keeper().flush()).await?));
+                let mut validator = self.validator.lock().await;
+                was_seen = validator.has_seen();
+                held_until = Some(from.min(within(PATIENCE, validator.keeper().flush()).await?));
                 continue;
             }
             let last = log.cut()?;

@@ -65,6 +65,8 @@ pub struct Validator<'a> {
     links: BTreeMap<RelationId, Link>,
     /// The digest at the last check that all links passed.
     valid_digest: Option<String>,
+    /// The snapshot in which the last check began.
+    snapshot: String,
 }
 
 impl<'a> Validator<'a> {
@@ -76,7 +78,7 @@ impl<'a> Validator<'a> {
     ) -> Result<Self> {
         let prepare = format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}").replace("$DEPARTURES", DEPARTURES);
         within(TIMEOUT, keeper.connection().query(&prepare)).await?;
-        Ok(Self { job, keeper, slot, links, valid_digest: None })
+        Ok(Self { job, keeper, slot, links, valid_digest: None, snapshot: String::new() })
     }
 
     pub fn keeper(&mut self) -> &mut Keeper {
@@ -86,6 +88,12 @@ impl<'a> Validator<'a> {
     /// The links as of the last check.
     pub fn links(&self) -> &BTreeMap<RelationId, Link> {
         &self.links
+    }
+
+    /// Tells whether the last check is sure to have seen a transaction, also after later checks.
+    pub fn has_seen(&self) -> impl Fn(u32) -> bool + use<> {
+        let snapshot = self.snapshot.clone();
+        move |transaction| sees_all(&snapshot, &[transaction]) == Some(true)
     }
 
     /// Returns the tables that must not take the transactions that `evidence` is of, nor any later ones.
@@ -135,6 +143,7 @@ impl<'a> Validator<'a> {
             let row = self.keeper.connection().query(&query).await?.pop().ok_or_else(violation)?;
             let [snapshot, digest] = <[String; 2]>::try_from(row).map_err(|_| violation())?;
             if sees_all(&snapshot, transactions).ok_or_else(violation)? {
+                self.snapshot = snapshot;
                 return Ok(digest);
             }
             sleep(VISIBILITY_POLL).await;
