@@ -289,7 +289,6 @@ def test_an_index_that_is_cancelled_as_a_view_begins_to_share_it_exists_if_it_is
     assert bool(cluster.sql("SELECT 1 FROM pg_indexes WHERE indexname = 'i'")) == (answer.sqlstate is None), answer
 
 
-@known_issue("A CREATE whose view was readable, and failed before its worker looked, says that nothing happened.", strict=False)
 def test_a_create_whose_view_was_read_and_then_failed_doesnt_say_that_nothing_happened(launch):
     cluster = launch(workers=2, memory="512MiB")
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1)")

@@ -13,7 +13,7 @@ mod leader;
 #[cfg(test)]
 mod scenarios;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use seamline_core::clock::Uptime;
@@ -152,6 +152,7 @@ pub struct Proposal {
     scanned: BTreeMap<RelationId, RowsScanned>,
     /// See [`Commit::trailing`]. It may [lack](Trailing::lacks) the record of the commit before, which has to be stored first.
     pub trailing: Trailing,
+    once_readable: BTreeSet<RelationId>,
     holdings: Holdings,
 }
 
@@ -164,7 +165,7 @@ impl Proposal {
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
     pub fn complete(self, catalog: Vec<Extent>, lineage: Lineage) -> (Commit, Holdings) {
         let Self { generation, epoch, ownership, members, scanned, trailing, holdings, .. } = self;
-        let Self { barrier_at, uptime, confirmed_time, .. } = self;
+        let Self { barrier_at, uptime, confirmed_time, once_readable, .. } = self;
         let commit = Commit {
             generation,
             epoch,
@@ -177,6 +178,7 @@ impl Proposal {
             confirmed_time,
             scanned,
             trailing,
+            once_readable,
         };
         (commit, holdings)
     }

@@ -3,7 +3,7 @@
 //! Rows, source offsets and scan positions hang from the members' manifests, and readiness from the catalog. As a
 //! single record names them all, no crash can make them disagree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::time::SystemTime;
@@ -144,6 +144,8 @@ pub struct Commit {
     pub scanned: BTreeMap<RelationId, RowsScanned>,
     /// The ready views that it has no whole result of.
     pub trailing: Trailing,
+    /// The views that an earlier commit had readable, and that have failed since, or are being built again.
+    pub once_readable: BTreeSet<RelationId>,
 }
 
 /// The views that *trail* at one commit: they are ready, but are kept up to date in the background, because an epoch
@@ -210,6 +212,11 @@ impl Trailing {
         matches!(self.views.get(&view), Some((_, None)))
     }
 
+    /// Whether a commit with this `catalog` has the view ready, under its own name, and with a whole result.
+    pub fn leaves_readable(&self, catalog: &Catalog, view: RelationId) -> bool {
+        catalog.get(view).is_some_and(|it| it.is_ready() && !it.is_replacement()) && !self.was_never_whole(view)
+    }
+
     /// Where the records are of the commits that hold their last whole results.
     pub fn records(&self) -> impl Iterator<Item = Extent> {
         self.earlier.values().map(|(_, record)| *record)
@@ -217,6 +224,11 @@ impl Trailing {
 }
 
 impl Commit {
+    /// Whether the view is readable at this commit, whose catalog is `catalog`, or was at an earlier one.
+    pub fn has_had_readable(&self, catalog: &Catalog, view: RelationId) -> bool {
+        self.once_readable.contains(&view) || self.trailing.leaves_readable(catalog, view)
+    }
+
     /// The latest commit that has a ready view's whole result: this one, unless the view trails.
     pub fn last_whole(&self, view: RelationId) -> Option<LastWhole> {
         match self.trailing.views.get(&view) {

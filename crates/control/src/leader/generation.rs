@@ -464,6 +464,12 @@ impl LiveGeneration {
             manifest: upload.manifest,
             failing: upload.failing.clone(),
         };
+        let trailing = Trailing::after(last, its_catalog, take(&mut committing.trailing));
+        let views = committing.catalog.views().map(|(view, _)| view);
+        let once_readable = views
+            .filter(|&view| !trailing.leaves_readable(&committing.catalog, view))
+            .filter(|&view| last.is_some_and(|last| last.has_had_readable(its_catalog, view)))
+            .collect();
         Some(Action::Publish(Proposal {
             new_catalog: committing.contents.catalog_changed.then(|| committing.catalog.clone()),
             generation: self.terms.generation,
@@ -474,7 +480,8 @@ impl LiveGeneration {
             uptime: committing.uptime,
             confirmed_time: confirmed_time(take(&mut committing.times)),
             scanned: take(&mut committing.scanned),
-            trailing: Trailing::after(last, its_catalog, take(&mut committing.trailing)),
+            trailing,
+            once_readable,
             holdings: Holdings(uploads),
         }))
     }

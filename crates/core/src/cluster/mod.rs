@@ -134,6 +134,11 @@ pub trait Snapshot: Send + Sync {
         None
     }
 
+    /// Whether a view is readable then, or has ever been.
+    fn has_had_readable(&self, _view: RelationId) -> bool {
+        false
+    }
+
     /// The earlier commit that has a trailing view's last whole result, if there is one.
     async fn last_whole(&self, _view: RelationId) -> Result<Option<Arc<dyn Snapshot>>> {
         Ok(None)

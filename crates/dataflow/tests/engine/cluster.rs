@@ -245,6 +245,7 @@ impl Cluster {
             confirmed_time: SystemTime::UNIX_EPOCH,
             scanned: BTreeMap::new(),
             trailing,
+            once_readable: Default::default(),
         };
         self.history.insert(epoch, (catalog.clone(), tables.clone()));
         self.committed = Some((commit.clone(), catalog.clone(), tables.clone()));

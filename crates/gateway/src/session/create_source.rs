@@ -62,7 +62,7 @@ impl Session {
             return Ok(());
         }
         outcome.notices.into_iter().for_each(|notice| self.notice(notice));
-        let error = undone(cause, &format!("table \"{name}\""), &[table, rejects_of(table)], &outcome.relations, false);
+        let error = undone(cause, &format!("table \"{name}\""), &[table, rejects_of(table)], &outcome.relations, None);
         self.uncount(&error);
         Err(error)
     }

@@ -147,11 +147,18 @@ impl Session {
     /// not drop it, as when an admin has put a sink on it.
     async fn cancel_view(&self, view: RelationId, name: &str, cause: Error, has_displaced: bool) -> Result<()> {
         let command = Command::Cancel(view).bound(Binding::to_role(&self.login, Role::Writer));
+        let mut was_readable = false;
         let cancel = async {
+            // No commit after the drop says whether it was. An interrupt's drop doesn't wait for a worker that can't tell.
+            let look = || self.cluster.snapshot();
+            let before = if cause.state == SqlState::REFUSED { persist(look).await } else { look().await };
+            was_readable = before.is_ok_and(|it| it.has_had_readable(view));
             loop {
                 let outcome = persist(|| self.cluster.command(command.clone())).await?;
                 // A view that had just become ready is skipped, and may have failed since.
-                if let (snapshot, state @ (None | Some(ViewState::Ready { .. }))) = self.committed_state(view).await? {
+                let (snapshot, state) = self.committed_state(view).await?;
+                was_readable |= snapshot.has_had_readable(view);
+                if let None | Some(ViewState::Ready { .. }) = state {
                     // An index that views share outlives its name, but is then gone for the client.
                     let is_nameless = snapshot.catalog().get(view).is_some_and(|it| !it.is_named());
                     return Result::<_>::Ok((outcome, state.filter(|_| !is_nameless)));
@@ -167,26 +174,31 @@ impl Session {
         };
         let (outcome, None) = committed.map_err(stays)? else { return Ok(()) };
         outcome.notices.into_iter().for_each(|notice| self.notice(notice));
-        Err(undone(cause, name, &[view], &outcome.relations, has_displaced))
+        let effect = match (has_displaced, was_readable) {
+            (true, _) => Some("is as it was, but its earlier, unfinished replacement has been dropped"),
+            (_, true) => Some("is dropped, but had been readable"),
+            _ => None,
+        };
+        Err(undone(cause, name, &[view], &outcome.relations, effect))
     }
 }
 
 /// The error of a `CREATE` whose `own` relations are gone, after its `Cancel` has `dropped` these. It is `cause` only if the statement has
-/// left no trace: it displaced nothing, and itself dropped just its own. A wait doesn't see every commit, so what another
+/// left no trace: it had no other `effect`, and itself dropped just its own. A wait doesn't see every commit, so what another
 /// statement has dropped may have been readable first.
 pub(super) fn undone(
     cause: Error,
     name: &str,
     own: &[RelationId],
     dropped: &[RelationId],
-    has_displaced: bool,
+    effect: Option<&str>,
 ) -> Error {
     let trace = if dropped.is_empty() {
         "is gone, but may have been read or built on first"
     } else if dropped.iter().any(|id| !own.contains(id)) {
         "is dropped, and so is all that had been created on it meanwhile"
-    } else if has_displaced {
-        "is as it was, but its earlier, unfinished replacement has been dropped"
+    } else if let Some(effect) = effect {
+        effect
     } else {
         return cause;
     };

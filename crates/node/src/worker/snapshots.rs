@@ -257,6 +257,10 @@ impl Snapshot for Pinned {
         Some(&self.commit.trailing)
     }
 
+    fn has_had_readable(&self, view: RelationId) -> bool {
+        self.commit.has_had_readable(&self.catalog, view)
+    }
+
     async fn last_whole(&self, view: RelationId) -> Result<Option<Arc<dyn Snapshot>>> {
         let (snapshots, generation) = (&self.pin.snapshots, self.generation);
         let Some(whole) = self.commit.last_whole(view) else { return Ok(None) };

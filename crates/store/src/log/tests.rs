@@ -149,6 +149,7 @@ fn committing(number: u64, epoch: u64) -> Entry {
         confirmed_time,
         scanned,
         trailing,
+        once_readable: Default::default(),
     };
     Entry { commit: Some(commit), generation, ..entry(number, "leader") }
 }
