@@ -84,6 +84,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink destroyed what the receiver had added to its rows](sink-destroyed-the-receivers-own-data.md)
 - [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
 - [A sink let `money`, `"char"` and `jsonb` cut its text](sink-lost-text-in-three-types.md)
+- [A sink let a cascade take the receiver's data from rows that stayed](cascade-took-rows-that-stay.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)

@@ -7,7 +7,7 @@
 - **Also checked.** A second tester broke the first form of this fix. That updated every table, which stopped sinks whose receivers had triggers or rules for updates, or referred to themselves; and it still deleted rows with a `citext` key,
   and all of an epoch's if two updates collided in a unique index. Now a table without data of its own is written as before, any plain unique index serves as a key, and updates that collide are made one at a time, in rounds.
   A third tester found four more losses, which are mended: a foreign key that was added during a transaction, so the definition is checked again before the commit; a deletion, made singly, that cascaded to rows whose update was waiting;
-  `NULLS NOT DISTINCT`; and a `REINDEX` that changed which index was the key. A fifth stays, and is documented: a row whose key changes is another row, and the receiver's own cascade from it takes what it takes.
+  `NULLS NOT DISTINCT`; and a `REINDEX` that changed which index was the key. A fifth was [mended later](cascade-took-rows-that-stay.md): a row whose key changes is another row, and the receiver's own cascade from it took rows that stayed.
   A fourth found that the choice of a key, by then the first unique column, could fall on one that changes or is NULL; and that two chains of updates around a deletion ran out of rounds. Both are mended.
   A fifth showed that the choice could still be poor, so the key of the sink's own table now goes first. For a view it remains a guess, unless the receiver has a primary key or one unique index:
   to rank `NOT NULL` above a foreign key's reference was tried, lost other rows, and was undone.
