@@ -11,7 +11,7 @@ Of random views, only 500 were run, with one of the fixes in SQL.
 | 5702639 | a takeover without cause | open; not traced, but [one such is known](simulation.md#a-needless-takeover) |
 | 5711555 | an object was deleted that an open read needed | open; the error of 3740041 below, and not traced further |
 | 5705119 | a view trailed on an idle cluster, as its scans waited for the bucket | open, and a test that is expected to fail |
-| 5710853 | a view was still there after its cancel or drop had been answered | open, and a test that is expected to fail; not traced |
+| 5710853 | a view was still there after its cancel or drop had been answered | [a fault of the check](simulation.md#checks-that-were-wrong); the seed now passes, and is in the suite |
 
 Seeds 5620481 and 5620443 no longer fail, though nothing was aimed at them. 5640141 has taken the place of the first in the suite, once a second reader had found the same thrashing cache in it. No seed was found for the second, which so has no test.
 

@@ -165,6 +165,10 @@ is allowed while a worker is out, still within the two.
 And it began a worker's 3 s anew after any respite, though the 91 ms of seed 119472 can lie between two probes. Only one of a
 second, the probes' spacing, does so now.
 
+A cancel may come too late for a view that is ready, which may then fail before the commit that answers it. The check allows that if some commit since the cancel was sent has had the view ready. In seed 5710853
+an unfinished view's replacement was swapped in, the cancel was skipped, and a stall failed the view, all between two commits. So it had been committed as ready only under the replacement's id, which the check now looks for too.
+The engine was right: a session that finds the view failed sends its cancel again. This change came after the review above.
+
 ## Tests that changed with the lane, the grid and shared indexes
 
 These too were reviewed by someone who had written none of them.
