@@ -65,4 +65,4 @@ rebuilt elsewhere. So either it stops reading in both cases, or a rebuild lets i
 | **a lease, from the barrier of the last commit or the start of the worker's own look; a rebuild waits it out** | chosen |
 
 The lease is 10 s, so that a sound cluster never asks the store for it. It rests on the rates of clocks, and not on their readings: either the monotonic or the wall clock must keep going. A rebuild can't tell
-whether its log is the old one, so it always waits. These options were reasoned about; only the chosen one was built.
+whether its log is the old one, so it always waits. Asking for each read was [tried later](bugs/old-site-after-a-rebuild.md); the other options that lost were only reasoned about.
