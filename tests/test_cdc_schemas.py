@@ -834,6 +834,24 @@ def test_the_databases_own_collation_counts_for_its_columns(cluster, upstream):
         cluster.sql("SELECT min(word) FROM t")
 
 
+def test_a_generated_column_in_a_full_identity_is_not_published_from_postgresql_18_on(cluster, upstream):
+    """That would refuse the table's updates and deletes. Earlier versions don't."""
+    generated = "g int GENERATED ALWAYS AS (n * 2) STORED"
+    upstream.sql(f"CREATE TABLE t (n int PRIMARY KEY, {generated}); ALTER TABLE t REPLICA IDENTITY FULL")
+    follow(cluster, upstream, "t")
+    cluster.sql("DROP TABLE t")
+    until(lambda: not upstream.sql("TABLE pg_publication"), "the publication is gone")
+    upstream.claim_version(180004)
+    with refused("22023", "has a generated column and REPLICA IDENTITY FULL"):
+        follow(cluster, upstream, "t")
+
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY DEFAULT")
+    follow(cluster, upstream, "t")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
+    assert "has a generated column" in await_error(cluster, "t", "stopped")
+    until(lambda: not upstream.sql("TABLE pg_publication_tables"), "it is no longer published")
+
+
 def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):
     upstream.sql(
         "CREATE TABLE keyless (n int); CREATE TABLE deferred (n int PRIMARY KEY DEFERRABLE)",

@@ -154,6 +154,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
+- [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)

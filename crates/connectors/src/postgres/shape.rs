@@ -55,6 +55,8 @@ pub struct Member {
     is_logged_table: bool,
     /// `pg_class.relreplident`.
     identity: char,
+    /// Whether that is `FULL` and takes in a generated column, as it does from PostgreSQL 18 on.
+    has_unlogged_identity: bool,
     /// `pg_class.relfilenode`, which changes when it is rewritten or truncated. It is 0 if it is partitioned.
     pub file: u32,
     /// The OID of its TOAST table. A rewrite by `ALTER TABLE` changes it, but `VACUUM FULL`, `CLUSTER` and `TRUNCATE` don't.
@@ -178,6 +180,12 @@ impl Shape {
             Err(format!(
                 "{name} is followed by its primary key, so run ALTER TABLE {} REPLICA IDENTITY DEFAULT",
                 member.name
+            ))
+        } else if let Some((_, leaf)) = self.leaves().find(|(_, leaf)| leaf.has_unlogged_identity) {
+            Err(format!(
+                "{0} has a generated column and REPLICA IDENTITY FULL, so PostgreSQL would refuse to update or delete its rows \
+                 while it is followed; give it a primary key if it has none, and run ALTER TABLE {0} REPLICA IDENTITY DEFAULT",
+                leaf.name
             ))
         } else if members().any(|member| member.identity == 'n') || self.key.is_empty() && !self.needs_no_key() {
             let other_way = format!(", or run ALTER TABLE {name} REPLICA IDENTITY FULL");

@@ -120,6 +120,8 @@ CROSS JOIN LATERAL (
         'name', format('%s.%I', relnamespace::regnamespace, relname),
         'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
         'identity', relreplident,
+        'has_unlogged_identity', current_setting('server_version_num')::int >= 180000 AND relreplident = 'f' AND EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = m.oid AND NOT attisdropped AND attgenerated <> ''),
         'file', relfilenode::int8,
         'toast', nullif(reltoastrelid::int8, 0),
         -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.

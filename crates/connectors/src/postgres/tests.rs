@@ -30,7 +30,7 @@ fn log_at(positions: &[WitnessedLsn]) -> Log {
             "part_types": [], "part_relations": [], "prints_names": false, "parts_version": ""})
     };
     let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "was_truncated": false,
-        "attachment": "", "was_born_attached": true});
+        "has_unlogged_identity": false, "attachment": "", "was_born_attached": true});
     let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_c_default": true, "has_linguistic_default": false,
         "layout": ["id", "note"], "has_children": false, "departures": "", "members": {"7": own},
         "key": ["id"], "publications": {}, "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});
