@@ -110,6 +110,19 @@ def test_asyncpg_with_a_pool_and_arrays_of_text(same):
     same(lambda url: asyncio.run(seen(url)))
 
 
+def test_asyncpg_prepares_a_statement_anew_once_its_columns_have_changed(same):
+    async def seen(url):
+        async with asyncpg.create_pool(url, min_size=1, max_size=1) as pool:
+            await pool.execute("CREATE TABLE t (id int)")
+            for id in range(3):
+                await pool.fetch("INSERT INTO t (id) VALUES ($1) RETURNING *", id)
+                rows = await pool.fetch("SELECT * FROM t ORDER BY id")
+                await pool.execute(f"ALTER TABLE t ADD c{id} int")
+            return [tuple(row) for row in rows]
+
+    same(lambda url: asyncio.run(seen(url)))
+
+
 def test_the_sqlalchemy_orm_and_pandas_write(same):
     class Base(orm.DeclarativeBase):
         pass

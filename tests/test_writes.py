@@ -389,6 +389,21 @@ def test_a_portal_returns_no_rows_of_a_write_that_has_been_rolled_back(cluster):
         assert kind == b"E" and b"C34000" in body
 
 
+def test_no_driver_is_told_to_repeat_a_request_that_has_written(cluster):
+    """JDBC sends all statements of a string again if the error names this routine."""
+    cluster.sql("CREATE TABLE t (id int)")
+    select = message(b"B", b"\0s\0" + bytes(6)) + message(b"E", bytes(5)) + message(b"S")
+    insert = message(b"P", b"\0INSERT INTO t VALUES (1)\0\0\0") + message(b"B", bytes(8)) + message(b"E", bytes(5))
+    with cluster.connect() as connection, bare_socket(connection) as bare:
+        bare.sendall(message(b"P", b"s\0SELECT * FROM t\0\0\0") + message(b"S"))
+        assert [kind for kind, _ in answers(bare)] == [b"1"]
+        connection.execute("ALTER TABLE t ADD n int")
+        for request, may_repeat in (select, True), (insert + select, False):
+            bare.sendall(request)
+            error = dict(answers(bare))[b"E"]
+            assert b"C0A000" in error and (b"RRevalidateCachedQuery" in error) == may_repeat
+
+
 def started_with(cluster, query="SELECT 1", **parameters):
     """The body of the last message of each kind, for a connection with just these parameters and then a query."""
     address = psycopg.conninfo.conninfo_to_dict(cluster.workers[0].sql)

@@ -132,6 +132,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
 - [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
+- [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)

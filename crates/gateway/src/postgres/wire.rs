@@ -220,8 +220,9 @@ impl Wire {
         self.send(NoticeResponse::new(fields(notice.severity, notice.content, [])));
     }
 
-    pub fn send_error(&mut self, error: Error, detail: Option<String>, place: Option<String>) {
-        self.send(ErrorResponse::new(fields("ERROR", error, [(b'D', detail), (b'W', place)])));
+    pub fn send_error(&mut self, error: Error, detail: Option<String>, place: Option<String>, routine: Option<&str>) {
+        let more = [(b'D', detail), (b'W', place), (b'R', routine.map(String::from))];
+        self.send(ErrorResponse::new(fields("ERROR", error, more)));
     }
 
     pub fn is_full(&self) -> bool {

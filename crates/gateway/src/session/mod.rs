@@ -54,6 +54,7 @@ use crate::registry::Registration;
 const SUCCESS: SqlState = SqlState::new("00000");
 pub const WARNING: SqlState = SqlState::new("01000");
 const IN_FAILED_TRANSACTION: SqlState = SqlState::new("25P02");
+const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
 
 /// How often a statement is planned again before its client is told of the conflict. Each time takes another `ALTER`.
 pub const MAX_REPLANS: usize = 16;
@@ -404,6 +405,13 @@ impl Session {
         self.report_activity(None);
     }
 
+    /// The routine that PostgreSQL would name in an error, where drivers go by that. This one has them prepare their statements
+    /// anew and send the whole request again, so it is left out if some of that may remain in effect.
+    pub fn routine_of(&self, error: &Error) -> Option<&'static str> {
+        let has_applied = self.transaction.as_ref().is_some_and(|transaction| transaction.applied > 0);
+        (error.message == RESULT_TYPE_CHANGED && !has_applied).then_some("RevalidateCachedQuery")
+    }
+
     /// Takes note of an error. Returns a warning if the client may wrongly think that it undid earlier statements.
     pub fn fail(&mut self, error: &Error) -> Option<String> {
         COUNTERS.errors.get_or_create(&[("sqlstate", error.state.as_str().into())]).inc();
@@ -606,7 +614,7 @@ fn check_fields(described: Option<&[Field]>, fields: &[Field]) -> Result<()> {
     let shape = |fields: &[Field]| Vec::from_iter(fields.iter().map(|it| (it.name.clone(), it.ty.oid())));
     match described.is_none_or(|described| shape(described) == shape(fields)) {
         true => Ok(()),
-        false => Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type")),
+        false => Err(SqlState::NOT_SUPPORTED.error(RESULT_TYPE_CHANGED)),
     }
 }
 

@@ -149,8 +149,9 @@ impl<'a> Connection<'a> {
                         self.wire.flush().await?;
                         return Err(Failure::Fatal(error.state.error(message)));
                     }
+                    let routine = self.session.routine_of(&error);
                     let (state, detail) = (error.state, self.session.fail(&error));
-                    self.wire.send_error(error, detail, place);
+                    self.wire.send_error(error, detail, place, routine);
                     self.skipping = true;
                     self.session.registration.await_release(state, tasks_before).await;
                 }
@@ -166,7 +167,7 @@ impl<'a> Connection<'a> {
             match gate.challenge("").await {
                 Ok(None) => return Ok(()),
                 Ok(Some(_)) => return Err(Failure::Fatal(login::missing())),
-                Err(error) => self.wire.send_error(error, None, None),
+                Err(error) => self.wire.send_error(error, None, None, None),
             }
             self.wire.flush().await?;
             self.wire.skip_request().await?;
