@@ -389,6 +389,22 @@ def test_a_portal_returns_no_rows_of_a_write_that_has_been_rolled_back(cluster):
         assert kind == b"E" and b"C34000" in body
 
 
+def test_a_portal_outlives_an_error_under_a_later_savepoint(cluster):
+    one_row = message(b"E", b"p\0" + struct.pack("!i", 1)) + message(b"S")
+    with cluster.connect() as connection, bare_socket(connection) as bare:
+        connection.execute("BEGIN")
+        bare.sendall(message(b"P", b"\0SELECT n FROM generate_series(1, 3) n ORDER BY n\0\0\0") + message(b"B", b"p" + bytes(8)) + one_row)
+        assert dict(answers(bare))[b"D"].endswith(b"1")
+        connection.execute("SAVEPOINT s")
+        assert outcome(connection, "SELECT 1 / 0").sqlstate == "22012"
+        bare.sendall(one_row)
+        [(kind, body)] = answers(bare)
+        assert kind == b"E" and b"C25P02" in body
+        connection.execute("ROLLBACK TO s")
+        bare.sendall(one_row)
+        assert dict(answers(bare))[b"D"].endswith(b"2")
+
+
 def test_no_driver_is_told_to_repeat_a_request_that_has_written(cluster):
     """JDBC sends all statements of a string again if the error names this routine."""
     cluster.sql("CREATE TABLE t (id int)")

@@ -138,6 +138,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
+- [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)

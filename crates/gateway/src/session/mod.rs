@@ -455,11 +455,16 @@ impl Session {
         Arc::make_mut(&mut self.settings)
     }
 
+    /// Fails in a block that has had an error, and has yet to be rolled back.
+    pub fn check_not_failed(&self) -> Result<()> {
+        let message = "current transaction is aborted, commands ignored until end of transaction block";
+        if self.block() == Block::Failed { Err(IN_FAILED_TRANSACTION.error(message)) } else { Ok(()) }
+    }
+
     fn admit(&mut self, parsed: &Parsed) -> Result<()> {
         let ends_block = matches!(parsed.control(), Some(Control::Commit | Control::Rollback | Control::RollbackTo(_)));
-        if self.transaction().block == Block::Failed && !ends_block {
-            let message = "current transaction is aborted, commands ignored until end of transaction block";
-            return Err(IN_FAILED_TRANSACTION.error(message));
+        if !ends_block {
+            self.check_not_failed()?;
         }
         // A session that keeps too much can still let go of it.
         if !ends_block

@@ -76,8 +76,9 @@ fn reserve(name: &str, bytes: usize) -> Result<Reservation> {
 }
 
 impl Prepared {
-    pub fn close_portals(&mut self) {
-        self.portals.clear();
+    /// Closes the portals that were bound after the `savepoint` of this number, or all for 0.
+    pub fn close_portals_since(&mut self, savepoint: usize) {
+        self.portals.retain(|_, portal| portal.savepoints_made < savepoint);
     }
 
     /// Does the protocol's part of a statement that the `session` has carried out.
@@ -85,8 +86,8 @@ impl Prepared {
         match control {
             Control::Deallocate(Some(name)) => drop(self.statements.remove(name).ok_or_else(|| no_statement(name))?),
             Control::Deallocate(None) | Control::DiscardAll => self.statements.retain(|name, _| name.is_empty()),
-            Control::Commit | Control::Rollback => self.close_portals(),
-            Control::RollbackTo(_) => self.portals.retain(|_, it| it.savepoints_made < session.last_savepoint()),
+            Control::Commit | Control::Rollback => self.close_portals_since(0),
+            Control::RollbackTo(_) => self.close_portals_since(session.last_savepoint()),
             _ => {}
         }
         Ok(())
@@ -204,6 +205,9 @@ impl Connection<'_> {
 
     pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Failure> {
         let name = message.name.unwrap_or_default();
+        if self.prepared.portals.get(&name).is_some_and(|portal| matches!(portal.progress, Progress::Fetching(_))) {
+            self.session.check_not_failed()?;
+        }
         let Portal { memory, statement, formats, savepoints_made, progress } =
             self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         let interrupt = self.interrupt();

@@ -207,7 +207,7 @@ impl<'a> Connection<'a> {
             Block::Failed => TransactionStatus::Error,
         };
         if status != TransactionStatus::Transaction {
-            self.prepared.close_portals();
+            self.prepared.close_portals_since(self.session.last_savepoint());
         }
         for (name, value) in self.session.settings().reported() {
             if self.reported.get(name).is_none_or(|known| known != value) {
