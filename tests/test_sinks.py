@@ -536,6 +536,17 @@ def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, 
     await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
 
 
+@pytest.mark.parametrize("key, action", [("PRIMARY KEY", "NO ACTION"), ("UNIQUE", "NO ACTION"), ("PRIMARY KEY", "RESTRICT")])
+def test_a_parent_is_updated_in_a_table_that_refers_to_itself(small, receiver, key, action):
+    receiver.sql(f"CREATE TABLE report (id int {key}, parent int REFERENCES report (id) ON DELETE {action}, n int)")
+    small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0), (3, 2, 0)")
+    small.sql(sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    for change in ["UPDATE t SET n = 1 WHERE id = 1", "UPDATE t SET n = 2", "DELETE FROM t WHERE id > 1"]:
+        small.sql(change)
+        await_equal(small, receiver, "report", "t")
+
+
 @pytest.mark.parametrize(
     "columns",
     [

@@ -82,6 +82,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
 - [A sink destroyed what the receiver had added to its rows](sink-destroyed-the-receivers-own-data.md)
 - [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
+- [A sink into a table that refers to itself was down after an update of a parent](sink-into-a-table-that-refers-to-itself.md)
 - [A sink let `money`, `"char"` and `jsonb` cut its text](sink-lost-text-in-three-types.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)

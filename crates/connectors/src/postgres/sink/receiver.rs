@@ -88,7 +88,10 @@ impl<'a> Receiver<'a> {
             let conversions = connection.query(&statements::conversions(table, sink)).await?;
             let has_own_columns = connection.column(&statements::columns(table)).await?.len() > sink.columns.len();
             let has_own_data = has_own_columns || !connection.column(&statements::references(table)).await?.is_empty();
-            let statements = Statements::new(table, sink, input_key, &keys, &conversions, has_own_data);
+            let needs_one_statement =
+                !connection.column(&statements::immediate_self_references(table)).await?.is_empty();
+            let statements =
+                Statements::new(table, sink, input_key, &keys, &conversions, has_own_data, needs_one_statement);
             connection.query(&statements.set_up).await.map(|_| (statements, definition, has_own_columns))
         };
         let (statements, definition, has_own_columns) = within(PATIENCE, prepare).await?;
