@@ -736,6 +736,13 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
     await_running(small)
 
 
+def test_a_followed_char_fits_a_char_whatever_its_padding(small, receiver):
+    receiver.sql("""CREATE TABLE t (id int PRIMARY KEY, same char(4), wider char(4), plain char(4), named char(4));
+        CREATE TABLE report (id int, same char(4), wider char(6), plain text, named name); INSERT INTO t VALUES (1, 'a', 'b', 'c', 'd')""")
+    small.sql(f"CREATE TABLE t {receiver.source('t')}", sink(receiver, "report", "t"))
+    until(lambda: receiver.sql("TABLE report") == [(1, "a   ", "b     ", "c   ", "d   ")], "the row has arrived")
+
+
 def test_a_sink_resumes_once_a_value_that_does_not_fit_the_receiver_is_gone(small, receiver):
     receiver.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app ENCODING LATIN1 TEMPLATE template0")
     receiver.sql("CREATE TABLE report (id int PRIMARY KEY, code varchar(5))")

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Position;
 use seamline_core::catalog::{Column, Relation};
-use seamline_sql::Type;
+use seamline_sql::{Foreign, Type};
 
 use super::Settings;
 use crate::postgres::path::on_trusted_path;
@@ -277,7 +277,7 @@ fn essence(ty: &str) -> Option<&'static str> {
 /// its name; a type in which both values can be compared, or else its own, which has an [`essence`]; one through which to cast
 /// the receiver's, as a float is cast to fewer digits than it prints, and money prints its currency; and `[]` for an array.
 pub fn conversions(table: &str, sink: &Relation) -> String {
-    let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(created_type(it)));
+    let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(&compared_type(it)));
     format!(
         "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END, t.brackets
         FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name,
@@ -293,6 +293,14 @@ pub fn conversions(table: &str, sink: &Relation) -> String {
         scalar_type("atttypid"),
         scalar_type("to_regtype(ours.type)::oid")
     )
+}
+
+/// The type in which a column's values are the same or not. The padding of a `char(n)` is no part of its value.
+fn compared_type(column: &Column) -> String {
+    match Type::of(column) {
+        Type::Foreign(Foreign::Char(length)) => format!("character({length})"),
+        _ => created_type(column).into(),
+    }
 }
 
 /// A subquery of the type that lies beneath a type's domains and arrays, with `[]` as its `brackets` if there was an array.
