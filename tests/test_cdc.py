@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, patiently, refused, seamline, until
+from harness import Upstream, in_background, known_issue, patiently, refused, seamline, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -451,6 +451,33 @@ def test_what_upstream_cannot_send_stops_only_its_own_table(cluster, upstream, e
     assert "UTF8" in await_error(cluster, "t", "stopped")
     upstream.sql("INSERT INTO other VALUES (2)")
     agree(cluster, upstream, "SELECT * FROM other")
+
+
+def follow_in_encoding(cluster, upstream, encoding, keys):
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app ENCODING '{encoding}' TEMPLATE template0")
+    source = upstream.source("t")
+    upstream.url += "?client_encoding=UTF8"
+    upstream.sql(f"CREATE TABLE t (k text PRIMARY KEY); INSERT INTO t VALUES {keys}")
+    cluster.sql(f"CREATE TABLE t {source}")
+
+
+def test_text_is_not_sorted_if_its_encoding_has_another_order(cluster, upstream):
+    follow_in_encoding(cluster, upstream, "WIN1252", "('é'), ('€')")
+    assert cluster.value("SELECT k FROM t WHERE k = '€'") == "€"
+    for query in ["SELECT min(k) FROM t", "SELECT min(CASE k WHEN 'é' THEN 'é' ELSE '€' END) FROM t"]:
+        with refused("0A000"):
+            cluster.sql(query)
+
+
+@known_issue("a followed database's text is sorted under COLLATE C, and told apart, by its form in UTF-8")
+@pytest.mark.parametrize(
+    "encoding, keys, query",
+    [("WIN1252", "('é'), ('€')", 'SELECT min(k COLLATE "C") FROM t'), ("EUC_JP", r"(E'\xa2\xe2'), (E'\xad\xf0')", "SELECT count(*) FROM t")],
+    ids=["order", "two keys with one form"],
+)
+def test_text_is_compared_by_the_bytes_of_its_own_encoding(cluster, upstream, encoding, keys, query):
+    follow_in_encoding(cluster, upstream, encoding, keys)
+    assert [(cluster.value(query),)] == upstream.sql(query)
 
 
 def test_a_stream_that_falls_silent_is_opened_anew(cluster, upstream):

@@ -118,7 +118,7 @@ pub enum Collation {
     C,
     /// Only in that letters outside ASCII have a case (`C.UTF-8`).
     CodePoints,
-    /// In its order too.
+    /// In its order too. So does `C` itself, in an encoding whose bytes are in another order than UTF-8's.
     Linguistic,
     /// In its equality too.
     Nondeterministic,

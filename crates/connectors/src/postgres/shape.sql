@@ -8,6 +8,7 @@ SELECT json_build_object(
         FROM pg_database d WHERE datname = current_database()),
     'has_linguistic_default', (
         SELECT datcollate !~* '^(C|POSIX|C\.utf-?8)$' OR coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') <> 'c'
+            OR NOT bytes.sort_as_utf8
         FROM pg_database d WHERE datname = current_database()),
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
     'members', family.members,
@@ -58,6 +59,7 @@ SELECT json_build_object(
             'collation', CASE
                 WHEN a.attcollation = 0 THEN 'c'
                 WHEN NOT l.collisdeterministic THEN 'nondeterministic'
+                WHEN NOT bytes.sort_as_utf8 THEN 'linguistic'
                 WHEN locale.name IN ('C', 'POSIX') AND locale.ctype IN ('C', 'POSIX') THEN 'c'
                 WHEN locale.name ~* '^(C|POSIX|C\.utf-?8)$' THEN 'code_points'
                 ELSE 'linguistic' END,
@@ -103,6 +105,8 @@ SELECT json_build_object(
         ORDER BY a.attnum))
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
+-- The collation C sorts by the bytes of the database's own encoding.
+CROSS JOIN (SELECT getdatabaseencoding() IN ('UTF8', 'LATIN1', 'SQL_ASCII')) bytes(sort_as_utf8)
 CROSS JOIN LATERAL (
     SELECT coalesce(array_agg(attname ORDER BY attnum), '{}') FROM pg_attribute
     WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') logged(names)
