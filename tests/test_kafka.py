@@ -283,6 +283,25 @@ def test_a_placeholder_of_another_spelling_is_not_stored(cluster, mock):
     assert cluster.value("SELECT note FROM t") == "long"
 
 
+@known_issue("Debezium sends null for a large array of some types that an update left alone, and that is stored")
+def test_a_large_array_that_an_update_omits_without_a_placeholder_keeps_its_value(cluster, mock):
+    """As Debezium 3.6.3 sends it. An update that really sets the column to NULL is the very same message."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, embedding float8[]) {mock.source('t', format='debezium-json')}")
+    created = {"op": "c", "after": {"id": 1, "embedding": [n / 7 for n in range(1536)]}}
+    mock.send("t", [created, {"op": "u", "before": None, "after": {"id": 1, "embedding": None}}])
+    await_offsets(cluster, {"t/0": 1})
+    assert cluster.value("SELECT cardinality(embedding) FROM t") == 1536
+
+
+def test_a_debezium_table_with_an_array_asks_for_the_full_identity(cluster, mock):
+    with cluster.connect() as connection:
+        notices = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        for name, type in ("plain", "float8"), ("t", "float8[]"):
+            connection.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, v {type}) {mock.source('t', format='debezium-json')}")
+            assert any("REPLICA IDENTITY FULL" in notice for notice in notices) == (name == "t")
+
+
 def test_a_number_means_the_same_date_in_a_key_as_in_a_value(cluster, mock):
     cluster.sql(f"CREATE TABLE t (day date PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
     mock.send("t", [(19723, {"day": 19723, "n": 1}), (b"2024-01-02", {"n": 2}), (200101, {"n": 3}), ("2020-01-01", None)])

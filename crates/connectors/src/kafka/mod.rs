@@ -29,7 +29,7 @@ use seamline_core::catalog::{Kind, Relation};
 use seamline_core::cluster::Snapshot;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, Error, RelationId, Result};
-use seamline_sql::Target;
+use seamline_sql::{Target, Type};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
@@ -44,6 +44,10 @@ pub const CONNECTOR: &str = "kafka";
 
 /// The stack of a thread that decodes messages, whose documents may be deeply nested.
 const STACK_BYTES: usize = 32 << 20;
+
+/// For any array, as its elements may have another type upstream than here.
+const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debezium may send null, which can't be told from \
+    a real NULL and is stored; give the table upstream REPLICA IDENTITY FULL";
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
 pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
@@ -65,7 +69,9 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
     table.source = Some(options.into_source(CONNECTOR, sealed, None, vault.owner().await?));
     let notice =
         trouble.map(|error| format!("the source is down, and will be tried until it is up: {}", error.message));
-    Ok(Defined { relation: table, slot: None, notices: Vec::from_iter(notice) })
+    let has_array = table.columns.iter().any(|column| Type::of(column).element().is_some());
+    let advice = (settings.format == Format::Debezium && has_array).then(|| ARRAY_ADVICE.into());
+    Ok(Defined { relation: table, slot: None, notices: notice.into_iter().chain(advice).collect() })
 }
 
 pub async fn run(job: Job, table: RelationId) {
