@@ -602,6 +602,19 @@ def test_rows_keep_their_own_columns_when_their_parent_gets_another_key(small, r
     assert receiver.sql("SELECT note FROM report WHERE id = 2") == [("mine",)]
 
 
+@known_issue("sinks to a parent table and to its child can each wait for the other's transaction")
+def test_sinks_to_a_parent_and_its_child_do_not_block_each_other(small, receiver):
+    """Both change in one epoch, so that neither transaction can come first."""
+    receiver.sql("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent)")
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", sink(receiver, "parent", "t"), sink(receiver, "child", "t"))
+    await_equal(small, receiver, "child", "t")
+    await_running(small)
+    small.sql("UPDATE t SET id = 2")
+    blocked = "SELECT count(*) = 2 FROM seamline.sinks WHERE error LIKE '%foreign key%'"
+    until(lambda: receiver.sql("TABLE child") == [(2,)] or small.value(blocked), "both sinks have tried")
+    assert receiver.sql("TABLE child") == [(2,)]
+
+
 def test_a_table_with_nothing_of_its_own_is_not_held_up_by_a_trigger_for_updates(small, receiver):
     receiver.sql("CREATE TABLE report (id int PRIMARY KEY, n int)", trigger("touch", "BEFORE UPDATE ON report", "NEW.n = 0; RETURN NEW"))
     small.sql("CREATE TABLE t (id int, n int)", "INSERT INTO t VALUES (1, 1)", sink(receiver, "report", "t"))
