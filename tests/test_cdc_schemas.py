@@ -338,6 +338,28 @@ def test_rows_loaded_into_a_partition_while_it_was_unlogged_arrive(cluster, upst
     agree(cluster, upstream, "SELECT * FROM t")
 
 
+@pytest.mark.parametrize(
+    "after",
+    [
+        [],
+        ["ALTER TABLE low SET TABLESPACE pg_default"],
+        pytest.param(
+            ["ALTER TABLE low SET TABLESPACE pg_default", "DROP TABLESPACE cold"],
+            marks=known_issue("a partition's move is taken for a truncation once the server's last tablespace is gone"),
+        ),
+    ],
+    ids=["stays", "returns", "leaves no trace"],
+)
+def test_rows_of_an_unlogged_partition_arrive_though_it_moves_to_another_tablespace(cluster, upstream, after):
+    upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t DEFAULT")
+    follow(cluster, upstream, "t")
+    cluster.kill()
+    upstream.sql(UNLOGGED("INSERT INTO t VALUES (1)"), "ALTER TABLE low SET TABLESPACE cold", *after)
+    cluster.start()
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
 @pytest.mark.parametrize("rewrite", ["VACUUM FULL t", "CLUSTER low USING low_pkey"])
 def test_a_partition_with_a_toast_table_is_vacuumed_without_a_second_copy(cluster, upstream, rewrite):
     """That table shows whether it has also been unlogged."""

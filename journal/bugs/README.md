@@ -193,6 +193,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
+- [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)

@@ -129,7 +129,8 @@ CROSS JOIN LATERAL (
         'file', relfilenode::int8,
         'toast', nullif(reltoastrelid::int8, 0),
         -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
-        'was_truncated', EXISTS (
+        -- SET TABLESPACE numbers the files just as TRUNCATE does, so this holds only where there is none to move to.
+        'was_truncated', NOT EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')) AND EXISTS (
             SELECT FROM pg_class part WHERE part.relfilenode::int8 = m.relfilenode::int8 + 1
                 AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))),
         'layout', nullif(ARRAY(
