@@ -51,6 +51,7 @@ def test_types_that_seamline_lacks_give_postgresqls_answer_or_an_error(cluster, 
         "SELECT c, m, count(*), max(p) FROM t GROUP BY c, m",
         """SELECT max(m::text), min(c::text) || '.' AS c, min(w COLLATE "C") FROM t""",
         "SELECT min(ip::text), max(id::text::int) FROM t",
+        "SELECT ip::name AS printed, ip::varchar AS masked, c::name FROM t",
     )
     for query in ["max(m) FROM t", "max(m) FROM listed", "* FROM t ORDER BY w", "id > '9' FROM t", "c LIKE 'US' FROM t"]:
         with refused("0A000", "is not supported for type upstream_"):

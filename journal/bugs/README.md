@@ -48,6 +48,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
 - [A folder store kept the files that a crash left half written](half-written-objects.md)
 - [A followed char(n) kept a sink down though its receiver had the same type](padding-taken-for-a-cut.md)
+- [A followed inet had its mask when cast to name](inet-cast-to-name.md)
 - [A followed table kept deleted rows where PostgreSQL logs a default as NULL](default-logged-as-null.md)
 - [A followed table lost the rows of a new partition that another table already knew](partition-known-to-another-table.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)

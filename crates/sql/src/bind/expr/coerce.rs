@@ -240,7 +240,7 @@ impl Binder<'_> {
     pub(in crate::bind) fn cast(&mut self, mut value: Value, to: Type) -> Result<Scalar> {
         to.refuse_foreign("a cast")?;
         if let Some(Type::Foreign(foreign)) = value.ty().filter(|_| to.is_text()) {
-            value = self.foreign_as_text(foreign, value.settle())?.into();
+            value = self.foreign_as_text(foreign, value.settle(), to)?.into();
         }
         if let Type::Varchar(Some(length)) = to {
             let text = self.convert(value, Type::Varchar(None))?.cast(Type::Text);
@@ -259,11 +259,12 @@ impl Binder<'_> {
         self.convert(value, to)
     }
 
-    /// PostgreSQL's cast to `text`, which for some types is not their printed form.
-    fn foreign_as_text(&mut self, foreign: Foreign, value: Scalar) -> Result<Scalar> {
+    /// PostgreSQL's cast `to` a type of text, which for some types is not their printed form.
+    fn foreign_as_text(&mut self, foreign: Foreign, value: Scalar, to: Type) -> Result<Scalar> {
         let definition = match foreign {
             Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
             Foreign::Char(_) => "rtrim(a, ' ')",
+            Foreign::Inet if to == Type::Name => "a",
             Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",
             Foreign::Enum(_) | Foreign::Other(_) => "a",
         };
