@@ -717,6 +717,7 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("timestamp", "timestamptz(0)", "2020-01-01 10:00", "2020-01-01 10:00:00.5"),
         ("timestamp", "date", "2020-01-01", "2020-01-01 10:00"),
         ("interval", "interval day", "1 day", "1 day 1 hour"),
+        ("interval", "time(0)", "00:01:02", "00:01:02.6"),
         ("text", "char(3)", "a", "abc  "),
         ("numeric[]", "numeric(4, 1)[]", "{1,NULL}", "{1.25}"),
         ("text", "numeric(4, 1)", "1.50", "1.25"),

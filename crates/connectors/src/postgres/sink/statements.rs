@@ -287,6 +287,7 @@ pub fn conversions(table: &str, sink: &Relation) -> String {
             WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets ELSE t.typname || t.brackets END) wide(common)
         WHERE format_type(atttypid, atttypmod) <> ours.type AND (has_essence OR
             t.typcategory = o.typcategory AND t.brackets = o.brackets AND t.typcategory IN ('N', 'D', 'T', 'S')
+            OR o.typcategory = 'T' AND t.typcategory = 'D'
             OR o.typcategory = 'S' AND (t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8')))",
         Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
         oid(table),
