@@ -79,6 +79,15 @@ def test_xml_is_cast_to_text_with_its_declaration(cluster, upstream):
     agree(cluster, upstream, "SELECT x::text FROM t")
 
 
+@known_issue("the case of the ASCII letter i is changed as in C, though upstream's collation is Turkish")
+def test_case_in_turkish_gives_postgresqls_answer_or_an_error(cluster, upstream):
+    upstream.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'tr'")
+    upstream.sql("""CREATE TABLE t (id int PRIMARY KEY, doc jsonb); INSERT INTO t VALUES (1, '{"city": "izmir"}')""")
+    follow(cluster, upstream, "t")
+    with suppress(psycopg.errors.FeatureNotSupported):
+        agree(cluster, upstream, "SELECT upper(doc ->> 'city') FROM t")
+
+
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",
