@@ -51,6 +51,7 @@ def test_types_that_seamline_lacks_give_postgresqls_answer_or_an_error(cluster, 
         "SELECT c, m, count(*), max(p) FROM t GROUP BY c, m",
         """SELECT max(m::text), min(c::text) || '.' AS c, min(w COLLATE "C") FROM t""",
         "SELECT min(ip::text), max(id::text::int) FROM t",
+        "SELECT ip::name AS printed, ip::varchar AS masked, c::name FROM t",
     )
     for query in ["max(m) FROM t", "max(m) FROM listed", "* FROM t ORDER BY w", "id > '9' FROM t", "c LIKE 'US' FROM t"]:
         with refused("0A000", "is not supported for type upstream_"):
@@ -76,6 +77,15 @@ def test_xml_is_cast_to_text_with_its_declaration(cluster, upstream):
     follow(cluster, upstream, "t")
     upstream.sql("""INSERT INTO t VALUES (1, '<?xml version="1.0"?><a/>')""")
     agree(cluster, upstream, "SELECT x::text FROM t")
+
+
+@known_issue("the case of the ASCII letter i is changed as in C, though upstream's collation is Turkish")
+def test_case_in_turkish_gives_postgresqls_answer_or_an_error(cluster, upstream):
+    upstream.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'tr'")
+    upstream.sql("""CREATE TABLE t (id int PRIMARY KEY, doc jsonb); INSERT INTO t VALUES (1, '{"city": "izmir"}')""")
+    follow(cluster, upstream, "t")
+    with suppress(psycopg.errors.FeatureNotSupported):
+        agree(cluster, upstream, "SELECT upper(doc ->> 'city') FROM t")
 
 
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
@@ -335,6 +345,28 @@ def test_rows_loaded_into_a_partition_while_it_was_unlogged_arrive(cluster, upst
     )
     follow(cluster, upstream, "t")
     upstream.sql(load)
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+@pytest.mark.parametrize(
+    "after",
+    [
+        [],
+        ["ALTER TABLE low SET TABLESPACE pg_default"],
+        pytest.param(
+            ["ALTER TABLE low SET TABLESPACE pg_default", "DROP TABLESPACE cold"],
+            marks=known_issue("a partition's move is taken for a truncation once the server's last tablespace is gone"),
+        ),
+    ],
+    ids=["stays", "returns", "leaves no trace"],
+)
+def test_rows_of_an_unlogged_partition_arrive_though_it_moves_to_another_tablespace(cluster, upstream, after):
+    upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t DEFAULT")
+    follow(cluster, upstream, "t")
+    cluster.kill()
+    upstream.sql(UNLOGGED("INSERT INTO t VALUES (1)"), "ALTER TABLE low SET TABLESPACE cold", *after)
+    cluster.start()
     agree(cluster, upstream, "SELECT * FROM t")
 
 
@@ -843,6 +875,24 @@ def test_the_databases_own_collation_counts_for_its_columns(cluster, upstream):
     agree(cluster, upstream, "SELECT * FROM t WHERE word = 'a'")
     with refused("0A000", "collation = 'C'"):
         cluster.sql("SELECT min(word) FROM t")
+
+
+def test_a_generated_column_in_a_full_identity_is_not_published_from_postgresql_18_on(cluster, upstream):
+    """That would refuse the table's updates and deletes. Earlier versions don't."""
+    generated = "g int GENERATED ALWAYS AS (n * 2) STORED"
+    upstream.sql(f"CREATE TABLE t (n int PRIMARY KEY, {generated}); ALTER TABLE t REPLICA IDENTITY FULL")
+    follow(cluster, upstream, "t")
+    cluster.sql("DROP TABLE t")
+    until(lambda: not upstream.sql("TABLE pg_publication"), "the publication is gone")
+    upstream.claim_version(180004)
+    with refused("22023", "has a generated column and REPLICA IDENTITY FULL"):
+        follow(cluster, upstream, "t")
+
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY DEFAULT")
+    follow(cluster, upstream, "t")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
+    assert "has a generated column" in await_error(cluster, "t", "stopped")
+    until(lambda: not upstream.sql("TABLE pg_publication_tables"), "it is no longer published")
 
 
 def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):

@@ -536,6 +536,17 @@ def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, 
     await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
 
 
+@pytest.mark.parametrize("key, action", [("PRIMARY KEY", "NO ACTION"), ("UNIQUE", "NO ACTION"), ("PRIMARY KEY", "RESTRICT")])
+def test_a_parent_is_updated_in_a_table_that_refers_to_itself(small, receiver, key, action):
+    receiver.sql(f"CREATE TABLE report (id int {key}, parent int REFERENCES report (id) ON DELETE {action}, n int)")
+    small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0), (3, 2, 0)")
+    small.sql(sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    for change in ["UPDATE t SET n = 1 WHERE id = 1", "UPDATE t SET n = 2", "DELETE FROM t WHERE id > 1"]:
+        small.sql(change)
+        await_equal(small, receiver, "report", "t")
+
+
 @pytest.mark.parametrize(
     "columns",
     [
@@ -607,6 +618,19 @@ def test_a_cascade_that_takes_only_new_rows_and_those_that_go_holds_up_nothing(s
     small.sql("UPDATE t SET id = id + 10 WHERE id < 3")
     await_equal(small, receiver, "(SELECT id, code, parent FROM report) sent", "t")
     assert annotated(receiver) == [3]
+
+
+@known_issue("sinks to a parent table and to its child can each wait for the other's transaction")
+def test_sinks_to_a_parent_and_its_child_do_not_block_each_other(small, receiver):
+    """Both change in one epoch, so that neither transaction can come first."""
+    receiver.sql("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent)")
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", sink(receiver, "parent", "t"), sink(receiver, "child", "t"))
+    await_equal(small, receiver, "child", "t")
+    await_running(small)
+    small.sql("UPDATE t SET id = 2")
+    blocked = "SELECT count(*) = 2 FROM seamline.sinks WHERE error LIKE '%foreign key%'"
+    until(lambda: receiver.sql("TABLE child") == [(2,)] or small.value(blocked), "both sinks have tried")
+    assert receiver.sql("TABLE child") == [(2,)]
 
 
 def test_a_table_with_nothing_of_its_own_is_not_held_up_by_a_trigger_for_updates(small, receiver):
@@ -711,6 +735,7 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("timestamp", "timestamptz(0)", "2020-01-01 10:00", "2020-01-01 10:00:00.5"),
         ("timestamp", "date", "2020-01-01", "2020-01-01 10:00"),
         ("interval", "interval day", "1 day", "1 day 1 hour"),
+        ("interval", "time(0)", "00:01:02", "00:01:02.6"),
         ("text", "char(3)", "a", "abc  "),
         ("numeric[]", "numeric(4, 1)[]", "{1,NULL}", "{1.25}"),
         ("text", "numeric(4, 1)", "1.50", "1.25"),
@@ -741,6 +766,13 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
             assert receiver.sql("SELECT id FROM report") == [(index,)]
             small.sql(f"UPDATE t SET c{index} = '{fit}'")
     await_running(small)
+
+
+def test_a_followed_char_fits_a_char_whatever_its_padding(small, receiver):
+    receiver.sql("""CREATE TABLE t (id int PRIMARY KEY, same char(4), wider char(4), plain char(4), named char(4));
+        CREATE TABLE report (id int, same char(4), wider char(6), plain text, named name); INSERT INTO t VALUES (1, 'a', 'b', 'c', 'd')""")
+    small.sql(f"CREATE TABLE t {receiver.source('t')}", sink(receiver, "report", "t"))
+    until(lambda: receiver.sql("TABLE report") == [(1, "a   ", "b     ", "c   ", "d   ")], "the row has arrived")
 
 
 def test_a_sink_resumes_once_a_value_that_does_not_fit_the_receiver_is_gone(small, receiver):

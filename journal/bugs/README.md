@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
+- [A Debezium update turns a large array that it left alone into NULL](debezium-null-for-an-omitted-array.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
@@ -47,6 +48,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A flood of idle sessions ended older ones](flood-of-sessions.md)
 - [A flood of narrow rows made its views trail](flood-of-narrow-rows.md)
 - [A folder store kept the files that a crash left half written](half-written-objects.md)
+- [A followed char(n) kept a sink down though its receiver had the same type](padding-taken-for-a-cut.md)
+- [A followed inet had its mask when cast to name](inet-cast-to-name.md)
 - [A followed table kept deleted rows where PostgreSQL logs a default as NULL](default-logged-as-null.md)
 - [A followed table lost the rows of a new partition that another table already knew](partition-known-to-another-table.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)
@@ -83,8 +86,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
 - [A sink destroyed what the receiver had added to its rows](sink-destroyed-the-receivers-own-data.md)
 - [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
+- [A sink into a table that refers to itself was down after an update of a parent](sink-into-a-table-that-refers-to-itself.md)
 - [A sink let `money`, `"char"` and `jsonb` cut its text](sink-lost-text-in-three-types.md)
 - [A sink let a cascade take the receiver's data from rows that stayed](cascade-took-rows-that-stay.md)
+- [A sink let a time column round an interval](interval-rounded-by-a-time.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
@@ -136,11 +141,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
 - [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
+- [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
+- [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
@@ -158,6 +165,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
+- [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
@@ -191,6 +199,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
+- [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
@@ -203,6 +212,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
+- [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)

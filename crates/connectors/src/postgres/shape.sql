@@ -8,6 +8,7 @@ SELECT json_build_object(
         FROM pg_database d WHERE datname = current_database()),
     'has_linguistic_default', (
         SELECT datcollate !~* '^(C|POSIX|C\.utf-?8)$' OR coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') <> 'c'
+            OR NOT bytes.sort_as_utf8
         FROM pg_database d WHERE datname = current_database()),
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
     'members', family.members,
@@ -58,6 +59,7 @@ SELECT json_build_object(
             'collation', CASE
                 WHEN a.attcollation = 0 THEN 'c'
                 WHEN NOT l.collisdeterministic THEN 'nondeterministic'
+                WHEN NOT bytes.sort_as_utf8 THEN 'linguistic'
                 WHEN locale.name IN ('C', 'POSIX') AND locale.ctype IN ('C', 'POSIX') THEN 'c'
                 WHEN locale.name ~* '^(C|POSIX|C\.utf-?8)$' THEN 'code_points'
                 ELSE 'linguistic' END,
@@ -103,6 +105,8 @@ SELECT json_build_object(
         ORDER BY a.attnum))
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
+-- The collation C sorts by the bytes of the database's own encoding.
+CROSS JOIN (SELECT getdatabaseencoding() IN ('UTF8', 'LATIN1', 'SQL_ASCII')) bytes(sort_as_utf8)
 CROSS JOIN LATERAL (
     SELECT coalesce(array_agg(attname ORDER BY attnum), '{}') FROM pg_attribute
     WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') logged(names)
@@ -120,10 +124,13 @@ CROSS JOIN LATERAL (
         'name', format('%s.%I', relnamespace::regnamespace, relname),
         'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
         'identity', relreplident,
+        'has_unlogged_identity', current_setting('server_version_num')::int >= 180000 AND relreplident = 'f' AND EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = m.oid AND NOT attisdropped AND attgenerated <> ''),
         'file', relfilenode::int8,
         'toast', nullif(reltoastrelid::int8, 0),
         -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
-        'was_truncated', EXISTS (
+        -- SET TABLESPACE numbers the files just as TRUNCATE does, so this holds only where there is none to move to.
+        'was_truncated', NOT EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')) AND EXISTS (
             SELECT FROM pg_class part WHERE part.relfilenode::int8 = m.relfilenode::int8 + 1
                 AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))),
         'layout', nullif(ARRAY(

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Position;
 use seamline_core::catalog::{Column, Relation};
-use seamline_sql::Type;
+use seamline_sql::{Foreign, Type};
 
 use super::Settings;
 use crate::postgres::path::on_trusted_path;
@@ -100,7 +100,8 @@ impl Key {
 
 impl Statements {
     /// `keys` has the rows of [`unique_keys`], and `conversions` those of [`conversions`]. `input_key` has the places, among
-    /// the sink's columns, of the primary key of the table that it reads, if there is one.
+    /// the sink's columns, of the primary key of the table that it reads, if there is one. `needs_one_statement` says
+    /// whether the table has [`immediate_self_references`].
     pub fn new(
         table: &str,
         sink: &Relation,
@@ -108,6 +109,7 @@ impl Statements {
         keys: &[Vec<String>],
         conversions: &[Vec<String>],
         has_own_data: bool,
+        needs_one_statement: bool,
     ) -> Self {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
@@ -147,6 +149,9 @@ impl Statements {
         let all = "n AS NOT MATERIALIZED (TABLE pg_temp.seamline_net)";
         let cascade_check = has_own_data.then(|| CascadeCheck::new(table, key.as_ref()));
         let (apply, apply_singly) = match key.filter(|_| has_own_data) {
+            None if needs_one_statement => {
+                (format!("WITH {all}, {deleted}, {inserted} SELECT {lost}, {gained}, 0"), None)
+            }
             None => (format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0"), None),
             Some(key) => {
                 let paired = paired(&key);
@@ -301,7 +306,7 @@ fn essence(ty: &str) -> Option<&'static str> {
 /// its name; a type in which both values can be compared, or else its own, which has an [`essence`]; one through which to cast
 /// the receiver's, as a float is cast to fewer digits than it prints, and money prints its currency; and `[]` for an array.
 pub fn conversions(table: &str, sink: &Relation) -> String {
-    let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(created_type(it)));
+    let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(&compared_type(it)));
     format!(
         "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END, t.brackets
         FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name,
@@ -311,12 +316,21 @@ pub fn conversions(table: &str, sink: &Relation) -> String {
             WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets ELSE t.typname || t.brackets END) wide(common)
         WHERE format_type(atttypid, atttypmod) <> ours.type AND (has_essence OR
             t.typcategory = o.typcategory AND t.brackets = o.brackets AND t.typcategory IN ('N', 'D', 'T', 'S')
+            OR o.typcategory = 'T' AND t.typcategory = 'D'
             OR o.typcategory = 'S' AND (t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8')))",
         Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
         oid(table),
         scalar_type("atttypid"),
         scalar_type("to_regtype(ours.type)::oid")
     )
+}
+
+/// The type in which a column's values are the same or not. The padding of a `char(n)` is no part of its value.
+fn compared_type(column: &Column) -> String {
+    match Type::of(column) {
+        Type::Foreign(Foreign::Char(length)) => format!("character({length})"),
+        _ => created_type(column).into(),
+    }
 }
 
 /// A subquery of the type that lies beneath a type's domains and arrays, with `[]` as its `brackets` if there was an array.
@@ -344,12 +358,21 @@ pub fn unique_keys(table: &str) -> String {
     )
 }
 
-/// Returns the foreign keys by which other tables refer to this one's rows.
+/// Returns the foreign keys by which other tables refer to this one's rows, and those of its own that are `ON DELETE RESTRICT`,
+/// under which a row can't be deleted and inserted again.
 pub fn references(table: &str) -> String {
     let parts = with_descendants(table);
     format!(
-        "SELECT oid FROM pg_constraint WHERE confrelid IN {} AND conrelid NOT IN {parts} ORDER BY oid",
+        "SELECT oid FROM pg_constraint WHERE confrelid IN {} AND (conrelid NOT IN {parts} OR confdeltype = 'r') ORDER BY oid",
         overlapping(table)
+    )
+}
+
+/// Returns the foreign keys from a table to itself that a deleted row violates, unless the same statement inserts it again.
+pub fn immediate_self_references(table: &str) -> String {
+    let parts = with_descendants(table);
+    format!(
+        "SELECT oid FROM pg_constraint WHERE confrelid IN {parts} AND conrelid IN {parts} AND confdeltype = 'a' AND NOT condeferred"
     )
 }
 
