@@ -17,7 +17,7 @@ These are from the code, or were seen once, and have no test.
   `up` forgets the notes if `<dir>/store` vanishes, as an automounted one can. A hard-linked copy at a path that was once an alias may pass for the original.
 - **A rebuilt log.** An old site still lets in a user who was dropped on the new one. A read may wait without end if the log's generation falls. A late duplicate of a `PUT` may renew its lease. Of two rebuilds at once, the first may report success for what the second has fenced.
   The status could not be read in an outage of the store that began just after a `CREATE VIEW`.
-- **Sources.** A copy that is adopted by mistake may take the slot while the original isn't reading it. A Kafka user without rights to the group gets no rows, and its table is `down`. A newcomer with a `--memory` of 4 MiB is admitted, and rejected a valid message.
+- **Sources.** A copy that is adopted by mistake may take the slot while the original isn't reading it. A Kafka user without rights to the group gets no rows, and its table is `down`.
 - **Subscribers.** One that resumes can skip readable commits just after its view has trailed.
 - **Differences from PostgreSQL.** `lead(100 / x, 600, 0)` raises errors of rows that PostgreSQL doesn't evaluate, and a `RANGE` whose end overflows a float gives `22003`. `ON CONFLICT DO UPDATE ... WHERE false` gives `21000` for repeated keys.
   `ADD a ..., DROP a` runs in its written order. A portal takes its snapshot at Execute. `COPY` reads `\.` within a line otherwise. A parameter of a type that Seamline lacks is read as its column's. A string in the line after a

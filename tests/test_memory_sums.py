@@ -174,6 +174,25 @@ def test_a_kafka_message_that_unpacks_to_more_than_memory_is_rejected_alone(laun
         assert offset == 1 and "--memory" in reason
 
 
+def test_a_small_worker_rejects_no_kafka_message_that_a_larger_one_would_take(launch):
+    """What is too large for all of them is still rejected."""
+    cluster = launch(workers=2, memory="512MiB")
+    cluster.restart("worker-1", memory="128MiB")
+    until(lambda: len(patiently(cluster.shares)) == 2, "both workers have partitions")
+    with Mock() as broker:
+        broker.create("t", 4)
+        broker.producer = Producer(broker.settings | {"message.max.bytes": 10**9, "compression.type": "zstd"})
+        for partition in range(2):
+            broker.send("t", [b'{"n": 1, "ignored": "%s"}' % (b"x" * size) for size in (40_000_000, 10_000_000)], partition)
+        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
+        are_read = lambda: patiently(cluster.value, "SELECT (SELECT count(*) FROM t) + count(*) FROM t_rejected") == 4  # noqa: E731
+        waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
+        until(lambda: patiently(cluster.sql, waiting) or are_read(), "the small worker has met its messages")
+        cluster.restart("worker-1", memory="512MiB")
+        until(are_read, "all are read")
+        assert patiently(cluster.sql, "SELECT source_offset FROM t_rejected") == [(0,), (0,)]
+
+
 def test_a_table_goes_on_from_the_middle_of_a_kafka_batch_that_is_unpacked_in_pieces(launch):
     """Each message comes once, and its witness is found again."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")

@@ -91,6 +91,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
+- [A small worker rejected Kafka messages that the others would take](rejected-by-the-smallest-worker.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
 - [A spare didn't repair its twin](a-spare-did-not-repair-its-twin.md)
 - [A standby that reached no node kept taking the lead](a-standby-that-reached-no-node-kept-taking-the-lead.md)

@@ -220,6 +220,8 @@ pub struct Start {
     pub skipped_epochs: u64,
     /// Whether an epoch has lately met damaged rows. Writes are then checked before they are admitted.
     pub suspects_damage: bool,
+    /// The `--memory` of its largest member.
+    pub most_memory_bytes: u64,
 }
 
 impl Start {

@@ -52,6 +52,9 @@ pub trait Inlet: Send + Sync {
     /// The bytes of writes that make an ordinary epoch on this worker. No batch should have many more.
     fn epoch_bytes(&self) -> usize;
 
+    /// The `--memory` of this generation's largest worker.
+    fn most_memory_bytes(&self) -> u64;
+
     /// What the rows of a batch are to count for, at least.
     fn row_sizes(&self) -> RowSizes;
 

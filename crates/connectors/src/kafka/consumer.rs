@@ -109,6 +109,13 @@ fn connect(config: &mut ClientConfig) -> Result<Client> {
         })
 }
 
+/// Why a consumer can read no further.
+enum Halt {
+    Kafka(KafkaError),
+    /// The next message is one for a larger worker.
+    TooLarge(Error),
+}
+
 pub struct Consumer {
     client: Client,
     settings: Settings,
@@ -211,6 +218,7 @@ impl Consumer {
         own: impl Fn(i32) -> bool + Send,
         offsets: LastReads,
         decoder: Decoder,
+        share: Share,
         news: mpsc::Sender<News>,
         committed: Receiver<LastReads>,
     ) -> Result<()> {
@@ -218,7 +226,7 @@ impl Consumer {
         let to_tell = offsets.clone();
         std::thread::scope(|scope| {
             let watching = scope.spawn(move || self.watch(own, to_tell, committed, surveyed, unconfirmed, news));
-            let reading = self.read(offsets, decoder, read, rounds);
+            let reading = self.read(offsets, decoder, share, read, rounds);
             watching.join().map_err(|_| panicked())?.and(reading)
         })
     }
@@ -298,10 +306,11 @@ impl Consumer {
         &self,
         mut offsets: LastReads,
         mut decoder: Decoder,
+        share: Share,
         news: SyncSender<News>,
         rounds: Receiver<Round>,
     ) -> Result<()> {
-        let (mut assigned, mut has_told, mut packed, share) = (BTreeSet::new(), false, None, Share::take());
+        let (mut assigned, mut has_told, mut packed) = (BTreeSet::new(), false, None);
         loop {
             let Round { partitions, to_tell } = match rounds.try_recv() {
                 Err(TryRecvError::Disconnected) => return Ok(()),
@@ -324,11 +333,12 @@ impl Consumer {
                 // The group is only for those who watch it, so if this fails, the next round will do.
                 let _ = self.client.commit(&self.list(to_tell.keys().copied(), &to_tell), CommitMode::Async);
             }
-            let polled = self.poll(&mut decoder, &mut offsets, &mut packed, share.batch_bytes());
+            let polled = self.poll(&mut decoder, &mut offsets, &mut packed, &share);
             if self.has_lost_broker() {
                 return Ok(());
             }
-            let is_out_of_range = matches!(polled, Err(KafkaError::MessageConsumption(Code::AutoOffsetReset)));
+            let is_out_of_range =
+                matches!(polled, Err(Halt::Kafka(KafkaError::MessageConsumption(Code::AutoOffsetReset))));
             if is_out_of_range && let Some(reason) = self.find_gaps(&assigned, &mut offsets, &mut decoder)? {
                 let _ = news.send(News::Replaced(reason));
             }
@@ -336,7 +346,10 @@ impl Consumer {
                 let _ = news.send(News::Batch(batch, offsets, incomplete));
             }
             // After an error, librdkafka may go on behind messages that it never delivered.
-            polled.map_err(|error| self.down(error))?;
+            polled.map_err(|halt| match halt {
+                Halt::Kafka(error) => self.down(error),
+                Halt::TooLarge(error) => error,
+            })?;
         }
     }
 
@@ -350,14 +363,14 @@ impl Consumer {
         decoder: &mut Decoder,
         offsets: &mut LastReads,
         packed: &mut Option<Packed>,
-        batch_bytes: usize,
-    ) -> Result<(), KafkaError> {
-        let deadline = Instant::now() + BATCH_TIME;
+        share: &Share,
+    ) -> Result<(), Halt> {
+        let (deadline, batch_bytes) = (Instant::now() + BATCH_TIME, share.batch_bytes());
         while decoder.bytes() < batch_bytes
             && let Some(left) = deadline.checked_duration_since(Instant::now())
         {
             if let Some(batch) = packed {
-                if !self.unpack_one(batch, decoder, offsets)? {
+                if !self.unpack_one(batch, decoder, offsets, share)? {
                     *packed = None;
                 }
                 continue;
@@ -367,7 +380,7 @@ impl Consumer {
                     let (partition, offset) = (message.partition(), message.offset() as u64);
                     // A log that was cut back, after an unclean election, has other messages under these offsets.
                     if offsets.get(&partition).is_some_and(|it| offset <= it.last) {
-                        return Err(KafkaError::MessageConsumption(Code::OffsetOutOfRange));
+                        return Err(Halt::Kafka(KafkaError::MessageConsumption(Code::OffsetOutOfRange)));
                     }
                     *packed = Packed::behind(&message);
                     if packed.is_none() {
@@ -377,7 +390,7 @@ impl Consumer {
                         decoder.take(Message { partition, offset, digest, key, value });
                     }
                 }
-                Some(Err(error)) if !mends_itself(&error) => return Err(error),
+                Some(Err(error)) if !mends_itself(&error) => return Err(Halt::Kafka(error)),
                 Some(Err(_)) | None => {}
             }
         }
@@ -390,20 +403,18 @@ impl Consumer {
         batch: &mut Packed,
         decoder: &mut Decoder,
         offsets: &mut LastReads,
-    ) -> Result<bool, KafkaError> {
+        share: &Share,
+    ) -> Result<bool, Halt> {
         let partition = batch.partition;
         let next = batch.next(offsets.get(&partition).map_or(0, |it| it.last + 1));
-        let last = match next.map_err(|_| KafkaError::MessageConsumption(Code::BadMessage))? {
+        let last = match next.map_err(|_| Halt::Kafka(KafkaError::MessageConsumption(Code::BadMessage)))? {
             None => return Ok(false),
             Some(Unpacked::Message(message @ Message { offset, .. })) => {
                 decoder.take(message);
                 offset
             }
             Some(Unpacked::TooLarge { offset, bytes }) => {
-                let reason = format!(
-                    "it unpacks to {bytes} bytes, and this worker's --memory allows {}",
-                    share::max_message_bytes()
-                );
+                let reason = share.reason_to_reject(bytes).map_err(Halt::TooLarge)?;
                 decoder.pass_over(partition, offset..offset + 1, reason).last
             }
         };

@@ -36,6 +36,7 @@ use tokio::time::sleep;
 use self::consumer::{Consumer, News};
 use self::decode::Decoder;
 use self::settings::{Format, Settings};
+use self::share::Share;
 use crate::job::{DOWN, Job, RETRY_AFTER, contained, offsets, panicked};
 use crate::options::{Defined, Options, invalid};
 use crate::vault::Vault;
@@ -96,7 +97,8 @@ async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Re
     let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
     let key = relation.key().to_vec();
     let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
-    let read = move |consumer: &Consumer| consumer.run(own, offsets, decoder, sender, to_tell);
+    let share = Share::take(job.inlet.most_memory_bytes());
+    let read = move |consumer: &Consumer| consumer.run(own, offsets, decoder, share, sender, to_tell);
     let reading = with_consumer(settings, read)?;
 
     let mut unacknowledged = FuturesOrdered::new();

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use seamline_core::{Result, SqlState, memory};
 
+use crate::job::DOWN;
+
 const MIN_SHARE_BYTES: usize = 4 << 20;
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// The batches of one consumer that can be on their way to the inbox, and the forms of the one that is being decoded.
@@ -17,6 +19,7 @@ const BATCHES_PER_SHARE: usize = 16;
 const FETCHES_PER_MEMORY: usize = 8192;
 pub const MIN_FETCH_BYTES: usize = 32 << 10;
 const MAX_FETCH_BYTES: usize = 1 << 20;
+const MESSAGES_PER_MEMORY: usize = 16;
 
 static CONSUMERS: AtomicUsize = AtomicUsize::new(0);
 
@@ -42,16 +45,32 @@ pub fn fetch_bytes() -> usize {
 
 /// The most that one compressed message may unpack to.
 pub fn max_message_bytes() -> usize {
-    memory::limit() / 16
+    memory::limit() / MESSAGES_PER_MEMORY
 }
 
 /// One consumer's share, for as long as it reads.
-pub struct Share(());
+pub struct Share {
+    /// The `--memory` of the cluster's largest worker.
+    most_memory_bytes: u64,
+}
 
 impl Share {
-    pub fn take() -> Self {
+    pub fn take(most_memory_bytes: u64) -> Self {
         CONSUMERS.fetch_add(1, Relaxed);
-        Self(())
+        Self { most_memory_bytes }
+    }
+
+    /// The reason to reject a message that unpacks to more `bytes` than [`max_message_bytes`]. Fails if a larger worker would
+    /// take it: a reject is for good, and so must not depend on who happens to read the partition.
+    pub fn reason_to_reject(&self, bytes: u64) -> Result<String> {
+        let reason = format!("it unpacks to {bytes} bytes, and this worker's --memory allows {}", max_message_bytes());
+        if bytes > self.most_memory_bytes / MESSAGES_PER_MEMORY as u64 {
+            return Ok(reason);
+        }
+        Err(DOWN.error(format!(
+            "a message waits for a larger worker: {reason}. Give the smaller workers the {} MiB of the largest, or stop them",
+            self.most_memory_bytes.div_ceil(1 << 20)
+        )))
     }
 
     pub fn batch_bytes(&self) -> usize {

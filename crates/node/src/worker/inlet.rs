@@ -61,6 +61,10 @@ impl Inlet for Seated {
         self.seat.inbox.capacity.min(MAX_BATCH_BYTES)
     }
 
+    fn most_memory_bytes(&self) -> u64 {
+        self.seat.terms.most_memory_bytes
+    }
+
     fn row_sizes(&self) -> RowSizes {
         self.seat.inbox.row_sizes.clone()
     }
