@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
 
-from harness import Stream, in_background, known_issue, patiently, until
+from harness import Cluster, Stream, in_background, known_issue, patiently, until
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
 from harness.memory import peak_of, resident_mib, within_memory
@@ -261,3 +261,20 @@ def test_a_crowd_of_large_writes_and_reads_never_passes_the_memory(launch):
                 running.result()
         assert peak[0] <= 768
         cluster.sql("TRUNCATE t")
+
+
+@known_issue("A view that a small worker has failed stays failed once that worker is gone")
+def test_a_small_worker_fails_no_ready_view_for_good():
+    with Cluster(workers=1) as cluster:
+        cluster.memory_watch.excesses = list
+        cluster.sql("CREATE TABLE t (id int PRIMARY KEY, s text)")
+        cluster.sql("INSERT INTO t SELECT i, repeat(md5(i::text), 8) FROM generate_series(1, 80000) s(i)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, ntile(4) OVER (PARTITION BY id % 4 ORDER BY s) FROM t")
+        small = cluster.start_newcomer("small", memory="64MiB")
+        until(lambda: "small" in patiently(cluster.shares), "the small worker has partitions")
+        patiently(cluster.sql, "DELETE FROM t WHERE id BETWEEN 1 AND 4")
+        until(lambda: patiently(cluster.view, "v").state == "failed", "the view has met the small worker's limit")
+        small.process.terminate()
+        small.process.wait()
+        patiently(cluster.pass_commits, 20)
+        assert cluster.value("SELECT count(*) FROM v") == 79996
