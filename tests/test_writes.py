@@ -338,6 +338,27 @@ def test_a_serializable_statement_is_isolated_or_refused(cluster):
     assert cluster.value("SELECT count(*) FROM bookings WHERE seat = 7") <= 1
 
 
+def test_serializable_updates_that_return_rows_come_out_as_in_some_order(cluster):
+    """Whichever comes second finds both rows, and leaves one colour."""
+    cluster.sql("CREATE TABLE dots (id int PRIMARY KEY, colour text)")
+    paint = "UPDATE dots SET colour = '{}' WHERE colour = '{}' RETURNING id".format
+    sessions = [cluster.connect(0), cluster.connect(1)]
+    for session in sessions:
+        session.execute("SET default_transaction_isolation = serializable")
+    assert sessions[0].execute("DELETE FROM dots RETURNING id").fetchall() == []
+    for _ in range(3):
+        cluster.sql("INSERT INTO dots VALUES (1, 'white'), (2, 'black'), (3, NULL)")
+        with cluster.commits_held():
+            updates = [in_background(outcome, *it) for it in zip(sessions, [paint("black", "white"), paint("white", "black")])]
+            time.sleep(0.5)
+        codes = {update.result().sqlstate for update in updates}
+        assert codes <= {None, "40001"}
+        assert cluster.value("SELECT count(DISTINCT colour) FROM dots") == 1 or codes == {"40001"}
+    assert sessions[0].execute(paint("red", "green")).fetchall() == []
+    assert sessions[0].execute("DELETE FROM dots WHERE colour IS NULL RETURNING id").fetchall() == [(3,)]
+    assert sorted(sessions[0].execute("DELETE FROM dots WHERE random() < 2 RETURNING id")) == [(1,), (2,)]
+
+
 def test_the_mode_of_a_transaction_is_honoured_or_refused(oracle):
     oracle.run("CREATE TABLE t (id int)")
     mode = "SELECT current_setting('transaction_isolation'), current_setting('Transaction_Read_Only')"

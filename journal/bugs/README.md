@@ -192,6 +192,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
+- [Serializable updates with `RETURNING` were not serializable](write-skew-with-returning.md)
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)

@@ -265,7 +265,8 @@ impl Session {
             Statement::Returning(returning) => {
                 let fields = returning.fields.clone();
                 check_fields(described, &fields)?;
-                let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials());
+                let is_serializable = self.transaction().is_serializable();
+                let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials(), is_serializable);
                 let (write, claim, rows) = interrupt.guard(self.evaluate(computing)).await?;
                 let rows = Rows::of_write(fields, rows, !self.is_atomic())?;
                 return self.write(write, claim, 1, interrupt).await.map(|_| Response::Rows(rows));

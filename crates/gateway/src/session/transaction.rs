@@ -98,6 +98,10 @@ impl Transaction {
         BTreeMap::from([("transaction_isolation", isolation), ("transaction_read_only", on_or_off(self.read_only))])
     }
 
+    pub fn is_serializable(&self) -> bool {
+        self.isolation == "serializable"
+    }
+
     fn is_isolated(&self) -> bool {
         matches!(self.isolation, "repeatable read" | "serializable")
     }

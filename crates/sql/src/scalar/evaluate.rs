@@ -256,6 +256,10 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
                     .error("more than one row returned by a subquery used as an expression")),
             })
         }
+        Function::Foreseen => rows.map(|is_foreseen: bool| match is_foreseen {
+            true => Ok(true),
+            false => Err(SqlState::CONFLICT.error("another write has changed the rows to return; try again")),
+        }),
         Function::Required if values[0].null_count() == 0 => Ok(values[0].clone()),
         Function::Required => Err(SqlState::NOT_NULL_VIOLATION.error(values[1].as_string::<i32>().value(0))),
         Function::Arithmetic(function) => function.apply(first, rows),

@@ -130,6 +130,8 @@ pub enum Function {
     /// guarding one by another would gain nothing, and each guard copies the plan beneath it.
     EagerOr,
     Local(Local),
+    /// True if its argument is; otherwise it fails with `CONFLICT`. For a row that a write meets, and its read didn't.
+    Foreseen,
 }
 
 impl Function {

@@ -2,7 +2,8 @@
 //!
 //! An `INSERT` has its rows at hand. An `UPDATE` or a `DELETE` is a compare-and-swap: it reads the rows that match, and then
 //! edits just the rows that still have those values, on condition that they are as many. Otherwise it has written nothing,
-//! and fails with `CONFLICT`, for which its session plans it again.
+//! and fails with `CONFLICT`, for which its session plans it again. A serializable one also fails if another row has come to
+//! match, so that it does just what it would have done without `RETURNING`.
 
 use std::sync::Arc;
 
@@ -63,11 +64,14 @@ impl Returning {
         cluster: Arc<dyn Cluster>,
         snapshot: Arc<dyn Snapshot>,
         serials: Arc<Serials>,
+        is_serializable: bool,
     ) -> Result<(Write, Claim, RecordBatch)> {
         let (mut write, mut claim) = self.mutation.into_write(cluster, snapshot.clone(), serials).await?;
         let written = match (&mut write, self.matching) {
             (Write::Put(put), _) => put.rows.clone(),
-            (Write::Edit(edit), Some(matching)) => matching.pin(edit, &self.row, &*snapshot, &mut claim).await?,
+            (Write::Edit(edit), Some(matching)) => {
+                matching.pin(edit, &self.row, &*snapshot, &mut claim, is_serializable).await?
+            }
             _ => unreachable!("`RETURNING` is refused with `ON CONFLICT`"),
         };
         Ok((write, claim, evaluate(&self.values, &self.row, &written)?))
@@ -82,6 +86,7 @@ impl Matching {
         row: &[Var],
         snapshot: &dyn Snapshot,
         claim: &mut Claim,
+        is_serializable: bool,
     ) -> Result<RecordBatch> {
         let (Action::Delete(selection) | Action::Update(selection, _)) = &mut edit.action else {
             unreachable!("only these have a `WHERE`")
@@ -103,9 +108,16 @@ impl Matching {
 
         let digests = evaluate(std::slice::from_ref(&self.fingerprint), row, &old)?;
         let digests = digests.column(0).as_string::<i32>().iter().flatten().map(|it| Scalar::literal(Type::Text, it));
+        // No row has the empty digest. It is there for when none has matched.
+        let digests = digests.chain([Scalar::literal(Type::Text, "")]);
+        let is_among = Scalar::test(Function::In, [self.fingerprint.clone()].into_iter().chain(digests).collect());
+        // A random test may pass over any row. Otherwise only the rows that match reach this one, as it comes last.
         let is_unchanged = match count {
+            _ if is_serializable && !self.tests.iter().any(Scalar::is_volatile) => {
+                Scalar::test(Function::Foreseen, vec![is_among])
+            }
             0 => Scalar::boolean(false),
-            _ => Scalar::test(Function::In, [self.fingerprint.clone()].into_iter().chain(digests).collect()),
+            _ => is_among,
         };
         // The others stay, so that keys are still looked up.
         let tests = self.tests.into_iter().filter(|test| !test.is_volatile()).chain([is_unchanged]);
