@@ -97,6 +97,20 @@ def test_a_backup_that_succeeds_after_the_machine_went_back_to_a_snapshot_can_be
     assert_restores("undone", tmp_path / "backups", earlier)
 
 
+@pytest.mark.parametrize("damage", [lambda data: b"", lambda data: bytes(it ^ 1 for it in data)], ids=["emptied", "flipped"])
+def test_a_backup_that_succeeds_after_damage_to_an_earlier_one_can_be_restored(launch, tmp_path, damage):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT md5(n::text) FROM generate_series(1, 20000) AS numbers (n)")
+    back_up = ["backup", "--dir", cluster.folder, "--to", tmp_path / "backups"]
+    seamline(*back_up)
+    largest = max((tmp_path / "backups/objects").iterdir(), key=lambda path: path.stat().st_size)
+    largest.write_bytes(damage(largest.read_bytes()))
+    cluster.sql("INSERT INTO t VALUES ('')")
+    seamline(*back_up)
+    seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")
+    assert launch(store=tmp_path / "store", workers=1).value("SELECT count(DISTINCT md5) FROM t") == 20001
+
+
 @pytest.mark.parametrize("url", ["gs://backups/prod", "S3://backups/prod", "s3:/backups/prod"])
 def test_a_backup_to_an_unknown_kind_of_url_is_refused(launch, tmp_path, url):
     seamline("backup", "--dir", launch(workers=1).folder, "--to", url, cwd=tmp_path, fails_saying="neither a folder")

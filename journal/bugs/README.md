@@ -146,6 +146,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
 - [Backfills on many threads took a worker past its memory](threads-added-up.md)
+- [Backups that built on a damaged object succeeded, and couldn't be restored](backup-on-a-damaged-one.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
 - [Broadcast joins and range joins held all the rows that a batch of keys matched](joins-held-all-matches.md)
 - [Broadcast joins' rescans took a busy cluster's reserve](rescans-took-the-reserve.md)

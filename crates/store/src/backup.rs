@@ -10,8 +10,9 @@
 //! > An entry is written only after all the objects that it needs, and an object only after its checksums have been verified.
 //!
 //! Objects are immutable, so a backup copies only those that the earlier ones lack, and one that is interrupted loses nothing.
-//! But a store that was put back to a snapshot uses their names again. So an object counts as present by its checksums:
-//! either the latest backup names the same, or it is read back.
+//! But a store that was put back to a snapshot uses their names again. And the destination can be damaged. So an object counts as
+//! present only once it has been read back. One that fails is copied again if the latest backup names the same checksums, which
+//! shows that it is the same object; otherwise the backup is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -65,7 +66,7 @@ pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket
     persevere_for(PATIENCE, || to.put_file(ENTRIES, &name, encode(&entry).into())).await.map(|()| copied)
 }
 
-/// Checks that `to` can take a `commit` of the store with the fingerprint `origin`. Returns the extents that `to` is known to have.
+/// Checks that `to` can take a `commit` of the store with the fingerprint `origin`. Returns the extents of its latest backup.
 async fn prepare(origin: &str, commit: &Commit, to: &Bucket) -> Result<Extents> {
     if !to.has_file(ORIGIN.0, ORIGIN.1).await? {
         check_empty(to, "the destination is neither empty nor a backup").await?;
@@ -148,22 +149,23 @@ fn of_another_history() -> Error {
     )
 }
 
-/// Copies the objects of `commit` that `to` lacks. Those that it has must be the same, as they are `known` to be, or prove to be.
+/// Copies the objects of `commit` that `to` lacks. It also lacks those that it is `known` to have had, and that are damaged.
 async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> Result<Copied> {
     let survey = || async { futures::try_join!(extents_of(from, commit), from.list_vital(), to.list()) };
-    let (mut needed, vital, present) = persevere_for(PATIENCE, survey).await?;
+    let (needed, vital, present) = persevere_for(PATIENCE, survey).await?;
     let (vital, present) = (&vital, &BTreeSet::from_iter(present));
     let copied = Copied { needed: needed.len(), ..Copied::default() };
-    needed.retain(|object, extents| {
-        !present.contains(object) || known.get(object).is_none_or(|it| !it.is_superset(extents))
-    });
     let copy_one = |(object, extents): (ObjectName, BTreeSet<Extent>)| async move {
+        let is_known = known.get(&object).is_some_and(|it| it.is_superset(&extents));
         let extents = Vec::from_iter(extents);
         if present.contains(&object) {
-            return match persevere_for(PATIENCE, || to.get_whole(object, &extents)).await {
-                Err(error) if error.state == SqlState::CORRUPT => Err(of_another_history()),
-                found => found.map(|_| None),
-            };
+            match persevere_for(PATIENCE, || to.get_whole(object, &extents)).await {
+                Err(error) if error.state == SqlState::CORRUPT && is_known => {
+                    tracing::warn!("at the destination, {}; it is copied again", error.message);
+                }
+                Err(error) if error.state == SqlState::CORRUPT => return Err(of_another_history()),
+                found => return found.map(|_| None),
+            }
         }
         let bytes = persevere_for(PATIENCE, || from.get_whole(object, &extents)).await?;
         let put = || async {
