@@ -97,6 +97,20 @@ def test_up_restarts_nodes_that_die(cluster, oracle):
             until(lambda: len(cluster.shares()) == 3, "all workers have partitions")
 
 
+def test_up_restarts_a_node_that_it_could_not_start_at_first(launch):
+    cluster = launch(workers=1, restart=True)
+    victim = cluster.leader()
+    log = cluster.folder / f"{victim.name}.log"
+    log.unlink()
+    log.mkdir()
+    os.kill(victim.pid, signal.SIGKILL)
+    until(lambda: "can't start" in (cluster.folder / "up.log").read_text(), "a start has failed")
+    log.rmdir()
+    until(lambda: victim.pid not in [node.pid for node in cluster.listed()], f"{victim.name} runs again")
+    cluster.nodes = cluster.listed()
+    patiently(cluster.sql, "FLUSH")
+
+
 def test_a_join_and_a_drain_move_few_partitions_and_scan_no_row_twice(cluster, oracle):
     oracle.load(orders(6000))
     oracle.create_views(WITNESSES, rate=200)

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use super::listing::Entry;
 use crate::lock;
 
-/// A node that ended by itself may well do so again, so it isn't restarted at once as a killed one is.
+/// A node that ended by itself, or couldn't be started, may well fail again, so it isn't restarted at once as a killed one is.
 const BACK_OFF: Duration = Duration::from_secs(1);
 
 pub struct Supervised {
@@ -42,7 +42,8 @@ impl Supervised {
         // Anyone may run its `argv`, so its process is whichever holds its folder.
         let holder = lock::holder(&self.entry.dir);
         if holder.is_none() && self.start_at.take_if(|at| *at <= Instant::now()).is_some() {
-            self.child = Some(self.spawn().with_context(|| format!("can't start {}", self.entry.name))?);
+            let spawned = self.spawn().inspect_err(|_| self.start_at = Some(Instant::now() + BACK_OFF));
+            self.child = Some(spawned.with_context(|| format!("can't start {}", self.entry.name))?);
         }
         let pid = holder.or(self.child.as_ref().map(Child::id));
         (self.entry.pid, self.entry.running) = (pid.unwrap_or(self.entry.pid), pid.is_some());
