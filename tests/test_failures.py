@@ -10,7 +10,7 @@ import time
 import psycopg
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, until
+from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, seamline, until
 from harness.bucket import Bucket, Relay
 from shop import CUSTOMERS, PLANS, WITNESSES, orders
 
@@ -109,6 +109,15 @@ def test_up_restarts_a_node_that_it_could_not_start_at_first(launch):
     until(lambda: victim.pid not in [node.pid for node in cluster.listed()], f"{victim.name} runs again")
     cluster.nodes = cluster.listed()
     patiently(cluster.sql, "FLUSH")
+
+
+def test_the_status_of_a_cluster_that_was_killed_is_not_that_of_another_on_its_port(launch):
+    cluster, other = launch(workers=1), launch(workers=1)
+    cluster.kill()
+    listing = cluster.folder / "cluster.json"
+    listing.write_text(listing.read_text().replace(cluster.workers[0].sql, other.workers[0].sql))
+    until(lambda: "no cluster is running" in seamline("status", "--dir", cluster.folder).stderr, "it is known to be down")
+    cluster.start()
 
 
 def test_a_join_and_a_drain_move_few_partitions_and_scan_no_row_twice(cluster, oracle):

@@ -241,4 +241,5 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
+- [`status --dir` showed another cluster](status-of-another-cluster.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)

@@ -50,6 +50,12 @@ pub fn holder(dir: &Path) -> Option<u32> {
     (i32::from(lock.l_type) != libc::F_UNLCK && lock.l_pid > 0).then_some(lock.l_pid as u32)
 }
 
+/// Whether a folder is known to be held by no other process. Unlike [`holder`], this also sees one in another container.
+pub fn is_free(dir: &Path) -> bool {
+    let lock = File::open(dir.join(FILE)).and_then(|file| control(&file, libc::F_GETLK));
+    lock.is_ok_and(|lock| i32::from(lock.l_type) == libc::F_UNLCK)
+}
+
 fn control(file: &File, command: i32) -> std::io::Result<libc::flock> {
     let mut lock = libc::flock { l_type: libc::F_WRLCK as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
     // SAFETY: both commands take a pointer to a `flock`, and the file is open.

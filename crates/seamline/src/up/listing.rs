@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::lock;
+
 const FILE: &str = "cluster.json";
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -32,12 +34,15 @@ pub struct Entry {
 }
 
 impl Listing {
-    /// Fails in a copy of a cluster's folder, where the file still lists the original's nodes.
+    /// Fails in a copy of a cluster's folder, where the file still lists the original's nodes; and if they have all ended,
+    /// as others may have their ports by now.
     pub fn read(dir: &Path) -> Result<Self> {
         let listing: Self = serde_json::from_slice(&fs::read(dir.join(FILE))?)?;
         if let Some(original) = listing.nodes.first().and_then(|node| node.dir.parent()?.canonicalize().ok()) {
             ensure!(original == dir.canonicalize()?, "its {FILE} is that of the cluster in {}", original.display());
         }
+        let has_ended = lock::is_free(dir) && listing.nodes.iter().all(|node| lock::is_free(&node.dir));
+        ensure!(!has_ended, "the nodes in its {FILE} have ended");
         Ok(listing)
     }
 
