@@ -359,6 +359,14 @@ def test_a_replacement_is_not_fitted_to_one_view_and_put_in_the_place_of_another
     assert cluster.value("SELECT * FROM on_w") == cluster.value("SELECT sum(n) FROM v") == 2100
 
 
+@pytest.mark.parametrize("reader", ["CREATE MATERIALIZED VIEW w AS SELECT * FROM v", "CREATE INDEX ON v (n)"])
+def test_a_replacement_of_a_view_that_has_just_got_its_first_reader_can_be_tried_again(cluster, reader):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, g int, n int)", "CREATE MATERIALIZED VIEW v AS SELECT g, n FROM t")
+    with cluster.connect() as connection, refused("40001"):
+        run_block(connection, REPLACE, lambda: cluster.sql(reader))
+    cluster.sql(REPLACE)
+
+
 def test_a_plain_view_doesnt_replace_another_that_has_taken_the_name_since(cluster):
     cluster.sql("CREATE VIEW t AS SELECT 1", "CREATE VIEW u AS SELECT 2")
     with cluster.connect() as connection, refused("40001"):

@@ -69,6 +69,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A read that had been refused went on taking memory](refused-read-went-on-growing.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
+- [A replacement got a false `2BP01` if its view had just got its first reader](replacement-met-a-first-reader.md)
 - [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)

@@ -342,8 +342,12 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
         return Err(SqlState::CONFLICT.error(format!("\"{}\" has just got a subscriber", view.name)));
     } else {
         let is_reader = |other: &Relation| other.needs().any(|needed| needed == old);
-        let readers = catalog.iter().filter(|(_, other)| other.is_named() && is_reader(other)).map(|(id, _)| id);
-        let readers = readers.chain(is_reader(&view).then_some(old)).collect();
+        let readers = || catalog.iter().filter(|(_, other)| other.is_named() && is_reader(other)).map(|(id, _)| id);
+        // Had its session seen a reader, it would have planned the replacement in place.
+        if view.view().is_some() && !is_reader(&view) && readers().next().is_some() {
+            return Err(SqlState::CONFLICT.error(format!("\"{}\" has just got a reader", view.name)));
+        }
+        let readers = readers().chain(is_reader(&view).then_some(old)).collect();
         alter::check_unused(catalog, readers, &format!("replace {} {}", view.noun(), view.name))?;
     }
     let doomed = if let Kind::View(new) = &mut view.kind {
