@@ -183,6 +183,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
+- [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)

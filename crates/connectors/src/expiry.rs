@@ -20,12 +20,12 @@ use tokio::time::{Instant, sleep};
 const MAX_ROWS_AT_ONCE: usize = 1 << 16;
 /// The least pause between two passes.
 const MIN_PAUSE: Duration = Duration::from_secs(1);
-/// A pause lasts this many times as long as the last pass spent reading, so reading takes a twentieth of the time.
+/// A pause lasts this many times as long as a pass spends reading, so reading takes a twentieth of the time.
 const PAUSE_PER_READING: u32 = 20;
 
 /// Makes pass after pass over a table, until it is dropped.
 pub async fn run(cluster: Arc<dyn Cluster>, table: RelationId) {
-    let mut rows_at_once = MAX_ROWS_AT_ONCE;
+    let (mut rows_at_once, mut pace) = (MAX_ROWS_AT_ONCE, Pace::default());
     loop {
         let mut reading = Duration::ZERO;
         match pass(&*cluster, table, rows_at_once, &mut reading).await {
@@ -33,7 +33,21 @@ pub async fn run(cluster: Arc<dyn Cluster>, table: RelationId) {
             Err(error) => tracing::debug!(table = table.0, "expired rows will be deleted later: {error}"),
             Ok(()) => {}
         }
-        sleep(MIN_PAUSE.max(reading * PAUSE_PER_READING)).await;
+        sleep(pace.pause_after(reading)).await;
+    }
+}
+
+/// Decides the pauses between passes. One slow pass may only have waited for a peer or the store, so it takes two in a row to show
+/// that the table is costly to read.
+#[derive(Default)]
+struct Pace {
+    last_reading: Duration,
+}
+
+impl Pace {
+    fn pause_after(&mut self, reading: Duration) -> Duration {
+        let before = std::mem::replace(&mut self.last_reading, reading);
+        MIN_PAUSE.max(reading.min(before) * PAUSE_PER_READING)
     }
 }
 
@@ -62,5 +76,18 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
             let action = Action::DeleteAmong { keys, selection: selection.clone() };
             cluster.write(Write::Edit(Edit::new(id, binding.clone(), action))).await?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_slow_pass_does_not_lengthen_the_pause_but_two_in_a_row_do() {
+        let mut pace = Pace::default();
+        let pauses =
+            [5, 1200, 5, 3000, 2000, 5].map(|millis| pace.pause_after(Duration::from_millis(millis)).as_secs());
+        assert_eq!(pauses, [1, 1, 1, 1, 40, 1]);
     }
 }
