@@ -352,3 +352,13 @@ def test_dropping_a_table_takes_cascade_to_drop_the_views_being_built_on_it(clus
                 cluster.sql(f"SELECT * FROM {name}")
         cluster.set_rate("DEFAULT", "survivor")
         oracle.check_as_writes_flow(epochs=2)
+
+
+def test_a_create_that_has_timed_out_ends_although_commits_stall(cluster):
+    """It first waits a minute for its definition, so as to drop the view."""
+    cluster.sql("CREATE TABLE t (id int)")
+    connection = cluster.connect()
+    connection.execute("SET statement_timeout = '1s'")
+    with cluster.commits_held():
+        creating = in_background(outcome, connection, "CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+        assert creating.result(60 + PATIENCE_S).sqlstate in ("40003", "57014")

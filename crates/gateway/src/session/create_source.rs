@@ -38,8 +38,8 @@ impl Session {
             interrupt.guard(seamline_connectors::define(relation, options, &catalog, &self.vault)).await?;
         let is_ready = relation.is_ready();
         let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists }.bound(binding);
-        // This can't be interrupted: until it returns, there is no id to drop.
-        let Some(&table) = self.command(command, &Interrupt::default()).await?.first() else {
+        // Until this returns there is no id to drop, so an interrupt ends it only if commits stall.
+        let Some(&table) = self.command(command, &interrupt.delayed_by(CANCEL_PATIENCE)).await?.first() else {
             let result = interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
             self.transaction().applied -= usize::from(result.is_err());
             return result;

@@ -31,8 +31,8 @@ impl Session {
         self.apply_settings(relation);
         let (noun, bare_name) = (relation.noun(), relation.name.clone());
         let name = format!("{noun} \"{bare_name}\"");
-        // This can't be interrupted: until it returns, there is no id to drop.
-        let created = self.command(command, &Interrupt::default()).await?;
+        // Until this returns there is no id to drop, so an interrupt ends it only if commits stall.
+        let created = self.command(command, &interrupt.delayed_by(CANCEL_PATIENCE)).await?;
         let Some(&view) = created.first() else {
             let result = interrupt.guard(self.await_namesake(noun, &bare_name)).await;
             self.transaction().applied -= usize::from(result.is_err());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_core::memory::Account;
 use seamline_core::{Error, Result, SqlState};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 /// What may stop one statement.
@@ -12,12 +12,19 @@ use tokio_util::sync::CancellationToken;
 pub struct Interrupt {
     cancel: CancellationToken,
     deadline: Option<Instant>,
+    /// How long the statement goes on after either.
+    grace: Option<Duration>,
 }
 
 impl Interrupt {
     /// For a statement that starts now.
     pub fn new(cancel: CancellationToken, timeout: Option<Duration>) -> Self {
-        Self { cancel, deadline: timeout.map(|timeout| Instant::now() + timeout) }
+        Self { cancel, deadline: timeout.map(|timeout| Instant::now() + timeout), grace: None }
+    }
+
+    /// The same, but raised only after a `grace`: for a wait that is better seen through, if that doesn't take too long.
+    pub fn delayed_by(&self, grace: Duration) -> Self {
+        Self { grace: Some(grace), ..self.clone() }
     }
 
     /// Waits until the statement should stop, and says why.
@@ -26,6 +33,9 @@ impl Interrupt {
             () = self.cancel.cancelled() => "user request",
             () = until(self.deadline) => "statement timeout",
         };
+        if let Some(grace) = self.grace {
+            sleep(grace).await;
+        }
         SqlState::CANCELLED.error(format!("canceling statement due to {cause}"))
     }
 
