@@ -1,5 +1,6 @@
 """`seamline backup` of a running cluster, and `seamline restore` into one of another size."""
 
+import itertools
 import os
 import re
 import shutil
@@ -9,6 +10,7 @@ import time
 import pytest
 
 from harness import Upstream, patiently, refused, until
+from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.following import agree
 from harness.producer import churn
@@ -109,6 +111,26 @@ def test_a_backup_that_succeeds_after_damage_to_an_earlier_one_can_be_restored(l
     seamline(*back_up)
     seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")
     assert launch(store=tmp_path / "store", workers=1).value("SELECT count(DISTINCT md5) FROM t") == 20001
+
+
+def test_a_backup_copies_all_that_is_missing_before_it_reads_anything_back(stack, launch):
+    """Reading back may take longer than its commit is pinned."""
+    bucket, cluster, requests = stack.enter_context(Bucket()), launch(workers=1), []
+    cluster.sql("CREATE TABLE t AS SELECT md5(n::text) FROM generate_series(1, 20000) AS numbers (n)")
+    back_up = ["backup", "--dir", cluster.folder, "--to", "s3://bucket/backups"]
+    environment = os.environ | bucket.flags()["environment"]
+    seamline(*back_up, env=environment)
+    cluster.sql("CREATE TABLE u AS SELECT 1")
+
+    def note(_connection, data, _is_request):
+        request = re.match(rb"(GET|PUT) /bucket/backups/objects/(\S+)", data)
+        # The latest backup's manifests are read by ranges, and a slow request is repeated.
+        if request and b"\r\nrange:" not in data[:2000].lower() and request.groups() not in requests:
+            requests.append(request.groups())
+
+    bucket.drops = note
+    _, copied, needed = seamline(*back_up, env=environment)
+    assert [method for method, _ in itertools.groupby(method for method, _ in requests)] == [b"PUT"] + [b"GET"] * (copied < needed)
 
 
 @pytest.mark.parametrize("url", ["gs://backups/prod", "S3://backups/prod", "s3:/backups/prod"])

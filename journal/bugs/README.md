@@ -25,6 +25,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backlog that was applied at once ended where the next unseen partition had come](hold-ended-in-the-next-partition.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
+- [A backup that took over ten minutes never ended](long-backup-never-ended.md)
 - [A backup to a destination that failed from the start was silent for minutes](backup-blamed-its-pin.md)
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)

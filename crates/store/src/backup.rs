@@ -174,8 +174,11 @@ async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> R
         };
         persevere_for(PATIENCE, put).await.map(|()| Some(bytes.len() as u64))
     };
-    let copies = stream::iter(needed).map(copy_one).buffer_unordered(COPIES_AT_ONCE);
-    copies
+    // Only copying needs the commit to be pinned, so it comes first, and reading back may take any time.
+    let (to_read_back, to_copy): (Extents, Extents) = needed.into_iter().partition(|(it, _)| present.contains(it));
+    let each_of = |objects: Extents| stream::iter(objects).map(copy_one).buffer_unordered(COPIES_AT_ONCE);
+    each_of(to_copy)
+        .chain(each_of(to_read_back))
         .try_filter_map(async |bytes| Ok(bytes))
         .try_fold(copied, async |all, bytes| Ok(Copied { objects: all.objects + 1, bytes: all.bytes + bytes, ..all }))
         .await
