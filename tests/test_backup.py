@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import Upstream, patiently, refused, until
+from harness import Upstream, known_issue, patiently, refused, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.following import agree
@@ -131,6 +131,21 @@ def test_a_backup_copies_all_that_is_missing_before_it_reads_anything_back(stack
     bucket.drops = note
     _, copied, needed = seamline(*back_up, env=environment)
     assert [method for method, _ in itertools.groupby(method for method, _ in requests)] == [b"PUT"] + [b"GET"] * (copied < needed)
+
+
+@known_issue("A backup needs a bucket that takes conditional PUTs")
+def test_a_bucket_without_conditional_puts_can_be_backed_up(stack, launch, tmp_path):
+    def refuse_conditions(connection, data, _is_request):
+        is_conditional = data.startswith(b"PUT /") and b"\r\nif-none-match:" in data[:2000].lower()
+        if is_conditional:
+            connection.client.sendall(b"HTTP/1.1 501 Not Implemented\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+        return is_conditional
+
+    bucket = stack.enter_context(Bucket())
+    bucket.drops = refuse_conditions
+    cluster = launch(workers=1, **bucket.flags())
+    cluster.sql("CREATE TABLE t (n int)")
+    seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups", env=cluster.environment)
 
 
 @pytest.mark.parametrize("url", ["gs://backups/prod", "S3://backups/prod", "s3:/backups/prod"])
