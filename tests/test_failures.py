@@ -120,6 +120,25 @@ def test_the_status_of_a_cluster_that_was_killed_is_not_that_of_another_on_its_p
     cluster.start()
 
 
+def test_a_load_leaves_nothing_if_its_worker_dies_and_had_no_partitions(launch):
+    cluster = launch(workers=1)
+    scanner = cluster.start_newcomer("scanner", backfill_only=True)
+    until(lambda: patiently(cluster.sql, "SELECT * FROM seamline.nodes WHERE name = 'scanner'"), "the scanner has joined")
+    tables = lambda: patiently(cluster.sql, "SELECT * FROM pg_tables WHERE tablename LIKE 'big%'")  # noqa: E731
+
+    def connect():
+        with contextlib.suppress(psycopg.OperationalError):
+            return psycopg.connect(scanner.sql, autocommit=True)
+
+    with contextlib.closing(until(connect, "the scanner takes sessions")) as connection:
+        patiently(connection.execute, "FLUSH")
+        loading = in_background(connection.execute, "CREATE TABLE big AS SELECT * FROM generate_series(1, 2000000000)")
+        until(lambda: tables() or loading.done(), "the load has begun")
+        scanner.process.kill()
+        assert loading.exception()
+    until(lambda: not tables(), "its staging table is gone")
+
+
 def test_a_join_and_a_drain_move_few_partitions_and_scan_no_row_twice(cluster, oracle):
     oracle.load(orders(6000))
     oracle.create_views(WITNESSES, rate=200)

@@ -237,6 +237,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
+- [`CREATE TABLE AS` left its staging table if its worker had no partitions, and died](load-outlived-its-scanner.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)

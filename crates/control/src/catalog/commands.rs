@@ -384,9 +384,10 @@ fn load(catalog: &Catalog, staging: RelationId, name: &str) -> Result<Decision> 
     Ok((vec![Definition::Load(id, staging), Definition::Drop(staging)], Outcome::default()))
 }
 
-/// Drops the staging tables that an earlier generation has left. Nobody knows which of the writes to them it committed.
-pub(crate) fn abandon_loads(catalog: &Catalog) -> Vec<Definition> {
-    let staging = catalog.iter().filter(|(_, table)| table.is_staging).map(|(id, _)| id).collect();
+/// Drops the staging tables that have been left behind: by a worker that is gone, or by an earlier generation, of whose writes to
+/// them nobody knows which it committed.
+pub(crate) fn abandon_loads(catalog: &Catalog, is_left: impl Fn(RelationId) -> bool) -> Vec<Definition> {
+    let staging = catalog.iter().filter(|(id, table)| table.is_staging && is_left(*id)).map(|(id, _)| id).collect();
     remove(catalog, staging, true, Vec::new()).map(|(definitions, _)| definitions).unwrap_or_default()
 }
 

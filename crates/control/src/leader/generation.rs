@@ -124,6 +124,8 @@ pub(crate) struct LiveGeneration {
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     /// The objects that the workers had named by the last proposal.
     objects_named: u64,
+    /// The worker that has asked for each staging table.
+    loaders: BTreeMap<RelationId, LinkId>,
 }
 
 impl LiveGeneration {
@@ -156,8 +158,9 @@ impl LiveGeneration {
             pauses_merges: false,
             sources_down: BTreeMap::new(),
             objects_named: 0,
+            loaders: BTreeMap::new(),
         };
-        generation.define(commands::abandon_loads(&generation.catalog));
+        generation.define(commands::abandon_loads(&generation.catalog, |_| true));
         generation
     }
 
@@ -296,6 +299,7 @@ impl LiveGeneration {
             self.uncommitted.drops.push((asker, command.clone()));
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
+        let is_staging = matches!(command.inner(), Command::Stage(_));
         let decision = match *command.inner() {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
                 commands::under(&command.binding(), &self.catalog, || commands::cancel(&self.catalog, view))
@@ -306,10 +310,23 @@ impl LiveGeneration {
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
             self.define(definitions);
+            if is_staging {
+                self.loaders.retain(|table, _| self.catalog.get(*table).is_some());
+                self.loaders.extend(outcome.relations.iter().map(|table| (*table, asker.0)));
+            }
             outcome
         });
         self.uncommitted.answers.push((asker, outcome));
         self.ask(Need::Commit, self.cadence.next_epoch());
+    }
+
+    /// Notes that a node's link is lost. A member's ends the generation; any other's only ends its bulk loads.
+    pub(crate) fn lost(&mut self, link: LinkId) {
+        if self.links.contains(&link) {
+            self.abandon();
+        } else if self.goes_on() && self.loaders.values().any(|loader| *loader == link) {
+            self.define(commands::abandon_loads(&self.catalog, |table| self.loaders.get(&table) == Some(&link)));
+        }
     }
 
     /// Has these views built anew, or failed, as their work has met an error that would recur.

@@ -327,10 +327,8 @@ impl Leader {
         self.refused.remove(&link);
         self.roster.remove(link, now);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
-        if let Phase::Running(live) = &mut self.phase
-            && live.links.contains(&link)
-        {
-            live.abandon();
+        if let Phase::Running(live) = &mut self.phase {
+            live.lost(link);
         }
     }
 

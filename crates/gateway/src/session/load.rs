@@ -1,7 +1,8 @@
 //! Bulk loads: statements whose rows may be far more than memory holds, and must still appear all at one commit.
 //!
 //! The rows are written, over many epochs, to a *staging* table that no view reads. One command then moves that table's runs
-//! into the target. A staging table lasts for one generation, so a load that a failure interrupts leaves nothing behind.
+//! into the target. A staging table lasts for one generation, and no longer than its worker's link to the leader, so a load that
+//! a failure interrupts leaves nothing behind.
 
 use std::sync::Arc;
 
