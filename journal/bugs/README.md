@@ -179,6 +179,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
 - [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
+- [On a full store, only a bare `DROP` got through](only-a-bare-drop-got-through.md)
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)

@@ -384,6 +384,16 @@ fn load(catalog: &Catalog, staging: RelationId, name: &str) -> Result<Decision> 
     Ok((vec![Definition::Load(id, staging), Definition::Drop(staging)], Outcome::default()))
 }
 
+/// Whether a command does nothing but drop relations, and so may be the way out of a full store.
+pub(crate) fn is_drop(catalog: &Catalog, command: &Command) -> bool {
+    match command.inner() {
+        Command::Drop { .. } | Command::DropSchema { cascade: true, .. } => true,
+        Command::Cancel(id) => catalog.get(*id).is_some_and(|table| table.is_staging),
+        Command::Together(commands) => !commands.is_empty() && commands.iter().all(|it| is_drop(catalog, it)),
+        _ => false,
+    }
+}
+
 /// Drops the staging tables that have been left behind: by a worker that is gone, or by an earlier generation, of whose writes to
 /// them nobody knows which it committed.
 pub(crate) fn abandon_loads(catalog: &Catalog, is_left: impl Fn(RelationId) -> bool) -> Vec<Definition> {

@@ -295,7 +295,7 @@ impl LiveGeneration {
                 _ => out.push(answer(asker, Ok(Outcome::default()))),
             };
         }
-        if let Command::Drop { .. } = command.inner() {
+        if commands::is_drop(&self.catalog, &command) {
             self.uncommitted.drops.push((asker, command.clone()));
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));

@@ -25,6 +25,7 @@ use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
 use seamline_core::{Catalog, Commit, Error, Generation, Ownership, RelationId, SqlState};
 
 use crate::builds::Builds;
+use crate::catalog::commands;
 use crate::leader::balance::{balance, fail_over, is_balanced, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
@@ -239,7 +240,7 @@ impl Leader {
     /// A drop is the way out of a full store, and away from rows whose reads hang. So it must not wait for either.
     fn clear_the_way_for_drops(&mut self, now: Duration, out: &mut Vec<Action>) {
         // Neither can a generation end, nor the next begin, without room for an entry of the log.
-        let mut waiting = self.commands.iter().filter(|(.., command)| matches!(command.inner(), Command::Drop { .. }));
+        let mut waiting = self.commands.iter().filter(|(.., command)| commands::is_drop(&self.catalog, command));
         let mut needs_room = waiting.any(|(since, ..)| now >= *since + LOG_PATIENCE);
         if let Phase::Running(live) = &mut self.phase {
             // What waits to be flushed ahead of a drop would use up the reserve. So it is given up, as an epoch that hangs
