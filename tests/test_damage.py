@@ -16,7 +16,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
+from harness import PATIENCE_S, Cluster, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
 from harness import refused, seamline, seconds_until, until
 from harness.bucket import Bucket
 from harness.following import agree, await_error, catch_up
@@ -629,6 +629,27 @@ def test_a_full_store_stalls_commits_says_so_and_loses_nothing(small_disk, launc
         (small_disk / "ballast").unlink()
         recover(feed)
         oracle.check_at_rest()
+
+
+@known_issue("A disk that another program fills for a moment fails the backfills")
+def test_a_disk_that_is_full_for_a_moment_fails_no_backfill(small_disk):
+    with Cluster(store=small_disk, workers=1) as cluster:
+        cluster.sql("CREATE TABLE t AS SELECT generate_series(1, 300000) AS n")
+        cluster.create_view("v", "SELECT n % 600, count(*) FROM t GROUP BY 1", rate=3000)
+        cluster.await_scanned("v", 6000)
+
+        def has_failed_after_a_while():
+            for _ in range(10):
+                fill(small_disk)
+                time.sleep(0.1)
+            (small_disk / "ballast").unlink()
+            patiently(cluster.sql, "FLUSH")
+            return cluster.view("v").state == "failed"
+
+        until(has_failed_after_a_while, "the backfill has met the full disk")
+        patiently(cluster.pass_commits, 20)
+        view = cluster.view("v")
+        assert view.state != "failed", view.error
 
 
 def test_a_large_transaction_and_a_second_copy_need_no_room_in_a_workers_folder(small_disk, launch):
