@@ -10,7 +10,7 @@ import time
 import psycopg
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, until
+from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, seamline, until
 from harness.bucket import Bucket, Relay
 from shop import CUSTOMERS, PLANS, WITNESSES, orders
 
@@ -95,6 +95,48 @@ def test_up_restarts_nodes_that_die(cluster, oracle):
             cluster.nodes = cluster.listed()
             check_that_commits_go_on(oracle)
             until(lambda: len(cluster.shares()) == 3, "all workers have partitions")
+
+
+def test_up_restarts_a_node_that_it_could_not_start_at_first(launch):
+    cluster = launch(workers=1, restart=True)
+    victim = cluster.leader()
+    log = cluster.folder / f"{victim.name}.log"
+    log.unlink()
+    log.mkdir()
+    os.kill(victim.pid, signal.SIGKILL)
+    until(lambda: "can't start" in (cluster.folder / "up.log").read_text(), "a start has failed")
+    log.rmdir()
+    until(lambda: victim.pid not in [node.pid for node in cluster.listed()], f"{victim.name} runs again")
+    cluster.nodes = cluster.listed()
+    patiently(cluster.sql, "FLUSH")
+
+
+def test_the_status_of_a_cluster_that_was_killed_is_not_that_of_another_on_its_port(launch):
+    cluster, other = launch(workers=1), launch(workers=1)
+    cluster.kill()
+    listing = cluster.folder / "cluster.json"
+    listing.write_text(listing.read_text().replace(cluster.workers[0].sql, other.workers[0].sql))
+    until(lambda: "no cluster is running" in seamline("status", "--dir", cluster.folder).stderr, "it is known to be down")
+    cluster.start()
+
+
+def test_a_load_leaves_nothing_if_its_worker_dies_and_had_no_partitions(launch):
+    cluster = launch(workers=1)
+    scanner = cluster.start_newcomer("scanner", backfill_only=True)
+    until(lambda: patiently(cluster.sql, "SELECT * FROM seamline.nodes WHERE name = 'scanner'"), "the scanner has joined")
+    tables = lambda: patiently(cluster.sql, "SELECT * FROM pg_tables WHERE tablename LIKE 'big%'")  # noqa: E731
+
+    def connect():
+        with contextlib.suppress(psycopg.OperationalError):
+            return psycopg.connect(scanner.sql, autocommit=True)
+
+    with contextlib.closing(until(connect, "the scanner takes sessions")) as connection:
+        patiently(connection.execute, "FLUSH")
+        loading = in_background(connection.execute, "CREATE TABLE big AS SELECT * FROM generate_series(1, 2000000000)")
+        until(lambda: tables() or loading.done(), "the load has begun")
+        scanner.process.kill()
+        assert loading.exception()
+    until(lambda: not tables(), "its staging table is gone")
 
 
 def test_a_join_and_a_drain_move_few_partitions_and_scan_no_row_twice(cluster, oracle):

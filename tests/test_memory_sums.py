@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
 
-from harness import Stream, in_background, known_issue, patiently, until
+from harness import Cluster, Stream, in_background, known_issue, patiently, until
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
 from harness.memory import peak_of, resident_mib, within_memory
@@ -174,6 +174,25 @@ def test_a_kafka_message_that_unpacks_to_more_than_memory_is_rejected_alone(laun
         assert offset == 1 and "--memory" in reason
 
 
+def test_a_small_worker_rejects_no_kafka_message_that_a_larger_one_would_take(launch):
+    """What is too large for all of them is still rejected."""
+    cluster = launch(workers=2, memory="512MiB")
+    cluster.restart("worker-1", memory="128MiB")
+    until(lambda: len(patiently(cluster.shares)) == 2, "both workers have partitions")
+    with Mock() as broker:
+        broker.create("t", 4)
+        broker.producer = Producer(broker.settings | {"message.max.bytes": 10**9, "compression.type": "zstd"})
+        for partition in range(2):
+            broker.send("t", [b'{"n": 1, "ignored": "%s"}' % (b"x" * size) for size in (40_000_000, 10_000_000)], partition)
+        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
+        are_read = lambda: patiently(cluster.value, "SELECT (SELECT count(*) FROM t) + count(*) FROM t_rejected") == 4  # noqa: E731
+        waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
+        until(lambda: patiently(cluster.sql, waiting) or are_read(), "the small worker has met its messages")
+        cluster.restart("worker-1", memory="512MiB")
+        until(are_read, "all are read")
+        assert patiently(cluster.sql, "SELECT source_offset FROM t_rejected") == [(0,), (0,)]
+
+
 def test_a_table_goes_on_from_the_middle_of_a_kafka_batch_that_is_unpacked_in_pieces(launch):
     """Each message comes once, and its witness is found again."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
@@ -242,3 +261,20 @@ def test_a_crowd_of_large_writes_and_reads_never_passes_the_memory(launch):
                 running.result()
         assert peak[0] <= 768
         cluster.sql("TRUNCATE t")
+
+
+@known_issue("A view that a small worker has failed stays failed once that worker is gone")
+def test_a_small_worker_fails_no_ready_view_for_good():
+    with Cluster(workers=1) as cluster:
+        cluster.memory_watch.excesses = list
+        cluster.sql("CREATE TABLE t (id int PRIMARY KEY, s text)")
+        cluster.sql("INSERT INTO t SELECT i, repeat(md5(i::text), 8) FROM generate_series(1, 80000) s(i)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, ntile(4) OVER (PARTITION BY id % 4 ORDER BY s) FROM t")
+        small = cluster.start_newcomer("small", memory="64MiB")
+        until(lambda: "small" in patiently(cluster.shares), "the small worker has partitions")
+        patiently(cluster.sql, "DELETE FROM t WHERE id BETWEEN 1 AND 4")
+        until(lambda: patiently(cluster.view, "v").state == "failed", "the view has met the small worker's limit")
+        small.process.terminate()
+        small.process.wait()
+        patiently(cluster.pass_commits, 20)
+        assert cluster.value("SELECT count(*) FROM v") == 79996

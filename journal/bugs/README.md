@@ -14,6 +14,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
+- [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
@@ -25,6 +26,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backlog that was applied at once ended where the next unseen partition had come](hold-ended-in-the-next-partition.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
+- [A backup that took over ten minutes never ended](long-backup-never-ended.md)
 - [A backup to a destination that failed from the start was silent for minutes](backup-blamed-its-pin.md)
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
@@ -72,6 +74,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A read that had been refused went on taking memory](refused-read-went-on-growing.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
+- [A replacement got a false `2BP01` if its view had just got its first reader](replacement-met-a-first-reader.md)
 - [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
@@ -97,6 +100,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
+- [A small worker rejected Kafka messages that the others would take](rejected-by-the-smallest-worker.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
 - [A spare didn't repair its twin](a-spare-did-not-repair-its-twin.md)
 - [A standby that reached no node kept taking the lead](a-standby-that-reached-no-node-kept-taking-the-lead.md)
@@ -153,6 +157,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
 - [Backfills on many threads took a worker past its memory](threads-added-up.md)
+- [Backups that built on a damaged object succeeded, and couldn't be restored](backup-on-a-damaged-one.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
 - [Broadcast joins and range joins held all the rows that a batch of keys matched](joins-held-all-matches.md)
 - [Broadcast joins' rescans took a busy cluster's reserve](rescans-took-the-reserve.md)
@@ -183,12 +188,14 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
 - [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
+- [On a full store, only a bare `DROP` got through](only-a-bare-drop-got-through.md)
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
+- [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)
@@ -201,6 +208,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
+- [Serializable updates with `RETURNING` were not serializable](write-skew-with-returning.md)
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
@@ -241,6 +249,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
+- [`CREATE TABLE AS` left its staging table if its worker had no partitions, and died](load-outlived-its-scanner.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
@@ -249,3 +258,5 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
+- [`status --dir` showed another cluster](status-of-another-cluster.md)
+- [`up` gave a node up after one failed start](up-gave-a-node-up.md)

@@ -342,8 +342,12 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
         return Err(SqlState::CONFLICT.error(format!("\"{}\" has just got a subscriber", view.name)));
     } else {
         let is_reader = |other: &Relation| other.needs().any(|needed| needed == old);
-        let readers = catalog.iter().filter(|(_, other)| other.is_named() && is_reader(other)).map(|(id, _)| id);
-        let readers = readers.chain(is_reader(&view).then_some(old)).collect();
+        let readers = || catalog.iter().filter(|(_, other)| other.is_named() && is_reader(other)).map(|(id, _)| id);
+        // Had its session seen a reader, it would have planned the replacement in place.
+        if view.view().is_some() && !is_reader(&view) && readers().next().is_some() {
+            return Err(SqlState::CONFLICT.error(format!("\"{}\" has just got a reader", view.name)));
+        }
+        let readers = readers().chain(is_reader(&view).then_some(old)).collect();
         alter::check_unused(catalog, readers, &format!("replace {} {}", view.noun(), view.name))?;
     }
     let doomed = if let Kind::View(new) = &mut view.kind {
@@ -380,9 +384,20 @@ fn load(catalog: &Catalog, staging: RelationId, name: &str) -> Result<Decision> 
     Ok((vec![Definition::Load(id, staging), Definition::Drop(staging)], Outcome::default()))
 }
 
-/// Drops the staging tables that an earlier generation has left. Nobody knows which of the writes to them it committed.
-pub(crate) fn abandon_loads(catalog: &Catalog) -> Vec<Definition> {
-    let staging = catalog.iter().filter(|(_, table)| table.is_staging).map(|(id, _)| id).collect();
+/// Whether a command does nothing but drop relations, and so may be the way out of a full store.
+pub(crate) fn is_drop(catalog: &Catalog, command: &Command) -> bool {
+    match command.inner() {
+        Command::Drop { .. } | Command::DropSchema { cascade: true, .. } => true,
+        Command::Cancel(id) => catalog.get(*id).is_some_and(|table| table.is_staging),
+        Command::Together(commands) => !commands.is_empty() && commands.iter().all(|it| is_drop(catalog, it)),
+        _ => false,
+    }
+}
+
+/// Drops the staging tables that have been left behind: by a worker that is gone, or by an earlier generation, of whose writes to
+/// them nobody knows which it committed.
+pub(crate) fn abandon_loads(catalog: &Catalog, is_left: impl Fn(RelationId) -> bool) -> Vec<Definition> {
+    let staging = catalog.iter().filter(|(id, table)| table.is_staging && is_left(*id)).map(|(id, _)| id).collect();
     remove(catalog, staging, true, Vec::new()).map(|(definitions, _)| definitions).unwrap_or_default()
 }
 

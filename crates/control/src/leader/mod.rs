@@ -25,6 +25,7 @@ use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
 use seamline_core::{Catalog, Commit, Error, Generation, Ownership, RelationId, SqlState};
 
 use crate::builds::Builds;
+use crate::catalog::commands;
 use crate::leader::balance::{balance, fail_over, is_balanced, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
@@ -239,7 +240,7 @@ impl Leader {
     /// A drop is the way out of a full store, and away from rows whose reads hang. So it must not wait for either.
     fn clear_the_way_for_drops(&mut self, now: Duration, out: &mut Vec<Action>) {
         // Neither can a generation end, nor the next begin, without room for an entry of the log.
-        let mut waiting = self.commands.iter().filter(|(.., command)| matches!(command.inner(), Command::Drop { .. }));
+        let mut waiting = self.commands.iter().filter(|(.., command)| commands::is_drop(&self.catalog, command));
         let mut needs_room = waiting.any(|(since, ..)| now >= *since + LOG_PATIENCE);
         if let Phase::Running(live) = &mut self.phase {
             // What waits to be flushed ahead of a drop would use up the reserve. So it is given up, as an epoch that hangs
@@ -327,10 +328,8 @@ impl Leader {
         self.refused.remove(&link);
         self.roster.remove(link, now);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
-        if let Phase::Running(live) = &mut self.phase
-            && live.links.contains(&link)
-        {
-            live.abandon();
+        if let Phase::Running(live) = &mut self.phase {
+            live.lost(link);
         }
     }
 
@@ -436,11 +435,13 @@ impl Leader {
         }
         let (links, ownership) = self.assign(candidates);
         let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
+        let most_memory_bytes = nodes.clone().filter_map(|node| node.memory_bytes).max().unwrap_or(0);
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
         self.rebalance_at = (!is_balanced(&ownership, links.len())).then(|| now + self.settings.rebalance_after);
         let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
         let (generation, commit, skipped_epochs) = (self.generation, self.commit.clone(), self.skipped_epochs);
-        let terms = Start { generation, workers, ownership, commit, skipped_epochs, suspects_damage };
+        let terms =
+            Start { generation, workers, ownership, commit, skipped_epochs, suspects_damage, most_memory_bytes };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         if self.settings.second_homes {
             let mut followed = vec![Vec::new(); links.len()];
