@@ -469,15 +469,36 @@ def test_text_is_not_sorted_if_its_encoding_has_another_order(cluster, upstream)
             cluster.sql(query)
 
 
-@known_issue("a followed database's text is sorted under COLLATE C, and told apart, by its form in UTF-8")
+@known_issue("a followed database's text is sorted under COLLATE C by its form in UTF-8")
+def test_text_is_compared_by_the_bytes_of_its_own_encoding(cluster, upstream):
+    follow_in_encoding(cluster, upstream, "WIN1252", "('é'), ('€')")
+    agree(cluster, upstream, 'SELECT min(k COLLATE "C") FROM t')
+
+
 @pytest.mark.parametrize(
-    "encoding, keys, query",
-    [("WIN1252", "('é'), ('€')", 'SELECT min(k COLLATE "C") FROM t'), ("EUC_JP", r"(E'\xa2\xe2'), (E'\xad\xf0')", "SELECT count(*) FROM t")],
-    ids=["order", "two keys with one form"],
+    "encoding, usual, twin, others",
+    [
+        ("EUC_JP", "a2e2", "adf0", "aｱ丂①"),
+        ("EUC_TW", "c4a1", "8ea1c4a1", "a乂"),
+        ("EUC_JIS_2004", "abc4", "a9dcabdc", "aｱか゚𠂉æ"),
+    ],
 )
-def test_text_is_compared_by_the_bytes_of_its_own_encoding(cluster, upstream, encoding, keys, query):
-    follow_in_encoding(cluster, upstream, encoding, keys)
-    assert [(cluster.value(query),)] == upstream.sql(query)
+def test_two_keys_with_one_form_in_utf8_do_not_become_one_row(cluster, upstream, encoding, usual, twin, others):
+    """The one that UTF-8 doesn't convert back to is a value that its column can't hold, both in the copy and in the log."""
+    usual, twin = (f"convert_from('\\x{code}', '{encoding}')" for code in [usual, twin])
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app ENCODING '{encoding}' TEMPLATE template0")
+    source = upstream.source("表")
+    upstream.url += "?client_encoding=UTF8"
+    upstream.sql(f"CREATE TABLE 表 (名 text PRIMARY KEY, note text); INSERT INTO 表 VALUES ({usual}, '{others}'), ({twin}, NULL)")
+    cluster.sql("SET background_ddl = true", f"CREATE TABLE 表 {source}")
+    for change in ["SELECT", f"INSERT INTO 表 VALUES ('{others}', {usual}), ({twin}, '')"]:
+        upstream.sql(change)
+        catch_up(cluster, upstream)
+        with refused("22000", "has no form in UTF-8 that is its own"):
+            cluster.sql("SELECT count(*) FROM 表")
+        upstream.sql(f"DELETE FROM 表 WHERE 名 = {twin}")
+        agree(cluster, upstream, "SELECT * FROM 表")
+    assert not cluster.logged("copied again")
 
 
 def test_a_stream_that_falls_silent_is_opened_anew(cluster, upstream):

@@ -5,6 +5,5 @@
 - **Cause.** `C` sorts by the bytes of the server's encoding, and was taken for Seamline's order whatever that was.
 - **Fix.** In any encoding but `UTF8`, `LATIN1` and `SQL_ASCII`, columns and the database's default count as having a collation with an order of its own. To sort them gives `0A000`.
 - **Cost.** Such a database has the limits of one in `en_US`, unless a table has the option `collation = 'C'`.
-- **Open.** That option and `COLLATE "C"` give the order of UTF-8. Two characters of `EUC_JP` can have one form in UTF-8, and keys that differ only so become one row. The server converts them before they are sent.
-  To tell them apart, Seamline would have to read the copy and the log unconverted, and have the tables of the multibyte encodings. That has not been tried.
+- **Open.** That option and `COLLATE "C"` give the order of UTF-8.
 - **Tests.** `test_text_is_not_sorted_if_its_encoding_has_another_order`; `test_text_is_compared_by_the_bytes_of_its_own_encoding` is expected to fail.

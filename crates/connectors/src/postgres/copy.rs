@@ -26,6 +26,7 @@ use tokio::time::sleep;
 
 use super::connection::{Connection, Purpose};
 use super::difference::Difference;
+use super::encoding::{Encoding, SEND_AS_STORED};
 use super::link::Link;
 use super::mirror::Mirror;
 use super::path::on_trusted_path;
@@ -58,6 +59,8 @@ struct Progress {
     link: Link,
     /// Whether that link is committed.
     is_linked: bool,
+    /// Upstream's encoding, if the rows are converted here.
+    encoding: Option<Encoding>,
     mirror: Mirror,
     difference: Option<Difference>,
     /// The `ctid` of the last row of each member, by its OID. A scan gives a member's rows in that order.
@@ -149,7 +152,9 @@ impl TableCopy<'_> {
         let link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
         let mut mirror = Mirror::new(self.target.clone(), &link, Rejects::new(self.target));
         mirror.truncate();
-        let mut progress = Progress { link, is_linked: false, mirror, difference, last_rows: BTreeMap::new() };
+        let encoding = Encoding::if_ambiguous(catalog).await?;
+        let mut progress =
+            Progress { link, is_linked: false, encoding, mirror, difference, last_rows: BTreeMap::new() };
         loop {
             let backend = reader.column("SELECT pg_backend_pid()").await?.pop().ok_or_else(violation)?;
             let has_given_way = AtomicBool::new(false);
@@ -232,8 +237,10 @@ impl TableCopy<'_> {
 
     /// Admits the rows, or gives them to the difference. Their rejects replace the old ones either way.
     async fn read_rows(&self, mut reader: Connection, progress: &mut Progress) -> Result<Reading> {
-        let Progress { link, mirror, difference, last_rows, .. } = progress;
-        if let Err(error) = reader.ask(&rows_after(&link.shape, last_rows)).await {
+        let Progress { link, encoding, mirror, difference, last_rows, .. } = progress;
+        // In the same request as the query, so that the server has already converted the names in that.
+        let setting = if encoding.is_some() { SEND_AS_STORED } else { "" };
+        if let Err(error) = reader.ask(&format!("{setting}; {}", rows_after(&link.shape, last_rows))).await {
             return Ok(Reading::Broken(error));
         }
         loop {
@@ -242,7 +249,8 @@ impl TableCopy<'_> {
                 Ok(None) => break,
                 Err(error) => return Ok(Reading::Broken(error)),
             };
-            let row = wire::row(&row)?;
+            let recoded = encoding.as_ref().map(|it| wire::recoded_row(&row, |bytes| it.decode(bytes))).transpose()?;
+            let row = wire::row(recoded.as_deref().unwrap_or(&row))?;
             let [Some(member), Some(ctid), values @ ..] = &row[..] else { return Err(violation()) };
             if values.len() != link.shape.columns.len() {
                 return Err(violation());

@@ -102,6 +102,22 @@ pub fn recoded(message: &[u8], decode: impl Fn(&[u8]) -> String) -> Result<Vec<u
     Ok(out)
 }
 
+/// The same `DataRow`, with its values in UTF-8.
+pub fn recoded_row(message: &[u8], decode: impl Fn(&[u8]) -> String) -> Result<Vec<u8>> {
+    let (mut cursor, mut out) = (Cursor(message), Vec::with_capacity(message.len()));
+    out.extend(cursor.take(2)?);
+    while !cursor.0.is_empty() {
+        match cursor.word()? {
+            null @ u32::MAX => out.extend(null.to_be_bytes()),
+            length => {
+                let text = decode(cursor.take(length as usize)?);
+                out.extend((text.len() as u32).to_be_bytes().into_iter().chain(text.into_bytes()));
+            }
+        }
+    }
+    Ok(out)
+}
+
 /// The values of a `DataRow`.
 pub fn row(message: &[u8]) -> Result<Vec<Option<&str>>> {
     let mut cursor = Cursor(message);
