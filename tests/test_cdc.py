@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, known_issue, patiently, refused, seamline, until
+from harness import Upstream, in_background, patiently, refused, seamline, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -469,10 +469,23 @@ def test_text_is_not_sorted_if_its_encoding_has_another_order(cluster, upstream)
             cluster.sql(query)
 
 
-@known_issue("a followed database's text is sorted under COLLATE C by its form in UTF-8")
-def test_text_is_compared_by_the_bytes_of_its_own_encoding(cluster, upstream):
+def test_collate_c_does_not_sort_text_by_the_bytes_of_another_encoding(cluster, upstream):
     follow_in_encoding(cluster, upstream, "WIN1252", "('é'), ('€')")
-    agree(cluster, upstream, 'SELECT min(k COLLATE "C") FROM t')
+    cluster.sql('CREATE MATERIALIZED VIEW v AS SELECT k COLLATE "C" AS k FROM t', "CREATE TABLE own AS SELECT 'a' AS name")
+    agree(cluster, upstream, """SELECT k COLLATE "C" || '.', length(k COLLATE "C") FROM t WHERE k COLLATE "C" LIKE '€%'""")
+    assert cluster.value("SELECT min(name) FROM own, t") == "a"
+    assert cluster.sql("VERIFY MATERIALIZED VIEW v") == []
+    for query in [
+        'min(k COLLATE "C") FROM t',
+        'k FROM t ORDER BY k COLLATE "C"',
+        """k COLLATE "C" < '€' FROM t""",
+        """min(CASE k WHEN 'é' THEN 'é' ELSE '€' END COLLATE "C") FROM t""",
+        'rank() OVER (ORDER BY c) FROM (SELECT k COLLATE "C" AS c FROM t) s',
+        "min(k) FROM v",
+        'min(k COLLATE "C") FROM v',
+    ]:
+        with refused("0A000", "the encoding of a followed table"):
+            cluster.sql(f"SELECT {query}")
 
 
 @pytest.mark.parametrize(

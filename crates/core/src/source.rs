@@ -48,6 +48,8 @@ pub struct UpstreamTypes {
     pub has_unicode_ctype: bool,
     /// Whether upstream sorts text that has no collation of its own otherwise than `C` does.
     pub has_linguistic_default: bool,
+    /// Whether even its `C` has another order, as that goes by the bytes of an encoding which doesn't sort as UTF-8 does.
+    pub has_other_byte_order: bool,
 }
 
 /// A label of an upstream enum that a query names.

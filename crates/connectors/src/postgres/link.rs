@@ -109,6 +109,7 @@ impl Link {
             enums: columns().filter_map(labels).collect(),
             has_unicode_ctype: is_unicode && !self.in_c,
             has_linguistic_default: self.shape.has_linguistic_default && !self.in_c,
+            has_other_byte_order: self.shape.has_other_byte_order && !self.in_c,
         }
     }
 
@@ -117,6 +118,7 @@ impl Link {
         let (then, now) = (self.types(), next.types());
         match now.has_unicode_ctype && !then.has_unicode_ctype
             || now.has_linguistic_default && !then.has_linguistic_default
+            || now.has_other_byte_order && !then.has_other_byte_order
         {
             true => Err(format!("a collation in {} is no longer C", next.shape.name)),
             false => Ok(next),

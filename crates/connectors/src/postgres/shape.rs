@@ -29,6 +29,8 @@ pub struct Shape {
     pub has_c_default: bool,
     /// Whether that collation has an order of its own too.
     pub has_linguistic_default: bool,
+    /// Whether the bytes of its database's encoding are in another order than UTF-8's.
+    pub has_other_byte_order: bool,
     /// Whether tables inherit from it, other than as partitions.
     has_children: bool,
     /// The table itself and its partitions at all levels, by OID.

@@ -10,6 +10,7 @@ SELECT json_build_object(
         SELECT datcollate !~* '^(C|POSIX|C\.utf-?8)$' OR coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') <> 'c'
             OR NOT bytes.sort_as_utf8
         FROM pg_database d WHERE datname = current_database()),
+    'has_other_byte_order', NOT bytes.sort_as_utf8,
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
     'members', family.members,
     'departures', concat_ws(' ',

@@ -2,7 +2,8 @@
 //!
 //! In PostgreSQL, an expression has the collation of its operands. If none has one, as in `doc ->> 'name'` or a literal,
 //! it has the database's default. So a statement that reads a followed table whose database has a linguistic default may
-//! sort only text that is known to derive from a column, or from a `COLLATE "C"`.
+//! sort only text that is known to derive from a column, or from a `COLLATE "C"`. If that database's encoding has another order
+//! than UTF-8, its `C` is not Seamline's, and neither its columns nor a `COLLATE "C"` count.
 
 use std::collections::BTreeSet;
 
@@ -79,12 +80,16 @@ impl Binder<'_> {
         self.followed.iter().any(|types| types.has_linguistic_default)
     }
 
+    fn has_other_byte_order(&self) -> bool {
+        self.followed.iter().any(|types| types.has_other_byte_order)
+    }
+
     /// Notes the stored columns of a scan, but for those with these indices. Text in another collation has a type of its own.
     pub(super) fn note_stored_collations(&mut self, scan: &Table, in_default: &BTreeSet<usize>) {
         let stored = scan.columns.iter().enumerate().filter(|(index, _)| !in_default.contains(index));
-        self.in_c
-            .columns
-            .extend(stored.map(|(_, column)| column.var).filter(|var| var.ty.is_collatable()).map(|var| var.id));
+        let admits_foreign = !self.has_other_byte_order();
+        let can_be_in_c = |var: &Var| var.ty.is_collatable() && (admits_foreign || var.ty.foreign().is_none());
+        self.in_c.columns.extend(stored.map(|(_, column)| column.var).filter(can_be_in_c).map(|var| var.id));
     }
 
     /// Must be called before expressions name the columns that `rel` computes.
@@ -110,6 +115,7 @@ impl Binder<'_> {
                 return Err(refusal("COLLATE \"default\""));
             }
             Some(foreign) if foreign.is_collated() && !is_default => value.cast(Type::Text),
+            None if self.has_other_byte_order() => value,
             None if self.has_linguistic_default() && !is_default && !self.in_c.has(&value) => {
                 Scalar { ty: value.ty, node: Node::Call(Function::Cast, vec![value]) }
             }
@@ -138,6 +144,10 @@ impl Binder<'_> {
         }
         let is_text = values.iter().any(|value| value.ty.is_collatable() && value.ty.foreign().is_none());
         match is_text && !values.iter().any(|value| self.in_c.has(value)) {
+            true if self.has_other_byte_order() => Err(SqlState::NOT_SUPPORTED.error(
+                "the order of this text would follow the encoding of a followed table's database, which is not \
+                 supported: create the table with the option collation = 'C' to use the order of UTF-8",
+            )),
             true => Err(refusal("the order of this text")),
             false => Ok(()),
         }
