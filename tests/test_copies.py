@@ -86,6 +86,22 @@ def test_a_copy_never_says_that_it_follows_the_originals_upstream(launch, upstre
     original.start()
 
 
+def test_a_copy_of_a_copy_adopts_sources_for_itself(launch, upstream, tmp_path):
+    """Its barriers are slow, so the statement comes before the commits that detach them anew, one by one."""
+    original = launch(workers=1)
+    for table in "abc":
+        mirror(original, upstream, table, "n int PRIMARY KEY")
+    original.kill()
+    first = launch(workers=1, store=shutil.copytree(original.folder / "store", tmp_path / "first"))
+    await_error(first, "c", "stopped")
+    first.kill()
+    second = launch(workers=1, store=shutil.copytree(tmp_path / "first", tmp_path / "second"), barrier_interval="1s")
+    patiently(second.sql, "ALTER SYSTEM ADOPT SOURCES")
+    upstream.sql(*(f"INSERT INTO {table} VALUES (1)" for table in "abc"))
+    agree(second, upstream, "SELECT count(*) FROM a, b, c")
+    original.nodes = first.nodes = []
+
+
 def test_a_copy_leaves_the_slot_of_an_original_that_is_down_alone(cluster, copy_of, upstream):
     mirror(cluster, upstream, "t", "n int PRIMARY KEY")
     copy = copy_of(cluster)

@@ -7,7 +7,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use seamline_core::inlet::Inlet;
-use seamline_core::source::SourceState;
+use seamline_core::source::{Source, SourceState};
 use seamline_core::{Catalog, Result};
 
 use crate::Vault;
@@ -22,8 +22,13 @@ pub fn tag(owner: &str) -> String {
 /// Whether `catalog` has another cluster's source that is yet to be detached. Not if the store can't say.
 pub async fn awaits_detaching(catalog: &Catalog, vault: &Vault) -> bool {
     let sources = catalog.iter().filter_map(|(_, table)| table.source.as_deref());
-    let attached = Vec::from_iter(sources.filter(|source| !matches!(source.state, SourceState::Detached { .. })));
-    !attached.is_empty() && vault.known_owner().await.is_ok_and(|owner| attached.iter().any(|it| it.owner != owner))
+    let stores = Vec::from_iter(sources.map(last_store));
+    !stores.is_empty() && vault.known_owner().await.is_ok_and(|owner| stores.iter().any(|it| *it != owner))
+}
+
+/// The fingerprint of the last store that has owned or detached a source. Any other has yet to detach it.
+fn last_store(source: &Source) -> &str {
+    if let SourceState::Detached { store, .. } = &source.state { store } else { &source.owner }
 }
 
 /// Detaches the tables that aren't this `owner`'s, and forgets others' slots once no table could be adopted with them.
