@@ -79,13 +79,25 @@ def test_xml_is_cast_to_text_with_its_declaration(cluster, upstream):
     agree(cluster, upstream, "SELECT x::text FROM t")
 
 
-@known_issue("the case of the ASCII letter i is changed as in C, though upstream's collation is Turkish")
-def test_case_in_turkish_gives_postgresqls_answer_or_an_error(cluster, upstream):
-    upstream.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'tr'")
-    upstream.sql("""CREATE TABLE t (id int PRIMARY KEY, doc jsonb); INSERT INTO t VALUES (1, '{"city": "izmir"}')""")
+@pytest.mark.parametrize(
+    "locale, alike, unlike",
+    [
+        ("tr", ["lower(@) = 'izmir'", "@ ILIKE 'iZ%'", "@ ~* 'IZ'"], ["upper(@)", "initcap(@)", "@ ILIKE 'IZ%'"]),
+        ("az", ["upper(substr(@, 2, 2))"], ["upper(@)", "lower(@ || 'I')"]),
+        ("en", ["upper(@)", "@ ILIKE 'IZ%'", "initcap('st. ' || @)"], ["initcap('d''' || @)", "initcap('a_' || @)"]),
+    ],
+)
+def test_the_case_of_ascii_text_gives_postgresqls_answer_or_an_error(cluster, upstream, locale, alike, unlike):
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE '{locale}'")
+    upstream.sql("""CREATE TABLE t (id int PRIMARY KEY, doc jsonb, w text); INSERT INTO t VALUES (1, '{"city": "izmir"}', 'izmir')""")
     follow(cluster, upstream, "t")
-    with suppress(psycopg.errors.FeatureNotSupported):
-        agree(cluster, upstream, "SELECT upper(doc ->> 'city') FROM t")
+    query = lambda call, text: f"SELECT {call.replace('@', f'({text})')} FROM t"  # noqa: E731
+    for call in alike:
+        agree(cluster, upstream, query(call, "doc ->> 'city'"))
+    for call in unlike:
+        agree(cluster, upstream, query(call, """(doc ->> 'city') COLLATE "C" """), query(call, 'w COLLATE "C"'))
+        with refused("0A000", "the case and class of"):
+            cluster.sql(query(call, "doc ->> 'city'"))
 
 
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):

@@ -50,6 +50,20 @@ pub struct UpstreamTypes {
     pub has_linguistic_default: bool,
     /// Whether even its `C` has another order, as that goes by the bytes of an encoding which doesn't sort as UTF-8 does.
     pub has_other_byte_order: bool,
+    /// Where its default collation differs from `C` even within ASCII.
+    pub odd_case: OddCase,
+}
+
+/// For each function that changes case, the ASCII characters that a collation has it treat otherwise than `C` does. In Turkish,
+/// `i` and `I` are different letters. ICU's `initcap` begins no word behind an apostrophe.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OddCase {
+    /// Those of `lower`, and so of `ILIKE`.
+    pub lower: String,
+    /// Those of `upper`.
+    pub upper: String,
+    /// Those of `initcap`.
+    pub initcap: String,
 }
 
 /// A label of an upstream enum that a query names.

@@ -5,9 +5,10 @@
 //! right, and each later shape must be shown to leave those rows as they are. In doubt, the table is copied again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 
 use seamline_core::catalog::{Kind, Relation};
-use seamline_core::source::UpstreamTypes;
+use seamline_core::source::{OddCase, UpstreamTypes};
 use seamline_sql::{Foreign, Type};
 use serde::{Deserialize, Serialize};
 
@@ -110,15 +111,18 @@ impl Link {
             has_unicode_ctype: is_unicode && !self.in_c,
             has_linguistic_default: self.shape.has_linguistic_default && !self.in_c,
             has_other_byte_order: self.shape.has_other_byte_order && !self.in_c,
+            odd_case: if self.in_c { OddCase::default() } else { self.shape.odd_case.clone() },
         }
     }
 
     /// Fails if views that were planned for this link would lack the checks that the collations of the `next` call for.
     fn check_collations(&self, next: Self) -> Result<Self, Reason> {
         let (then, now) = (self.types(), next.types());
+        let guarded = |odd: &OddCase| [&odd.lower, &odd.upper, &odd.initcap].map(|it| !it.is_empty());
         match now.has_unicode_ctype && !then.has_unicode_ctype
             || now.has_linguistic_default && !then.has_linguistic_default
             || now.has_other_byte_order && !then.has_other_byte_order
+            || zip(guarded(&now.odd_case), guarded(&then.odd_case)).any(|(now, then)| now && !then)
         {
             true => Err(format!("a collation in {} is no longer C", next.shape.name)),
             false => Ok(next),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use seamline_core::source::OddCase;
 use seamline_sql::{Foreign, Type};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub struct Shape {
     pub has_linguistic_default: bool,
     /// Whether the bytes of its database's encoding are in another order than UTF-8's.
     pub has_other_byte_order: bool,
+    /// Of its database's default collation.
+    pub odd_case: OddCase,
     /// Whether tables inherit from it, other than as partitions.
     has_children: bool,
     /// The table itself and its partitions at all levels, by OID.

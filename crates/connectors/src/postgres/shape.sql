@@ -11,6 +11,13 @@ SELECT json_build_object(
             OR NOT bytes.sort_as_utf8
         FROM pg_database d WHERE datname = current_database()),
     'has_other_byte_order', NOT bytes.sort_as_utf8,
+    'odd_case', (
+        SELECT json_build_object(
+            'lower', coalesce(string_agg(x, '') FILTER (WHERE lower(x) <> lower(x COLLATE "C")), ''),
+            'upper', coalesce(string_agg(x, '') FILTER (WHERE upper(x) <> upper(x COLLATE "C")), ''),
+            'initcap', coalesce(string_agg(x, '') FILTER (WHERE initcap(words) <> initcap(words COLLATE "C")), ''))
+        -- Each at a word's start, between letters and between digits. Dutch capitalizes ij as one.
+        FROM generate_series(1, 127) code, chr(code) x, format('%1$sj a%1$sa 1%1$s1a', x) words),
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
     'members', family.members,
     'departures', concat_ws(' ',

@@ -76,6 +76,11 @@ impl Binder<'_> {
         is_late.then(|| Self { followed: self.followed.clone(), ..fresh() })
     }
 
+    /// Whether a value is known to be in `C`.
+    pub(super) fn is_in_c(&self, value: &Scalar) -> bool {
+        self.in_c.has(value)
+    }
+
     fn has_linguistic_default(&self) -> bool {
         self.followed.iter().any(|types| types.has_linguistic_default)
     }

@@ -1,6 +1,9 @@
 //! What the binder must know about the PostgreSQL tables that a statement reads, directly or through views, to give
 //! PostgreSQL's answer or an error: the labels of their enums, and whether their collation is other than `C`.
 
+use std::collections::BTreeSet;
+use std::iter::once;
+
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
 use seamline_core::source::EnumLabel;
@@ -38,6 +41,24 @@ impl<'a> Binder<'a> {
             *argument = Scalar::call(Function::Strings(Strings::RequireAscii), vec![argument.clone()], Type::Text);
         }
         arguments
+    }
+
+    /// A call that changes the case of `text`, made to fail also on ASCII text that upstream's default collation would treat
+    /// otherwise. The collation is that of `text` and of what it is `compared` with.
+    pub(super) fn change_case(&self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
+        let odd = self.followed.iter().map(|types| match function {
+            _ if types.has_linguistic_default && once(&text).chain(compared).any(|it| self.is_in_c(it)) => "",
+            Strings::Lower => &types.odd_case.lower,
+            Strings::Upper => &types.odd_case.upper,
+            _ => &types.odd_case.initcap,
+        });
+        let odd = String::from_iter(BTreeSet::from_iter(odd.flat_map(str::chars)));
+        let call = |function, arguments| Scalar::call(Function::Strings(function), arguments, Type::Text);
+        let text = match odd.is_empty() {
+            true => text,
+            false => call(Strings::RequireNoneOf, vec![text, Scalar::literal(Type::Text, &odd)]),
+        };
+        call(function, self.guard_collation(Function::Strings(function), vec![text]))
     }
 }
 

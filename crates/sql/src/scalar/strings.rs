@@ -2,7 +2,7 @@
 
 use arrow::array::ArrayRef;
 use seamline_core::cancel::checkpoint;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::like;
@@ -49,6 +49,8 @@ pub enum Strings {
     Overlay,
     /// Its argument, or an error if that has a character outside ASCII.
     RequireAscii,
+    /// Its first argument, or an error if that has a character of the second: a letter or a digit, or another before one.
+    RequireNoneOf,
 }
 
 /// Where the character after the first `count` starts.
@@ -63,6 +65,13 @@ fn offset(text: &str, count: i64) -> usize {
 
 fn length(text: &str) -> i64 {
     text.chars().count() as i64
+}
+
+fn unknown_case(c: char) -> Error {
+    SqlState::NOT_SUPPORTED.error(format!(
+        "the case and class of \"{c}\" in a followed table's collation are not supported; \
+         create the table with the option collation = 'C' to use those of the C collation"
+    ))
 }
 
 impl Strings {
@@ -82,10 +91,14 @@ impl Strings {
             }
             Self::RequireAscii => rows.map(|text: &'a str| match text.chars().find(|c| !c.is_ascii()) {
                 None => Ok(text),
-                Some(c) => Err(SqlState::NOT_SUPPORTED.error(format!(
-                    "the case and class of \"{c}\" in a followed table's collation are not supported; \
-                     create the table with the option collation = 'C' to use those of the C collation"
-                ))),
+                Some(c) => Err(unknown_case(c)),
+            }),
+            Self::RequireNoneOf => rows.map2(|text: &'a str, odd: &str| {
+                let is_in_word = |at: usize| text.as_bytes()[at..].iter().take(2).any(u8::is_ascii_alphanumeric);
+                match text.char_indices().find(|&(at, c)| odd.contains(c) && is_in_word(at)) {
+                    None => Ok(text),
+                    Some((_, c)) => Err(unknown_case(c)),
+                }
             }),
             Self::Length => rows.map(|text| Ok(length(text) as i32)),
             Self::OctetLength => rows.map(|text: &str| Ok(text.len() as i32)),

@@ -264,8 +264,8 @@ impl Binder<'_> {
             self.convert(text, Type::Text)?,
             strings(Strings::Escape, vec![self.convert(pattern, Type::Text)?, escape]),
         ];
-        let lower = |side| strings(Strings::Lower, self.guard_collation(Function::Strings(Strings::Lower), vec![side]));
-        let sides = if any_case { sides.map(lower) } else { sides };
+        let lower = |side: usize| self.change_case(Strings::Lower, sides[side].clone(), Some(&sides[1 - side]));
+        let sides = if any_case { [0, 1].map(lower) } else { sides };
         Ok(Scalar::test(Function::Strings(Strings::Like), sides.into()))
     }
 

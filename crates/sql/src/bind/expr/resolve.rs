@@ -8,7 +8,7 @@ use super::signature::{Body, Signature, describe, undefined};
 use crate::bind::{Binder, Name};
 use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
 use crate::parse::reparse;
-use crate::scalar::{Arithmetic, Calendar, Function, Math, Node, Scalar};
+use crate::scalar::{Arithmetic, Calendar, Function, Math, Node, Scalar, Strings};
 use crate::value::{MAX_PRECISION, Rounding, Type};
 
 /// Enough for any field of a time, the longest interval's microseconds included.
@@ -153,6 +153,9 @@ impl Binder<'_> {
             _ => signature.gives,
         };
         let arguments = self.converted(arguments, &signature)?;
+        if let Function::Strings(case @ (Strings::Lower | Strings::Upper | Strings::Initcap)) = function {
+            return Ok(self.change_case(case, arguments.into_iter().next().expect("one argument"), None));
+        }
         self.call_in_zone(function, self.guard_collation(function, arguments), gives)
     }
 
