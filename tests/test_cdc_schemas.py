@@ -365,12 +365,9 @@ def test_rows_loaded_into_a_partition_while_it_was_unlogged_arrive(cluster, upst
     [
         [],
         ["ALTER TABLE low SET TABLESPACE pg_default"],
-        pytest.param(
-            ["ALTER TABLE low SET TABLESPACE pg_default", "DROP TABLESPACE cold"],
-            marks=known_issue("a partition's move is taken for a truncation once the server's last tablespace is gone"),
-        ),
+        ["ALTER TABLE low SET TABLESPACE pg_default", "DROP TABLESPACE cold"],
     ],
-    ids=["stays", "returns", "leaves no trace"],
+    ids=["stays", "returns", "is dropped"],
 )
 def test_rows_of_an_unlogged_partition_arrive_though_it_moves_to_another_tablespace(cluster, upstream, after):
     upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
@@ -378,6 +375,34 @@ def test_rows_of_an_unlogged_partition_arrive_though_it_moves_to_another_tablesp
     follow(cluster, upstream, "t")
     cluster.kill()
     upstream.sql(UNLOGGED("INSERT INTO t VALUES (1)"), "ALTER TABLE low SET TABLESPACE cold", *after)
+    cluster.start()
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+@pytest.mark.parametrize(
+    "between, is_counted",
+    [
+        (["ALTER TABLE low SET TABLESPACE pg_default"], False),
+        (["ALTER TABLE low SET TABLESPACE pg_default", "ALTER INDEX low_pkey SET TABLESPACE pg_default"], False),
+        (["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"], True),
+        pytest.param(
+            ["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"],
+            False,
+            marks=known_issue("a move of a partition with its indexes is taken for a truncation once its tablespace has left no trace"),
+        ),
+    ],
+    ids=["alone", "before its index", "with its index", "with its index and no statistics"],
+)
+def test_rows_of_an_unlogged_partition_arrive_though_it_has_been_in_a_tablespace_that_is_gone(cluster, upstream, between, is_counted):
+    upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t DEFAULT")
+    if "INDEX" in between[-1]:
+        upstream.sql("ALTER INDEX low_pkey SET TABLESPACE cold")
+    follow(cluster, upstream, "t")
+    cluster.kill()
+    upstream.sql(UNLOGGED("INSERT INTO t VALUES (1)"), "ALTER TABLE low SET TABLESPACE cold", *between)
+    upstream.administer(f"SET track_counts = {is_counted}", "DROP TABLESPACE cold")
+    until(lambda: upstream.sql("SELECT pg_stat_get_tuples_deleted('pg_tablespace'::regclass)") == [(int(is_counted),)], "it is counted")
     cluster.start()
     agree(cluster, upstream, "SELECT * FROM t")
 

@@ -208,6 +208,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
+- [Rows of an unlogged partition never arrived if it then passed through a tablespace that was dropped](move-out-of-a-dropped-tablespace.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
 - [Serializable updates with `RETURNING` were not serializable](write-skew-with-returning.md)
 - [Settings were accepted and ignored](settings-ignored.md)

@@ -137,10 +137,15 @@ CROSS JOIN LATERAL (
         'file', relfilenode::int8,
         'toast', nullif(reltoastrelid::int8, 0),
         -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
-        -- SET TABLESPACE numbers the files just as TRUNCATE does, so this holds only where there is none to move to.
-        'was_truncated', NOT EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')) AND EXISTS (
-            SELECT FROM pg_class part WHERE part.relfilenode::int8 = m.relfilenode::int8 + 1
-                AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))),
+        -- SET TABLESPACE can number the files just as TRUNCATE does, so this holds only where there has been none to move to.
+        'was_truncated', CASE
+            WHEN c.relkind <> 'p' OR pg_stat_get_tuples_deleted('pg_tablespace'::regclass) > 0
+                OR EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')) THEN false
+            -- Statistics may lack a drop. But a move leaves the indexes alone, whereas TRUNCATE builds them all anew.
+            ELSE (
+                SELECT coalesce(min(part.relfilenode::int8) = m.relfilenode::int8 + 1 AND bool_and(part.xmin = m.xmin), false)
+                FROM pg_class part
+                WHERE part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))) END,
         'layout', nullif(ARRAY(
             SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
             ORDER BY attnum), logged.names),

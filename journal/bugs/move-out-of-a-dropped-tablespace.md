@@ -1,0 +1,10 @@
+# Rows of an unlogged partition never arrived if it then passed through a tablespace that was dropped
+
+- **Showed as.** [The same loss](move-taken-for-a-truncation.md), if the partition moved back and the server's last tablespace of its own was dropped, all before the next check.
+- **Found by.** The test of the earlier fix.
+- **Cause.** That fix rested on seeing the tablespace. `reltablespace` is no help, as it is 0 again by then.
+- **Fix.** New files prove a `TRUNCATE` only if every index has a later one from the same transaction, and if upstream's statistics count no dropped tablespace.
+- **Cost.** A server that has dropped a tablespace has the second copies of one that has any, until its statistics are reset. A `TRUNCATE` also costs one if a new partition, or one without a TOAST table, is altered or indexed before the next check.
+- **Open.** A partition that moves in one transaction with all its indexes looks truncated, if the statistics are off, reset or late. `relpages` and `reltuples` can't tell, as `ANALYZE` sets them and an emptied partition has none.
+  Not tried: to copy after every `TRUNCATE` of such a partition, which would interrupt ordinary reads; and to look for the truncation in the log, where an earlier one would pass for it.
+- **Tests.** `test_rows_of_an_unlogged_partition_arrive_though_it_has_been_in_a_tablespace_that_is_gone`, whose last case is expected to fail.
