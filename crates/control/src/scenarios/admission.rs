@@ -70,6 +70,16 @@ fn of_forty_views_only_those_that_fit_enter_and_the_rest_are_refused() {
 }
 
 #[test]
+fn the_last_of_the_room_goes_to_a_view_that_comes_later() {
+    let mut story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 100);
+    story.resume().create("w0", Some(2)).create("w1", Some(2)).finish_stages("a", 2).finish_stages("b", 2);
+    story.live(60, false, |it| 100 + 240 * ready_count(it) as u64);
+    assert_eq!(ready_count(&story), 6);
+    let failure = story.catalog.find("w1").and_then(|(_, it)| it.failure()).expect("refused");
+    assert!(failure.contains("77% of the time, it would add 12%"), "{failure}");
+}
+
+#[test]
 fn views_that_enter_together_leave_room_for_a_machine_at_half_speed() {
     let mut story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 20);
     assert_eq!(ready_count(&story), 3);

@@ -215,7 +215,7 @@ mod tests {
             for first in [10, 5_000_000] {
                 let mut quotas = quotas(1);
                 let rows = (0..30).fold(first, |rows, _| take_in(&mut quotas, rows, fixed));
-                assert!((99_000..101_000).contains(&rows), "{rows} rows after {first}, with {fixed} s fixed");
+                assert!((99_334..100_667).contains(&rows), "{rows} rows after {first}, with {fixed} s fixed");
             }
         }
     }
