@@ -22,6 +22,7 @@ from harness.bucket import Bucket
 from harness.following import agree, await_error, catch_up
 from harness.kafka import Mock
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
+from test_subscribe import Subscriber
 
 REGIONS = {"regions": "SELECT region, count(*) FROM customers GROUP BY region"}
 
@@ -172,6 +173,22 @@ def test_a_view_whose_state_is_damaged_is_built_anew_with_the_views_on_it(cluste
     expected = cluster.sql("SELECT id % 10, min(word) FROM secrets GROUP BY 1 ORDER BY 1")
     assert cluster.sql("SELECT * FROM firsts ORDER BY 1") == expected
     assert cluster.logged("is damaged")
+
+
+@known_issue("A view that is built anew loses its history, also where its own rows were sound.")
+def test_a_subscriber_resumes_after_the_view_beneath_its_own_was_built_anew(cluster):
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)")
+    insert_secrets(cluster, 0)
+    subscriber = Subscriber("counted")
+    with harming_what_is_stored(cluster, flip_bits):
+        cluster.sql("CREATE MATERIALIZED VIEW firsts AS SELECT id % 3 AS g, left(min(upper(word)), 8) FROM secrets GROUP BY 1")
+        cluster.sql("CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM firsts")
+        subscriber.catch_up(cluster)
+    with contextlib.suppress(psycopg.OperationalError):
+        insert_secrets(cluster, 3000)
+    patiently(cluster.sql, "FLUSH")
+    cluster.await_ready("firsts", "counted")
+    assert subscriber.catch_up(cluster) == {(3,): 1}
 
 
 def test_the_readers_of_a_damaged_index_are_built_anew(cluster):

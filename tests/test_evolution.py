@@ -390,3 +390,9 @@ def test_a_subscriber_gets_only_the_difference_and_a_replacement_that_would_brea
 def test_a_default_keeps_its_value_when_its_column_gets_a_time_zone(oracle, default):
     oracle.run(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp DEFAULT {default})", "INSERT INTO t (id) VALUES (1)")
     oracle.run("ALTER TABLE t ALTER at TYPE timestamptz", "INSERT INTO t (id) VALUES (2)", "SELECT * FROM t")
+
+
+def test_a_widened_column_does_not_get_the_default_of_a_dropped_namesake(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, at timestamp DEFAULT '2020-01-01')")
+    with refused("42703", "at"):
+        cluster.sql("ALTER TABLE t DROP at, ADD at timestamp, ALTER at TYPE timestamptz")

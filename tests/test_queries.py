@@ -467,3 +467,34 @@ def test_json_agg_spaces_its_elements_as_postgres_does(oracle, rows):
 def test_valid_sql_is_no_syntax_error(oracle, query):
     oracle.run("CREATE TABLE t (k int)", "INSERT INTO t VALUES (1)")
     oracle.same_as_read_and_view(query, may_refuse=True)
+
+
+def test_a_window_clause_may_follow_the_select_list(oracle):
+    assert oracle.same("SELECT sum(1) OVER w WINDOW w AS ()").rows
+    assert oracle.same("SELECT 1 AS window").rows
+
+
+@pytest.mark.parametrize("cutoff", ["now() - interval '1 day'", "(SELECT at FROM since)"], ids=["now", "subquery"])
+@pytest.mark.parametrize("form", ["WITH s AS MATERIALIZED ({}) SELECT id FROM s", "SELECT id FROM ({} OFFSET 0) s"], ids=["materialized", "offset"])
+def test_a_query_raises_no_error_of_a_row_that_was_left_out_behind_a_fence(oracle, form, cutoff):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, ref text, at timestamptz)", "INSERT INTO t VALUES (1, '1', now()), (2, 'bad', '2020-01-01')")
+    oracle.run("CREATE TABLE since (at timestamptz)", "INSERT INTO since VALUES ('2021-01-01')")
+    oracle.same_as_read_and_view(form.format(f"SELECT * FROM t WHERE at > {cutoff}") + " WHERE ref::int > 0")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "WITH s AS MATERIALIZED (SELECT id FROM t ORDER BY id DESC) SELECT array_agg(id) FROM s",
+        "WITH s AS MATERIALIZED (SELECT id FROM t ORDER BY k) SELECT id FROM s LIMIT 1",
+        "WITH s AS MATERIALIZED (SELECT id, k FROM t) SELECT a.id, (SELECT count(*) FROM s WHERE s.k < a.k) FROM s a",
+        "SELECT id, (WITH s AS MATERIALIZED (SELECT k FROM t WHERE id < a.id) SELECT sum(k) FROM s) FROM t a",
+        "SELECT id FROM t a WHERE EXISTS (WITH s AS MATERIALIZED (SELECT k FROM t) SELECT FROM s WHERE k = a.id * 10)",
+        "SELECT id FROM (SELECT id, 1 / (k - 10) FROM t OFFSET 0) s",
+        "SELECT id, next FROM t a, LATERAL (SELECT a.k + 1 AS next OFFSET 0) s",
+        "SELECT * FROM t OFFSET 0",
+    ],
+)
+def test_a_fence_changes_no_rows(oracle, query):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, k int)", "INSERT INTO t VALUES (1, 30), (2, 10), (3, 25)")
+    oracle.same_as_read_and_view(query)

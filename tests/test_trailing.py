@@ -234,3 +234,39 @@ def test_commits_go_on_however_many_views_have_begun_to_trail_at_different_epoch
             until(lambda: flood.done() or cluster.logged("request is too large"), "the rows are committed")
             assert not cluster.logged("request is too large"), f"with {number + 1} views that trail"
             flood.result()
+
+
+def test_a_subquery_for_recent_rows_raises_no_error_of_an_old_one(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, ref text, at timestamptz)", "CREATE TABLE u (id int PRIMARY KEY)")
+    cluster.sql("INSERT INTO u VALUES (1), (2)", "INSERT INTO t VALUES (1, '1', now()), (2, 'bad', '2020-01-01')")
+    query = f"SELECT id FROM u WHERE EXISTS (SELECT FROM t WHERE {RECENT} AND ref::int = u.id)"
+    assert cluster.sql(f"CREATE MATERIALIZED VIEW verified AS {query}", "SELECT * FROM verified") == [(1,)]
+    assert cluster.sql("VERIFY MATERIALIZED VIEW verified") == []
+    assert_a_transaction_reads_the_same_while_it_trails(cluster, query, "SELECT * FROM v")
+
+
+def test_verify_picks_recent_rows_before_it_pairs_them(cluster):
+    """There would be forty billion pairs."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, g int, at timestamptz)", "CREATE TABLE u (id int PRIMARY KEY, g int)")
+    cluster.sql("INSERT INTO u SELECT i, 0 FROM generate_series(1, 200000) i")
+    cluster.sql("INSERT INTO t SELECT i, 0, '2020-01-01' FROM generate_series(1, 200000) i")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id FROM u WHERE EXISTS (SELECT FROM t WHERE t.g = u.g AND t.id > u.id AND {RECENT})")
+    assert cluster.sql("SET statement_timeout = '50s'", "VERIFY MATERIALIZED VIEW v") == []
+
+
+def test_a_stale_read_from_before_a_replacement_does_not_rely_on_the_new_querys_key(launch):
+    cluster = launch(early_commit="off", commit_every=40)
+    cluster.sql(
+        "CREATE TABLE ev (id int PRIMARY KEY, k int, x int)",
+        "INSERT INTO ev VALUES (-1, 0, -1), (-2, 0, 0)",
+        "CREATE MATERIALIZED VIEW v AS SELECT k FROM ev",
+        "CREATE VIEW reader AS SELECT 1 FROM v",
+        "SET background_ddl = on",
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT DISTINCT a.k FROM ev a JOIN ev b ON a.k = b.k AND a.x + b.x = -1",
+    )
+    # The replacement is ready at the commit that has its definition, so its swap and the flood share the next.
+    flood(cluster, 150_000)
+    # To wait for the view is right too.
+    with contextlib.suppress(psycopg.errors.QueryCanceled):
+        assert cluster.sql("SET allow_stale_reads = on", "SET statement_timeout = '3s'", "SELECT DISTINCT k FROM v").count((0,)) == 1
+    cluster.sql("DROP MATERIALIZED VIEW v CASCADE")

@@ -41,6 +41,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
+- [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
@@ -126,6 +127,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A table's offset passed DDL that its rows didn't show](offset-past-invisible-ddl.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
+- [A test failed on a row that a `MATERIALIZED` query had left out](tests-crossed-a-fence.md)
+- [A stale read trusted a replacement's key for the old query's rows](stale-read-trusted-a-new-key.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use seamline_connectors::awaits_detaching;
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
 use seamline_sql::{Context, Parsed, Statement, Statistics};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -75,12 +76,14 @@ impl Session {
             let (name, cause) = (&catalog.get(view).expect("it was bound there").name, cause.name());
             let notice = |what: &str| format!("materialized view \"{name}\" trails, throttled by {cause}; {what}");
 
+            let shape = |view: &Arc<Relation>| (view.evolution.version, view.columns.clone());
             if self.settings.allow_stale_reads()
                 && !self.transaction().reads_one_epoch()
                 && planned.statement.only_reads()
                 && relations.len() == 1
                 && let Some(whole) = snapshot.last_whole(view).await?
-                && whole.catalog().get(view).map(|it| &it.columns) == catalog.get(view).map(|it| &it.columns)
+                // The plan relies on the view's present columns and unique keys, which a replacement may have changed.
+                && whole.catalog().get(view).map(shape) == catalog.get(view).map(shape)
             {
                 return Ok((self.in_context(catalog.clone(), &*whole, planning(None)).await?, whole));
             }

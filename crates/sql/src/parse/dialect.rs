@@ -54,6 +54,10 @@ impl Dialect for Cancellable {
         PostgreSqlDialect {}.parse_prefix(parser)
     }
 
+    fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        *keyword != Keyword::WINDOW && PostgreSqlDialect {}.is_column_alias(keyword, parser)
+    }
+
     as_in_postgres! {
         dialect() -> TypeId;
         // All that `PostgreSqlDialect` overrides. Compare the two when `sqlparser` is upgraded.

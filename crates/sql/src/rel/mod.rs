@@ -81,6 +81,8 @@ pub enum Rel {
         rank: Var,
         /// Whether the planner expects more rows than one worker should sort.
         has_many_rows: bool,
+        /// Whether it is a [fence](Self::fenced) that stands for stored rows, and so leaves out no value that can fail.
+        is_stored: bool,
     },
 }
 
@@ -275,11 +277,11 @@ impl Rel {
         Self::Project(Box::new(self), columns)
     }
 
-    /// The same rows, as if they were stored: nothing that can fail is moved beneath it, and no value that can is left out.
-    /// It is a sort that has nothing to do, which no query gives.
-    pub fn fenced(self, ids: &mut Ids) -> Self {
+    /// The same rows, behind a fence: nothing that can fail is moved beneath it.
+    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives.
+    pub fn fenced(self, ids: &mut Ids, is_stored: bool) -> Self {
         let (input, rank) = (Box::new(self), ids.var(Type::BigInt));
-        Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false }
+        Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false, is_stored }
     }
 
     fn is_fence(&self) -> bool {

@@ -71,7 +71,7 @@ impl Rel {
     #[recursive]
     fn prune(self, ids: &mut Ids, needed: &BTreeSet<Id>) -> Self {
         let is_needed = |var: &Var| needed.contains(&var.id);
-        let (is_unused, is_fence) = (self.is_unused_join(needed), self.is_fence());
+        let is_unused = self.is_unused_join(needed);
         match self {
             Self::Values(..) => self,
             Self::Scan(source, columns) => {
@@ -127,10 +127,10 @@ impl Rel {
                 let input = if columns == input.columns() { input } else { input.project(keep(columns)) };
                 Self::Window(Box::new(input), windows)
             }
-            Self::Sort { input, mut order, offset, limit, rank, has_many_rows } => {
-                let needed = if is_fence && input.can_fail() { &input.ids() } else { needed };
+            Self::Sort { input, mut order, offset, limit, rank, has_many_rows, is_stored } => {
+                let needed = if is_stored && input.can_fail() { &input.ids() } else { needed };
                 let input = Box::new(input.prune_with(ids, needed, order.iter_mut().map(|sort| &mut sort.key)));
-                Self::Sort { input, order, offset, limit, rank, has_many_rows }
+                Self::Sort { input, order, offset, limit, rank, has_many_rows, is_stored }
             }
         }
     }

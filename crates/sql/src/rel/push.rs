@@ -83,10 +83,10 @@ impl Rel {
                 let nulls = input.columns().into_iter().map(|var| Scalar::null(var.ty)).collect();
                 Self::Values(input.columns(), vec![nulls]).filter(vec![Scalar::boolean(false)])
             }
-            Self::Sort { input, order, offset, limit, rank, has_many_rows } => {
+            Self::Sort { input, order, offset, limit, rank, has_many_rows, is_stored } => {
                 let may_cross = |test: &mut Scalar| is_fence && !test.can_fail() && !test.is_volatile();
                 let below = tests.extract_if(.., may_cross).collect();
-                Self::Sort { input: Box::new(input.push(below)), order, offset, limit, rank, has_many_rows }
+                Self::Sort { input: Box::new(input.push(below)), order, offset, limit, rank, has_many_rows, is_stored }
             }
             Self::Join { kind: JoinKind::Inner, .. } => {
                 let (mut inputs, mut own) = (Vec::new(), Vec::new());

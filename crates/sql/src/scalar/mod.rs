@@ -243,16 +243,18 @@ impl Scalar {
 
     /// A call, or its value if that is known already. One that would fail is kept, as no row may ever reach it.
     pub fn call(function: Function, arguments: Vec<Self>, ty: Type) -> Self {
-        let is_failing_constant = |argument: &Self| argument.size() > 0 && argument.columns().is_empty();
+        let is_failing_constant =
+            |argument: &Self| argument.size() > 0 && argument.columns().is_empty() && !argument.is_unfolded();
         if function.is_strict()
             && arguments.iter().any(|argument| argument.as_literal() == Some(None))
             && !arguments.iter().any(is_failing_constant)
         {
             return Self::null(ty);
         }
-        let constant = arguments.iter().all(|argument| argument.as_literal().is_some());
+        let constant = arguments.iter().all(|argument| argument.as_literal().is_some() || argument.is_unfolded());
         let call = Self { ty, node: Node::Call(function, arguments) };
         match constant.then(|| call.constant()) {
+            Some(Ok(value)) if call.arguments().iter().any(Self::is_unfolded) => Self::of_value(ty, &value).unfolded(),
             Some(Ok(value)) => Self::of_value(ty, &value),
             _ => call,
         }
@@ -292,9 +294,14 @@ impl Scalar {
         if self.can_fail() { Self::call(Function::OrNull, vec![self], ty) } else { self }
     }
 
-    /// A literal's value, in a form that the binder doesn't take for a constant.
+    /// A literal's value, in a form that the binder doesn't take for a constant. What is computed from such values alone is
+    /// computed at once, and so can't fail later, but keeps that form.
     pub fn unfolded(self) -> Self {
         Self { ty: self.ty, node: Node::Call(Function::OrNull, vec![self]) }
+    }
+
+    fn is_unfolded(&self) -> bool {
+        matches!(&self.node, Node::Call(Function::OrNull, value) if value[0].as_literal().is_some())
     }
 
     /// The positions in this array, from 1, as an array of integers of this type.

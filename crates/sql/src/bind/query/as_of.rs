@@ -36,6 +36,6 @@ impl Binder<'_> {
             return Err(SqlState::SYNTAX_ERROR.error(message));
         }
         let (input, rank) = (Box::new(right.filter(tests)), self.ids.var(Type::BigInt));
-        Ok(Rel::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false })
+        Ok(Rel::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false, is_stored: false })
     }
 }

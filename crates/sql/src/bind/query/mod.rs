@@ -88,7 +88,10 @@ impl Binder<'_> {
             if self.ctes[outer..].iter().any(|other| other.name == name) {
                 return Err(DUPLICATE_ALIAS.error(format!("WITH query name \"{name}\" specified more than once")));
             }
-            let table = self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?;
+            let mut table = self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?;
+            if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
+                table = self.behind_fence(table, true);
+            }
             self.ctes.push(Cte { name, table, is_read: false });
         }
         let order = match clauses.order.map(|order| &order.kind) {
@@ -106,15 +109,20 @@ impl Binder<'_> {
         };
         let (offset, limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(&clauses))?;
         if order.is_empty() && offset == 0 && limit.is_none() {
-            return Ok(table);
+            return Ok(if clauses.offset.is_some() { self.behind_fence(table, false) } else { table });
         } else if order.is_empty() {
             order = table.rel.expose_order(&mut self.ids);
         }
         let rank = self.ids.var(Type::BigInt);
-        Ok(Table {
-            rel: Rel::Sort { input: Box::new(table.rel), order, offset, limit, rank, has_many_rows: false },
-            ..table
-        })
+        let (input, has_many_rows, is_stored) = (Box::new(table.rel), false, false);
+        Ok(Table { rel: Rel::Sort { input, order, offset, limit, rank, has_many_rows, is_stored }, ..table })
+    }
+
+    /// Keeps an outer query's tests from failing on rows that this one leaves out, as `MATERIALIZED` and `OFFSET 0` do in PostgreSQL.
+    fn behind_fence(&mut self, table: Table, is_stored: bool) -> Table {
+        // A correlated query is joined with the outer one, which no fence would survive. A sorted one has its sort for a fence.
+        let can_have_one = table.rel.free().is_empty() && table.rel.clone().expose_order(&mut self.ids).is_empty();
+        if can_have_one { Table { rel: table.rel.fenced(&mut self.ids, is_stored), ..table } } else { table }
     }
 
     pub(super) fn sort(&mut self, item: &OrderByExpr) -> Result<Sort> {

@@ -47,7 +47,7 @@ impl Binder<'_> {
         alterations: &[Alteration],
     ) -> Result<Command> {
         let (name, mut commands) = (self.own_name(table)?, Vec::new());
-        for alteration in alterations {
+        for (place, alteration) in alterations.iter().enumerate() {
             let change = match alteration {
                 Alteration::Add { column, if_not_exists } => self.added_column(table, column, *if_not_exists)?,
                 &Alteration::Drop { name: ref column, if_exists, cascade } => {
@@ -55,7 +55,9 @@ impl Binder<'_> {
                     ColumnChange::Drop { name: column.clone(), if_exists, cascade }
                 }
                 Alteration::Type { .. } if if_exists && self.existing(table).is_err() => continue,
-                Alteration::Type { name, to } => self.widened_column(self.existing(table)?.1, name, to)?,
+                Alteration::Type { name, to } => {
+                    self.widened_column(self.existing(table)?.1, name, to, &alterations[..place])?
+                }
             };
             commands.push(Command::AlterTable { name: name.clone(), if_exists, change });
         }
@@ -121,9 +123,19 @@ impl Binder<'_> {
         Ok((self.table(query.rel, values.into_iter().map(|value| (String::new(), value.into())).collect())?, new))
     }
 
-    fn widened_column(&self, table: &Relation, name: &str, to: &DataType) -> Result<ColumnChange> {
+    /// The `table` is as it was before the statement, so the column must not be one that its `earlier` parts have dropped.
+    fn widened_column(
+        &self,
+        table: &Relation,
+        name: &str,
+        to: &DataType,
+        earlier: &[Alteration],
+    ) -> Result<ColumnChange> {
+        let is_dropped =
+            earlier.iter().any(|it| matches!(it, Alteration::Drop { name: dropped, .. } if dropped == name));
         let missing = || format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-        let column = &table.columns[table.position(name).ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?];
+        let position = table.position(name).filter(|_| !is_dropped);
+        let column = &table.columns[position.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?];
         let (from, to) = (Type::of(column), sql_type(to)?);
         let is_wider = match (from, to) {
             (Type::SmallInt, Type::Int | Type::BigInt) | (Type::Int, Type::BigInt) => true,

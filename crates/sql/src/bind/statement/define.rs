@@ -362,7 +362,7 @@ impl<'a> Binder<'a> {
             let table = binder.query(&query)?;
             let vars = table.vars();
             let rel = table.rel.break_ties(&mut binder.ids, &vars, Ties::Everywhere);
-            Ok(Table { rel: rel.project(keep(vars)).fenced(&mut binder.ids), ..table })
+            Ok(Table { rel: rel.project(keep(vars)).fenced(&mut binder.ids, true), ..table })
         })?;
         let columns = Vec::from_iter(table.columns.iter().map(|it| Output { untyped: None, ..it.clone() }));
         if view.evolution.version == 0 && !sql.is_materialized {
