@@ -225,6 +225,17 @@ that nothing else of ours used. We take it that the host's hyperthreads are shar
 | Call a cluster full at 0.5 | It refuses views at half of the capacity, as [0.7 did](#rescans-and-cores). |
 | Put back a part of the next intake when the last was long | All that is admitted goes into one epoch, with its offsets. Too large a change for what it gains. |
 
+**What it cost.** `f7367f9` and `1b1b45d` ran in turn on one 32-core VM, three rounds each, with four clusters side by side on cores of their own and the flags of [the runs above](#runs-to-their-end). Each cell has the rounds in order.
+
+| | before: most staleness, s | after | before: all views ready in, s | after |
+| --- | --- | --- | --- | --- |
+| half of the capacity, two clusters | 3.55, 3.35; 3.17, 3.57; **11.5, 23.1** | 3.13, 3.31; 4.28, 3.84; **12.3, 12.9** | 97, 98; 84, 94; one refused in each | 87, 89; 109, 137; 234, and one not ended in 430 s |
+| `heavy-load-control --seconds 130` | 3.40; 3.30; **15.2** | 3.37; 4.46; **11.7** | | |
+| the standard run, on 16 cores | 1.65; 1.97; 2.91 | 2.02; 1.86; 2.68 | 10.1; 10.5; 17.1 | 9.1; 9.0; 11.8 |
+
+In the first two rounds nothing was refused, and the standard run lost nothing. At half of the capacity the slowest view took 36 s in one round, against at most 21 s. In the third round the VM's host was busy, its cores waited for
+187 and 42 s instead of under 5, and **both commits missed the five seconds, even with no new view.** The load that is offered doesn't fall when the machine slows down.
+
 **What remains.** A cluster that has been filled to 0.8 over some minutes still falls behind if its machines then become a quarter slower, and a flood goes over 5 s at about 2.3 times.
 
 ## The bound

@@ -40,9 +40,29 @@ What no promise rules out is not held against the cluster:
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
 - Beside a large request, another statement may get `53200`, and a new view may be refused. So may one on a full disk, or while a tower's view is replaced.
 
+## At 1b1b45d
+
+A tester ran a release build on six cores of a crowded machine. In four runs of this check no row was broken. Row 25 missed 158 of 9,255 times, by a staleness of up to 9.8 s, all in one run that shared its cores with others.
+
+| seed | clients, workers, store | faults | calls |
+| --- | --- | --- | --- |
+| 3202 | stories, 8 workers, a folder, brief | 21 | 144,634 |
+| 3203 | towers, 3 workers, a bucket, 16 partitions, brief | 51 | 143,406 |
+| 3207 | stories, 3 workers, a bucket, brief | 42 | 143,195 |
+| 3208 | towers, 3 workers, a folder, 16 partitions | 27 | 181,606 |
+
+Two checkers of their own dealt 511 more faults, some overlapping and with wrong clocks, over 242,775 calls, and found no lost write and no wrong row. Nobody showed that those two can fail.
+Rows 7 and 52 held for 585 s, and row 71 was barely exercised. Aimed requests broke rows [9 and 43](bugs/stale-read-trusted-a-new-key.md) and [78](bugs/window-taken-for-an-alias.md), which has been fixed, and 52, which is a known issue.
+With the tests of the known issues, the tester judged 57 rows to hold, [23 to be broken](../docs/promises.md), and row 25 to be undecided.
+
+## At f7367f9
+
+Another tester ran this check four times (seeds 3103, 3104, 3106 and 3108; 129 faults, 712,095 calls). Only row 68 was broken, at 829 MiB of 768. Their own checkers dealt 822 faults over 48,229 statements, 18,048 reads
+and 26 restores, and nothing was lost or wrong. They judged 56 rows to hold and 25 to be broken: eight by new finds, and the others by known issues or by crowded cores.
+
 ## At 741df12
 
-A release build, on one crowded machine, after nearly all [the testers' finds](testers.md) had been fixed. Later commits change only the choice of a sink's key, Debezium's decimals, and which triggers count on old servers.
+A release build, on one crowded machine, after nearly all [the testers' finds](testers.md) had been fixed.
 In three runs, with 115 brief faults and 359,683 calls, no row was broken and no time was missed. Row 26 was not exercised.
 
 | seed | clients, workers, store | faults | calls |
