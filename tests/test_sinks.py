@@ -547,6 +547,64 @@ def test_a_parent_is_updated_in_a_table_that_refers_to_itself(small, receiver, k
         await_equal(small, receiver, "report", "t")
 
 
+@pytest.mark.parametrize("own", ["", ", note text"], ids=["plain", "with a column of its own"])
+def test_rows_get_other_keys_under_restrict_in_a_table_that_refers_to_itself(small, receiver, own):
+    """The rows go together and come together, and the column that is referred to stays."""
+    receiver.sql(f"CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, parent int REFERENCES report (code) ON DELETE RESTRICT{own})")
+    small.sql("CREATE TABLE t (id int, code int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    small.sql("UPDATE t SET id = id + 10")
+    await_equal(small, receiver, "(SELECT id, code, parent FROM report) sent", "t")
+
+
+def test_a_deletions_triggers_run_before_an_insertions_in_a_table_that_refers_to_itself(small, receiver):
+    """The triggers keep a second table."""
+    receiver.sql(
+        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, n int); CREATE TABLE search (id int PRIMARY KEY)",
+        trigger("enter", "BEFORE INSERT ON report", "INSERT INTO search VALUES (NEW.id) ON CONFLICT DO NOTHING; RETURN NEW"),
+        trigger("leave", "AFTER DELETE ON report", "DELETE FROM search WHERE id = OLD.id; RETURN NULL"),
+    )
+    small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    for id in [2, 1]:
+        small.sql(f"UPDATE t SET n = 1 WHERE id = {id}")
+        await_equal(small, receiver, "report", "t")
+        assert sorted(receiver.sql("TABLE search")) == [(1,), (2,)]
+
+
+def test_a_parent_is_updated_as_it_gets_a_grandchild_under_cascade_in_a_table_that_refers_to_itself(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report ON DELETE CASCADE, n int)")
+    small.sql("CREATE TABLE t (id int PRIMARY KEY, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    small.sql("INSERT INTO t VALUES (1, NULL, 1), (3, 2, 0) ON CONFLICT (id) DO UPDATE SET n = excluded.n")
+    await_equal(small, receiver, "report", "t")
+
+
+@pytest.mark.parametrize(
+    "change, key, is_resent",
+    [("team = 9 WHERE id = 2", "team", False), ("team = 9 WHERE id = 1", "team", True), ("parent = 9 WHERE id = 2", "parent", True)],
+    ids=["in another table", "in another table, of a parent", "in the same table"],
+)
+def test_a_missing_parent_holds_the_sink_without_all_rows_being_sent_with_each_retry(small, receiver, change, key, is_resent):
+    """Row 3 never changes, so it is deleted only when all are sent, which is at most every 10 s."""
+    receiver.sql(
+        "CREATE TABLE teams (id int PRIMARY KEY); CREATE SEQUENCE tries; CREATE SEQUENCE resends",
+        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, team int REFERENCES teams)",
+        trigger("tally", "BEFORE DELETE ON report", "PERFORM nextval(CASE OLD.id WHEN 3 THEN 'resends' ELSE 'tries' END); RETURN OLD"),
+    )
+    small.sql("CREATE TABLE t (id int, parent int, team int)", "INSERT INTO t (id, parent) VALUES (1, NULL), (2, 1), (3, NULL)")
+    small.sql(sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    began, count = time.monotonic(), lambda name: receiver.sql(f"SELECT last_value * is_called::int FROM {name}")[0][0]
+    small.sql(f"UPDATE t SET {change}")
+    until(lambda: count("tries") >= 6, "the sink has tried several times")
+    await_down(small, f"report_{key}_fkey")
+    assert count("resends") <= is_resent * (1 + (time.monotonic() - began) // 10)
+    receiver.sql("INSERT INTO teams VALUES (9)")
+    small.sql("INSERT INTO t (id) VALUES (9)")
+    await_equal(small, receiver, "report", "t")
+
+
 @pytest.mark.parametrize(
     "columns",
     [

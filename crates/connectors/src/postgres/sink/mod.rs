@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 pub use self::claim::define;
-use self::receiver::{Receiver, Record};
+use self::receiver::{Receiver, Record, Refusal};
 use super::settings::Database;
 use crate::job::{Job, RETRY_AFTER, contained};
 
@@ -48,8 +48,9 @@ struct Settings {
 }
 
 pub async fn run(job: Job, cluster: Arc<dyn Cluster>, sink: RelationId) {
+    let mut refusal = None;
     loop {
-        if let Err(error) = contained(session(&job, &*cluster, sink)).await {
+        if let Err(error) = contained(session(&job, &*cluster, sink, &mut refusal)).await {
             job.report(sink, Some(&error));
         }
         sleep(RETRY_AFTER).await;
@@ -57,7 +58,7 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, sink: RelationId) {
 }
 
 /// Sends commit after commit over one connection.
-async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId) -> Result<()> {
+async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId, refusal: &mut Option<Refusal>) -> Result<()> {
     let Some(sink) = job.inlet.snapshot().await?.catalog().get(id).cloned() else { return Ok(()) };
     let destination = sink.sink.as_deref().expect("a sink");
     if destination.owner != job.vault.owner().await? {
@@ -68,7 +69,7 @@ async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId) -> Result<()>
     // Before the receiver is tried, so that the changes are kept while it is down.
     let key = input_key(&sink, retained(cluster, id).await?.catalog());
     let report = |trouble: &_| job.report(id, Some(trouble));
-    let mut receiver = Receiver::connect(job.vault.open(&destination.settings)?, &sink, &key, &report).await?;
+    let mut receiver = Receiver::connect(job.vault.open(&destination.settings)?, &sink, &key, &report, refusal).await?;
     loop {
         let record = receiver.begin().await?;
         // Only now, so that no other worker can have recorded a later commit of this history.

@@ -31,6 +31,9 @@ use crate::postgres::wire::violation;
 
 /// The pause after an audit, as a multiple of the time that it took.
 const AUDIT_PAUSE: u32 = 20;
+/// The bounds of the pause after a [`Refusal`]. Between them, it is reckoned like that after an audit.
+const MIN_REFUSAL_PAUSE: Duration = Duration::from_secs(10);
+const MAX_REFUSAL_PAUSE: Duration = Duration::from_secs(300);
 /// How often a transaction that has all rows compares the table with them and writes it, at most. A chain of 15
 /// updates may take a round for each, and so may another that waits for a deletion.
 const MAX_ROUNDS: usize = 32;
@@ -41,12 +44,22 @@ const TOO_MANY_CONNECTIONS: SqlState = SqlState::new("53300");
 const UNTRANSLATABLE_CHARACTER: SqlState = SqlState::new("22P05");
 /// A violation of a unique or an exclusion constraint.
 const COLLISIONS: [SqlState; 2] = [SqlState::new("23505"), SqlState::new("23P01")];
+/// A violation of a foreign key. Since PostgreSQL 18, `RESTRICT` has a code of its own.
+const BROKEN_REFERENCES: [SqlState; 2] = [SqlState::new("23503"), SqlState::new("23001")];
 
 /// What the receiver says that its table holds.
 #[derive(Clone, Copy)]
 pub struct Record {
     pub position: Position,
     checksum: i128,
+}
+
+/// A constraint's verdict on all rows, which no order of the changes avoids. It outlasts the connection, so that a sink doesn't
+/// send them all with each retry.
+pub struct Refusal {
+    reason: Error,
+    /// Until when only changes are tried.
+    until: Instant,
 }
 
 /// Says why the sink is down.
@@ -57,6 +70,10 @@ pub struct Receiver<'a> {
     statements: Statements,
     /// The definition of the table for which the statements were made.
     definition: Vec<String>,
+    /// The names of the table's foreign keys to itself.
+    self_references: Vec<String>,
+    /// The last since a commit.
+    refusal: &'a mut Option<Refusal>,
     types: Vec<Type>,
     next_audit: Instant,
     /// What [`Statements::all_writes`] returns if nobody else has written since the last transaction began.
@@ -77,6 +94,7 @@ impl<'a> Receiver<'a> {
         sink: &Relation,
         input_key: &BTreeSet<usize>,
         report: Report<'a>,
+        refusal: &'a mut Option<Refusal>,
     ) -> Result<Self> {
         let (mut connection, table) = (Connection::open(&settings.database, Purpose::Sql).await?, &settings.table);
         let prepare = async {
@@ -88,18 +106,21 @@ impl<'a> Receiver<'a> {
             let conversions = connection.query(&statements::conversions(table, sink)).await?;
             let has_own_columns = connection.column(&statements::columns(table)).await?.len() > sink.columns.len();
             let has_own_data = has_own_columns || !connection.column(&statements::references(table)).await?.is_empty();
-            let needs_one_statement =
-                !connection.column(&statements::immediate_self_references(table)).await?.is_empty();
-            let statements =
-                Statements::new(table, sink, input_key, &keys, &conversions, has_own_data, needs_one_statement);
-            connection.query(&statements.set_up).await.map(|_| (statements, definition, has_own_columns))
+            let self_references = connection.column(&statements::self_references(table)).await?;
+            let statements = Statements::new(table, sink, input_key, &keys, &conversions, has_own_data);
+            connection
+                .query(&statements.set_up)
+                .await
+                .map(|_| (statements, definition, has_own_columns, self_references))
         };
-        let (statements, definition, has_own_columns) = within(PATIENCE, prepare).await?;
+        let (statements, definition, has_own_columns, self_references) = within(PATIENCE, prepare).await?;
         let (link, types) = (Link { connection, settings, report }, sink.columns.iter().map(Type::of).collect());
         Ok(Self {
             link,
             statements,
             definition,
+            self_references,
+            refusal,
             types,
             next_audit: Instant::now(),
             expected_writes: None,
@@ -153,6 +174,7 @@ impl<'a> Receiver<'a> {
         columns: &[usize],
         to: Position,
     ) -> Result<bool> {
+        let began = Instant::now();
         let sent = match self.send(news, columns).await {
             // The receiver's encoding lacks a character, which a later change may have removed.
             Err(error) if error.state == UNTRANSLATABLE_CHARACTER && from.is_some() => {
@@ -167,10 +189,20 @@ impl<'a> Receiver<'a> {
         self.link.query(&statements::record(&self.link.settings, to, checksum)).await?;
 
         if from.is_none() {
-            self.write_all(checksum).await?;
+            if let Err(error) = self.write_all(checksum).await {
+                let pause = (began.elapsed() * AUDIT_PAUSE).clamp(MIN_REFUSAL_PAUSE, MAX_REFUSAL_PAUSE);
+                let is_violation = error.state.as_str().starts_with("23");
+                *self.refusal = is_violation.then(|| Refusal { reason: error.clone(), until: Instant::now() + pause });
+                return Err(error);
+            }
         } else if rows > 0 {
             match self.write(sent.has_deletions).await? {
-                Err(collision) => return self.start_over(&collision).await,
+                Err(violation) => {
+                    return match self.refusal.as_ref().filter(|it| Instant::now() < it.until) {
+                        Some(refusal) => Err(refusal.reason.clone()),
+                        None => self.start_over(&violation).await,
+                    };
+                }
                 Ok(made) if made == [change, rows] || self.audit().await? == checksum => {}
                 Ok(_) => return self.start_over(&self.mismatch()).await,
             }
@@ -184,7 +216,7 @@ impl<'a> Receiver<'a> {
             self.link.query(&statements::evict(&self.link.settings)).await?;
         }
         self.link.query("COMMIT").await?;
-        (self.needs_all, self.has_committed) = (false, true);
+        (self.needs_all, self.has_committed, *self.refusal) = (false, true, None);
         Ok(true)
     }
 
@@ -209,7 +241,8 @@ impl<'a> Receiver<'a> {
             }
             self.link.query("SAVEPOINT round").await?;
             collision = self.write(deletions > 0).await?.err();
-            if let Some(singly) = self.statements.apply_singly.as_ref().filter(|_| collision.is_some()) {
+            if collision.is_some() {
+                let Some(singly) = &self.statements.apply_singly else { break };
                 self.link.query(&format!("ROLLBACK TO round; {singly}")).await?;
                 self.expected_writes = None;
             }
@@ -240,9 +273,9 @@ impl<'a> Receiver<'a> {
     }
 
     /// Writes the changes to the table. Returns by how much that has changed its checksum, and how many rows were added or removed,
-    /// if an update counts as both; or else the violation of a unique constraint that other orders of the updates may avoid.
+    /// if an update counts as both; or else the violation of a constraint that another order of the writes may avoid.
     async fn write(&mut self, has_deletions: bool) -> Result<Result<[i128; 2]>> {
-        let Statements { insert, apply, apply_singly, writes, .. } = &self.statements;
+        let Statements { insert, apply, writes, .. } = &self.statements;
         let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
         let write = if has_deletions { apply } else { insert };
         match self.link.numbers(&format!("{writes}; {write} {deferred} {writes}")).await {
@@ -250,12 +283,20 @@ impl<'a> Receiver<'a> {
                 self.expected_writes = self.expected_writes.map(|count| count + after - before);
                 Ok(Ok([gained - lost, after - before + updates]))
             }
-            Err(error) if has_deletions && apply_singly.is_some() && COLLISIONS.contains(&error.state) => {
+            Err(error) if has_deletions && self.may_depend_on_order(&error) => {
                 // Reads to the end of the statement that has failed.
                 within(PATIENCE, self.link.connection.row()).await.map(|_| Err(error))
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether an error may come from a state between the old rows and the new: an update has taken a unique value too early, or
+    /// a row's parent in the same table is gone for the moment. In any language, the message has the constraint's name.
+    fn may_depend_on_order(&self, error: &Error) -> bool {
+        let is_self_reference = || self.self_references.iter().any(|name| error.message.contains(name));
+        COLLISIONS.contains(&error.state) && self.statements.apply_singly.is_some()
+            || BROKEN_REFERENCES.contains(&error.state) && is_self_reference()
     }
 
     /// Ends the transaction without a change, and reports why.

@@ -100,8 +100,7 @@ impl Key {
 
 impl Statements {
     /// `keys` has the rows of [`unique_keys`], and `conversions` those of [`conversions`]. `input_key` has the places, among
-    /// the sink's columns, of the primary key of the table that it reads, if there is one. `needs_one_statement` says
-    /// whether the table has [`immediate_self_references`].
+    /// the sink's columns, of the primary key of the table that it reads, if there is one.
     pub fn new(
         table: &str,
         sink: &Relation,
@@ -109,7 +108,6 @@ impl Statements {
         keys: &[Vec<String>],
         conversions: &[Vec<String>],
         has_own_data: bool,
-        needs_one_statement: bool,
     ) -> Self {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
@@ -149,9 +147,6 @@ impl Statements {
         let all = "n AS NOT MATERIALIZED (TABLE pg_temp.seamline_net)";
         let cascade_check = has_own_data.then(|| CascadeCheck::new(table, key.as_ref()));
         let (apply, apply_singly) = match key.filter(|_| has_own_data) {
-            None if needs_one_statement => {
-                (format!("WITH {all}, {deleted}, {inserted} SELECT {lost}, {gained}, 0"), None)
-            }
             None => (format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0"), None),
             Some(key) => {
                 let paired = paired(&key);
@@ -358,22 +353,19 @@ pub fn unique_keys(table: &str) -> String {
     )
 }
 
-/// Returns the foreign keys by which other tables refer to this one's rows, and those of its own that are `ON DELETE RESTRICT`,
-/// under which a row can't be deleted and inserted again.
+/// Returns the foreign keys by which other tables refer to this one's rows.
 pub fn references(table: &str) -> String {
     let parts = with_descendants(table);
     format!(
-        "SELECT oid FROM pg_constraint WHERE confrelid IN {} AND (conrelid NOT IN {parts} OR confdeltype = 'r') ORDER BY oid",
+        "SELECT oid FROM pg_constraint WHERE confrelid IN {} AND conrelid NOT IN {parts} ORDER BY oid",
         overlapping(table)
     )
 }
 
-/// Returns the foreign keys from a table to itself that a deleted row violates, unless the same statement inserts it again.
-pub fn immediate_self_references(table: &str) -> String {
+/// Returns the names of the foreign keys from a table to itself.
+pub fn self_references(table: &str) -> String {
     let parts = with_descendants(table);
-    format!(
-        "SELECT oid FROM pg_constraint WHERE confrelid IN {parts} AND conrelid IN {parts} AND confdeltype = 'a' AND NOT condeferred"
-    )
+    format!("SELECT conname FROM pg_constraint WHERE confrelid IN {} AND conrelid IN {parts}", overlapping(table))
 }
 
 /// Returns all the columns of a table.
