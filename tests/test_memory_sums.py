@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness import Cluster, Stream, in_background, known_issue, patiently, until
+from harness.cluster import with_flags
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
 from harness.memory import peak_of, resident_mib, within_memory
@@ -191,6 +193,30 @@ def test_a_small_worker_rejects_no_kafka_message_that_a_larger_one_would_take(la
         cluster.restart("worker-1", memory="512MiB")
         until(are_read, "all are read")
         assert patiently(cluster.sql, "SELECT source_offset FROM t_rejected") == [(0,), (0,)]
+
+
+@pytest.mark.parametrize("memory, rejected", [("512MiB", 0), ("128MiB", 1)], ids=["it returns", "it returns smaller"])
+def test_a_kafka_message_waits_for_a_larger_worker_while_that_is_away(launch, memory, rejected):
+    """A new leader knows of that worker too."""
+    cluster = launch(workers=2, memory="512MiB")
+    cluster.restart("worker-1", memory="128MiB")
+    cluster.stop(large := cluster.node("worker-0"), signal.SIGTERM)
+    patiently(cluster.sql, "CREATE TABLE IF NOT EXISTS without_it (n int)")
+    for name in [node.name for node in cluster.nodes if node.role != "worker"]:
+        cluster.restart(name)
+    with Mock() as broker:
+        broker.create("t", 4)
+        one_batch(broker, "zstd", [b'{"n": 1, "ignored": "%s"}' % (b"x" * 10_000_000)])
+        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
+        is_read = lambda: patiently(cluster.value, "SELECT (SELECT count(*) FROM t) + count(*) FROM t_rejected")  # noqa: E731
+        waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
+        until(lambda: patiently(cluster.sql, waiting) or is_read(), "the small worker has met the message")
+        assert not is_read()
+        large.argv = with_flags(large.argv, {"memory": memory})
+        cluster.revive(large)
+        cluster.restart("worker-1", memory=memory)
+        until(is_read, "the message is read")
+        assert patiently(cluster.value, "SELECT count(*) FROM t_rejected") == rejected
 
 
 def test_a_table_goes_on_from_the_middle_of_a_kafka_batch_that_is_unpacked_in_pieces(launch):

@@ -18,8 +18,8 @@ use std::time::{Duration, SystemTime};
 
 use seamline_core::clock::Uptime;
 use seamline_core::{
-    Catalog, Commit, Epoch, Extent, Generation, Lineage, Member, ObjectName, Ownership, RelationId, RowsScanned,
-    Trailing,
+    Catalog, Commit, Epoch, Extent, Generation, LargestWorker, Lineage, Member, ObjectName, Ownership, RelationId,
+    RowsScanned, Trailing,
 };
 
 pub use catalog::commands::try_out;
@@ -153,6 +153,7 @@ pub struct Proposal {
     /// See [`Commit::trailing`]. It may [lack](Trailing::lacks) the record of the commit before, which has to be stored first.
     pub trailing: Trailing,
     once_readable: BTreeSet<RelationId>,
+    largest_worker: LargestWorker,
     holdings: Holdings,
 }
 
@@ -165,7 +166,7 @@ impl Proposal {
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
     pub fn complete(self, catalog: Vec<Extent>, lineage: Lineage) -> (Commit, Holdings) {
         let Self { generation, epoch, ownership, members, scanned, trailing, holdings, .. } = self;
-        let Self { barrier_at, uptime, confirmed_time, once_readable, .. } = self;
+        let Self { barrier_at, uptime, confirmed_time, once_readable, largest_worker, .. } = self;
         let commit = Commit {
             generation,
             epoch,
@@ -179,6 +180,7 @@ impl Proposal {
             scanned,
             trailing,
             once_readable,
+            largest_worker,
         };
         (commit, holdings)
     }

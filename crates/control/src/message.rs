@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
-    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, ObjectName, Ownership, Partition,
-    PeerAddress, RelationId, Result, Upload,
+    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, LargestWorker, ObjectName,
+    Ownership, Partition, PeerAddress, RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -220,8 +220,8 @@ pub struct Start {
     pub skipped_epochs: u64,
     /// Whether an epoch has lately met damaged rows. Writes are then checked before they are admitted.
     pub suspects_damage: bool,
-    /// The `--memory` of its largest member.
-    pub most_memory_bytes: u64,
+    /// It need not be a member.
+    pub largest_worker: LargestWorker,
 }
 
 impl Start {

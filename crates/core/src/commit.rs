@@ -110,6 +110,26 @@ pub struct Member {
     pub failing: Vec<RelationId>,
 }
 
+/// The worker with the most `--memory` that the cluster has had. It counts while it is away, as nothing tells whether it will
+/// return, and so until it is back with less, or another has as much.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LargestWorker {
+    /// Its name.
+    pub name: String,
+    /// Its `--memory`.
+    pub memory_bytes: u64,
+}
+
+impl LargestWorker {
+    /// The largest in a generation of these `members`, if it was `last` before.
+    pub fn among<'a>(members: impl Iterator<Item = (&'a str, u64)> + Clone, last: Option<&'a Self>) -> Self {
+        let absent = last.filter(|last| members.clone().all(|(name, _)| name != last.name));
+        let all = absent.map(|it| (&*it.name, it.memory_bytes)).into_iter().chain(members);
+        let (name, memory_bytes) = all.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
+        Self { name: name.into(), memory_bytes }
+    }
+}
+
 /// How far a backfill has come through its upstream rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowsScanned {
@@ -146,6 +166,8 @@ pub struct Commit {
     pub trailing: Trailing,
     /// The views that an earlier commit had readable, and that have failed since, or are being built again.
     pub once_readable: BTreeSet<RelationId>,
+    /// As of that generation.
+    pub largest_worker: LargestWorker,
 }
 
 /// The views that *trail* at one commit: they are ready, but are kept up to date in the background, because an epoch

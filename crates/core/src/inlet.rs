@@ -10,7 +10,7 @@ use async_trait::async_trait;
 
 use crate::cluster::{Acknowledgement, Command, Snapshot};
 use crate::write::{RowSizes, Write};
-use crate::{Epoch, ObjectName, RelationId, Result};
+use crate::{Epoch, LargestWorker, ObjectName, RelationId, Result};
 
 /// Writes to any number of tables, which go into one epoch together with the offsets that they reach.
 #[derive(Debug, Default)]
@@ -52,8 +52,8 @@ pub trait Inlet: Send + Sync {
     /// The bytes of writes that make an ordinary epoch on this worker. No batch should have many more.
     fn epoch_bytes(&self) -> usize;
 
-    /// The `--memory` of this generation's largest worker.
-    fn most_memory_bytes(&self) -> u64;
+    /// As of this generation.
+    fn largest_worker(&self) -> LargestWorker;
 
     /// What the rows of a batch are to count for, at least.
     fn row_sizes(&self) -> RowSizes;

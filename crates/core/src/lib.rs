@@ -40,7 +40,9 @@ mod partition;
 pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Outgrown, Overrun, Scanner};
 pub use catalog::Catalog;
 pub use changes::Changes;
-pub use commit::{Addresses, Commit, Extent, LastWhole, Member, ObjectName, RowsScanned, Trailing, Upload};
+pub use commit::{
+    Addresses, Commit, Extent, LargestWorker, LastWhole, Member, ObjectName, RowsScanned, Trailing, Upload,
+};
 pub use epoch::{Epoch, Generation};
 pub use error::{Error, Result, SqlState};
 pub use id::RelationId;

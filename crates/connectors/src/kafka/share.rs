@@ -7,7 +7,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use seamline_core::{Result, SqlState, memory};
+use seamline_core::{LargestWorker, Result, SqlState, memory};
 
 use crate::job::DOWN;
 
@@ -50,26 +50,27 @@ pub fn max_message_bytes() -> usize {
 
 /// One consumer's share, for as long as it reads.
 pub struct Share {
-    /// The `--memory` of the cluster's largest worker.
-    most_memory_bytes: u64,
+    largest: LargestWorker,
 }
 
 impl Share {
-    pub fn take(most_memory_bytes: u64) -> Self {
+    pub fn take(largest: LargestWorker) -> Self {
         CONSUMERS.fetch_add(1, Relaxed);
-        Self { most_memory_bytes }
+        Self { largest }
     }
 
     /// The reason to reject a message that unpacks to more `bytes` than [`max_message_bytes`]. Fails if a larger worker would
     /// take it: a reject is for good, and so must not depend on who happens to read the partition.
     pub fn reason_to_reject(&self, bytes: u64) -> Result<String> {
         let reason = format!("it unpacks to {bytes} bytes, and this worker's --memory allows {}", max_message_bytes());
-        if bytes > self.most_memory_bytes / MESSAGES_PER_MEMORY as u64 {
+        let LargestWorker { name, memory_bytes } = &self.largest;
+        if bytes > memory_bytes / MESSAGES_PER_MEMORY as u64 {
             return Ok(reason);
         }
         Err(DOWN.error(format!(
-            "a message waits for a larger worker: {reason}. Give the smaller workers the {} MiB of the largest, or stop them",
-            self.most_memory_bytes.div_ceil(1 << 20)
+            "a message waits for a larger worker: {reason}. Give the smaller workers the {} MiB of {name}, or stop them \
+             while that runs. To have the message rejected, start {name} with less",
+            memory_bytes.div_ceil(1 << 20)
         )))
     }
 

@@ -499,6 +499,7 @@ impl LiveGeneration {
             scanned: take(&mut committing.scanned),
             trailing,
             once_readable,
+            largest_worker: self.terms.largest_worker.clone(),
             holdings: Holdings(uploads),
         }))
     }
