@@ -811,6 +811,50 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("json[]", "jsonb[]", '{"[1,2]"}', r'{"{\"a\":1, \"a\":2}"}'),
         ("int", "text", "1", None),
     ]
+    check_misfits(small, receiver, columns)
+
+
+def test_a_type_of_another_kind_rounds_and_cuts_nothing(small, receiver):
+    """Values travel as text, so any type may be read as any other."""
+    columns = [
+        ("jsonb", "numeric(5, 2)", "1.5", "1.005"),
+        ("json", "real", " 1e-1 ", "16777217"),
+        ("jsonb", "money", "1.50", "1.505"),
+        ("jsonb", "date", '"2020-01-01"', '"2020-01-01 10:00"'),
+        ("jsonb", "timestamptz(0)", '"2020-01-01T10:00:00+02:00"', '"2020-01-01T10:00:00.5Z"'),
+        ("jsonb[]", "numeric(4, 1)[]", "{1.5,NULL}", "{1.25}"),
+        ("jsonb", "name", '{"a": 1}', f'"{"x" * 70}"'),
+        ("text[]", "name", "{a,b}", "{%s}" % ("x" * 70)),
+        ("bytea", "name", "a", "x" * 40),
+        ("numeric", "interval(0)", "2.0", "1.6"),
+        ("float8", "interval minute", "-5", "0.51"),
+        ("numeric[]", "interval day[]", "{0,40,NULL}", "{1.5}"),
+        ("numeric", "time(0)", "100000", "100000.6"),
+        ("text", "time", "10:00:00.5", "2020-01-01 10:00"),
+        ("text", "time", "10:00Z", "10:00+02"),
+        ("text", "timetz", "10:00:00.5-05", "2020-01-01 10:00-05"),
+        ("text", "interval minute to second(0)", "1:30", "1:30.5"),
+        ("int", "interval month", "14", None),
+        ("int", "interval year", "3", None),
+        ("jsonb", "interval hour", '"3"', None),
+        ("jsonb", "interval", '"1 day 02:00"', None),
+        ("int", "date", "20200101", None),
+        ("json", "char(5)", "1 ", None),
+    ]
+    check_misfits(small, receiver, columns)
+
+
+@known_issue("a sink doesn't compare the parts of a range, a composite or an extension's type with what it has sent")
+@pytest.mark.parametrize("column, value", [("daterange", '["2020-01-01 10:00",)'), ("price", "(1.25)")])
+def test_a_type_with_parts_rounds_and_cuts_none_of_them(small, receiver, column, value):
+    receiver.sql(f"CREATE TYPE price AS (amount numeric(4, 1)); CREATE TABLE report (c {column})")
+    small.sql("CREATE TABLE t (c text)", f"INSERT INTO t VALUES ('{value}')", sink(receiver, "report", "t"))
+    until(lambda: receiver.sql("SELECT 1 FROM report") or small.sql("SELECT 1 FROM seamline.sinks WHERE error LIKE '%would store%'"), "the sink has tried")
+    assert not receiver.sql("SELECT 1 FROM report")
+
+
+def check_misfits(small, receiver, columns):
+    """Each column has our type, the receiver's, a value that arrives, and one that holds the sink."""
     ours, theirs = (", ".join(f"c{index} {column[side]}" for index, column in enumerate(columns)) for side in (0, 1))
     receiver.sql("CREATE DOMAIN cash AS money; CREATE DOMAIN tenths AS numeric(4, 1)[]; CREATE DOMAIN day AS date")
     receiver.sql(f"CREATE TABLE report (id int, {theirs})")

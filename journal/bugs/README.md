@@ -93,6 +93,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink into a table that refers to itself was down after an update of a parent](sink-into-a-table-that-refers-to-itself.md)
 - [A sink let `money`, `"char"` and `jsonb` cut its text](sink-lost-text-in-three-types.md)
 - [A sink let a cascade take the receiver's data from rows that stayed](cascade-took-rows-that-stay.md)
+- [A sink let a type of another kind round or cut a value](rounded-by-a-type-of-another-kind.md)
 - [A sink let a time column round an interval](interval-rounded-by-a-time.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)

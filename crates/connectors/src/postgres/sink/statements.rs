@@ -273,32 +273,43 @@ fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
     let [name, common, through, brackets] = conversion else { return None };
     let index = sink.position(name)?;
     let (sent, typed) = (format!("(n.sent).c{index}"), format!("(n.typed).c{index}"));
-    let differs = match essence(common.trim_end_matches("[]")) {
-        Some(essence) => {
+    let differs = match loss(common.trim_end_matches("[]")) {
+        Some(loss) => {
             let listed = |value: String| if brackets.is_empty() { format!("ARRAY[{value}]") } else { value };
             let (sent, typed) = (listed(format!("{sent}::text{brackets}")), listed(format!("{typed}::{through}")));
-            let [sent_part, typed_part] = ["sent", "typed::text"].map(|value| essence.replace("VALUE", value));
-            format!("EXISTS (SELECT FROM unnest({sent}, {typed}) e(sent, typed) WHERE {sent_part} <> {typed_part})")
+            format!("EXISTS (SELECT FROM unnest({sent}, {typed}) e(sent, typed) WHERE {loss})")
         }
         None => format!("{typed}::{through}::{common} <> {sent}::{common}"),
     };
     Some(format!("SELECT {}, left({sent}, 100), left({typed}::text, 100) WHERE {differs}", escape_literal(name)))
 }
 
-/// For the types that no wider one can read the text of: what must be the same in the text `VALUE` before and after.
-fn essence(ty: &str) -> Option<&'static str> {
-    match ty {
-        "\"char\"" => Some("VALUE"),
+/// For the types that no wider one reads text as they do: whether the value `typed` lacks something of the text `sent`.
+fn loss(ty: &str) -> Option<String> {
+    let differ_in = |essence: &str| ["sent", "typed::text"].map(|value| essence.replace("VALUE", value)).join(" <> ");
+    Some(match ty {
+        "\"char\"" => differ_in("VALUE"),
         // Its significant digits, whatever the currency and the separators.
-        "money" => Some("btrim(regexp_replace(VALUE, '[^0-9]', '', 'g'), '0')"),
+        "money" => differ_in("btrim(regexp_replace(VALUE, '[^0-9]', '', 'g'), '0')"),
         // The number of quotes around its strings, of which it has fewer if a key was repeated.
-        "jsonb" => Some(r#"cardinality(string_to_array(replace(replace(VALUE, E'\\\\', ''), E'\\"', ''), '"'))"#),
-        _ => None,
-    }
+        "jsonb" => differ_in(r#"cardinality(string_to_array(replace(replace(VALUE, E'\\\\', ''), E'\\"', ''), '"'))"#),
+        // A time drops a date that comes before it.
+        "timetz" => r"typed <> sent::timetz OR sent ~ E'\\w([-/.])\\w+\\1\\d'".into(),
+        // The column's last field is the unit of a bare number, and says whether `1:30` has hours or minutes.
+        "interval" => r#"CASE WHEN sent ~ '^[" ]*[-+]?[0-9]+([.][0-9]*)?[" ]*$' THEN NOT (
+                extract(epoch FROM typed)::numeric IN (SELECT btrim(sent, '" ')::numeric * unit FROM unnest('{1,60,3600,86400}'::int[]) unit)
+                OR (12 * extract(year FROM typed) + extract(month FROM typed))::numeric
+                    IN (SELECT btrim(sent, '" ')::numeric * unit FROM unnest('{1,12}'::int[]) unit))
+            WHEN typed = sent::interval THEN false
+            WHEN sent ~ '^[" ]*[-+]?[0-9]+:[0-9]+[" ]*$' THEN typed * 60 <> sent::interval ELSE sent IS NOT NULL END"#
+            .into(),
+        _ => return None,
+    })
 }
 
-/// Returns the columns that hold numbers, times, strings or JSON, or arrays of those, in another type than the sink's. Each has
-/// its name; a type in which both values can be compared, or else its own, which has an [`essence`]; one through which to cast
+/// Returns the columns whose types may round or cut what they read. Values travel as text, so that depends on the receiver's
+/// type alone, unless it is the sink's own; the sink's only says how to compare, if the two are alike. Each column has
+/// its name; a type in which both values can be compared, or else one that has a [`loss`]; one through which to cast
 /// the receiver's, as a float is cast to fewer digits than it prints, and money prints its currency; and `[]` for an array.
 pub fn conversions(table: &str, sink: &Relation) -> String {
     let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(&compared_type(it)));
@@ -306,13 +317,15 @@ pub fn conversions(table: &str, sink: &Relation) -> String {
         "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END, t.brackets
         FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name,
         LATERAL {} t, LATERAL {} o,
-        LATERAL (SELECT t.typname = 'char' OR t.typname IN ('money', 'jsonb') AND (o.typcategory = 'S' OR o.typname = 'json')) e(has_essence),
-        LATERAL (SELECT CASE WHEN has_essence THEN t.oid::regtype || t.brackets WHEN t.typcategory = 'N' THEN 'numeric' || t.brackets WHEN t.typcategory = o.typcategory THEN ours.type
-            WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets ELSE t.typname || t.brackets END) wide(common)
-        WHERE format_type(atttypid, atttypmod) <> ours.type AND (has_essence OR
-            t.typcategory = o.typcategory AND t.brackets = o.brackets AND t.typcategory IN ('N', 'D', 'T', 'S')
-            OR o.typcategory = 'T' AND t.typcategory = 'D'
-            OR o.typcategory = 'S' AND (t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8')))",
+        LATERAL (SELECT t.typcategory = o.typcategory AND t.brackets = o.brackets) a(are_alike),
+        LATERAL (SELECT t.typname = 'char' OR t.typname = 'money' AND NOT are_alike
+            OR t.typname = 'jsonb' AND (o.typcategory = 'S' OR o.typname = 'json')) e(is_compared_as_text),
+        LATERAL (SELECT CASE WHEN is_compared_as_text THEN t.oid::regtype || t.brackets WHEN t.typcategory = 'N' THEN 'numeric' || t.brackets
+            WHEN are_alike THEN ours.type WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets
+            WHEN t.typname = 'time' THEN 'timetz' || t.brackets WHEN t.typname = 'name' THEN 'text' || t.brackets
+            ELSE t.typname || t.brackets END) wide(common)
+        WHERE format_type(atttypid, atttypmod) <> ours.type AND (is_compared_as_text OR are_alike AND t.typcategory IN ('N', 'S')
+            OR t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8', 'name'))",
         Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
         oid(table),
         scalar_type("atttypid"),
