@@ -547,6 +547,64 @@ def test_a_parent_is_updated_in_a_table_that_refers_to_itself(small, receiver, k
         await_equal(small, receiver, "report", "t")
 
 
+@pytest.mark.parametrize("own", ["", ", note text"], ids=["plain", "with a column of its own"])
+def test_rows_get_other_keys_under_restrict_in_a_table_that_refers_to_itself(small, receiver, own):
+    """The rows go together and come together, and the column that is referred to stays."""
+    receiver.sql(f"CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, parent int REFERENCES report (code) ON DELETE RESTRICT{own})")
+    small.sql("CREATE TABLE t (id int, code int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    small.sql("UPDATE t SET id = id + 10")
+    await_equal(small, receiver, "(SELECT id, code, parent FROM report) sent", "t")
+
+
+def test_a_deletions_triggers_run_before_an_insertions_in_a_table_that_refers_to_itself(small, receiver):
+    """The triggers keep a second table."""
+    receiver.sql(
+        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, n int); CREATE TABLE search (id int PRIMARY KEY)",
+        trigger("enter", "BEFORE INSERT ON report", "INSERT INTO search VALUES (NEW.id) ON CONFLICT DO NOTHING; RETURN NEW"),
+        trigger("leave", "AFTER DELETE ON report", "DELETE FROM search WHERE id = OLD.id; RETURN NULL"),
+    )
+    small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    for id in [2, 1]:
+        small.sql(f"UPDATE t SET n = 1 WHERE id = {id}")
+        await_equal(small, receiver, "report", "t")
+        assert sorted(receiver.sql("TABLE search")) == [(1,), (2,)]
+
+
+def test_a_parent_is_updated_as_it_gets_a_grandchild_under_cascade_in_a_table_that_refers_to_itself(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report ON DELETE CASCADE, n int)")
+    small.sql("CREATE TABLE t (id int PRIMARY KEY, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    small.sql("INSERT INTO t VALUES (1, NULL, 1), (3, 2, 0) ON CONFLICT (id) DO UPDATE SET n = excluded.n")
+    await_equal(small, receiver, "report", "t")
+
+
+@pytest.mark.parametrize(
+    "change, key, is_resent",
+    [("team = 9 WHERE id = 2", "team", False), ("team = 9 WHERE id = 1", "team", True), ("parent = 9 WHERE id = 2", "parent", True)],
+    ids=["in another table", "in another table, of a parent", "in the same table"],
+)
+def test_a_missing_parent_holds_the_sink_without_all_rows_being_sent_with_each_retry(small, receiver, change, key, is_resent):
+    """Row 3 never changes, so it is deleted only when all are sent, which is at most every 10 s."""
+    receiver.sql(
+        "CREATE TABLE teams (id int PRIMARY KEY); CREATE SEQUENCE tries; CREATE SEQUENCE resends",
+        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, team int REFERENCES teams)",
+        trigger("tally", "BEFORE DELETE ON report", "PERFORM nextval(CASE OLD.id WHEN 3 THEN 'resends' ELSE 'tries' END); RETURN OLD"),
+    )
+    small.sql("CREATE TABLE t (id int, parent int, team int)", "INSERT INTO t (id, parent) VALUES (1, NULL), (2, 1), (3, NULL)")
+    small.sql(sink(receiver, "report", "t"))
+    await_equal(small, receiver, "report", "t")
+    began, count = time.monotonic(), lambda name: receiver.sql(f"SELECT last_value * is_called::int FROM {name}")[0][0]
+    small.sql(f"UPDATE t SET {change}")
+    until(lambda: count("tries") >= 6, "the sink has tried several times")
+    await_down(small, f"report_{key}_fkey")
+    assert count("resends") <= is_resent * (1 + (time.monotonic() - began) // 10)
+    receiver.sql("INSERT INTO teams VALUES (9)")
+    small.sql("INSERT INTO t (id) VALUES (9)")
+    await_equal(small, receiver, "report", "t")
+
+
 @pytest.mark.parametrize(
     "columns",
     [
@@ -753,6 +811,50 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("json[]", "jsonb[]", '{"[1,2]"}', r'{"{\"a\":1, \"a\":2}"}'),
         ("int", "text", "1", None),
     ]
+    check_misfits(small, receiver, columns)
+
+
+def test_a_type_of_another_kind_rounds_and_cuts_nothing(small, receiver):
+    """Values travel as text, so any type may be read as any other."""
+    columns = [
+        ("jsonb", "numeric(5, 2)", "1.5", "1.005"),
+        ("json", "real", " 1e-1 ", "16777217"),
+        ("jsonb", "money", "1.50", "1.505"),
+        ("jsonb", "date", '"2020-01-01"', '"2020-01-01 10:00"'),
+        ("jsonb", "timestamptz(0)", '"2020-01-01T10:00:00+02:00"', '"2020-01-01T10:00:00.5Z"'),
+        ("jsonb[]", "numeric(4, 1)[]", "{1.5,NULL}", "{1.25}"),
+        ("jsonb", "name", '{"a": 1}', f'"{"x" * 70}"'),
+        ("text[]", "name", "{a,b}", "{%s}" % ("x" * 70)),
+        ("bytea", "name", "a", "x" * 40),
+        ("numeric", "interval(0)", "2.0", "1.6"),
+        ("float8", "interval minute", "-5", "0.51"),
+        ("numeric[]", "interval day[]", "{0,40,NULL}", "{1.5}"),
+        ("numeric", "time(0)", "100000", "100000.6"),
+        ("text", "time", "10:00:00.5", "2020-01-01 10:00"),
+        ("text", "time", "10:00Z", "10:00+02"),
+        ("text", "timetz", "10:00:00.5-05", "2020-01-01 10:00-05"),
+        ("text", "interval minute to second(0)", "1:30", "1:30.5"),
+        ("int", "interval month", "14", None),
+        ("int", "interval year", "3", None),
+        ("jsonb", "interval hour", '"3"', None),
+        ("jsonb", "interval", '"1 day 02:00"', None),
+        ("int", "date", "20200101", None),
+        ("json", "char(5)", "1 ", None),
+    ]
+    check_misfits(small, receiver, columns)
+
+
+@known_issue("a sink doesn't compare the parts of a range, a composite or an extension's type with what it has sent")
+@pytest.mark.parametrize("column, value", [("daterange", '["2020-01-01 10:00",)'), ("price", "(1.25)")])
+def test_a_type_with_parts_rounds_and_cuts_none_of_them(small, receiver, column, value):
+    receiver.sql(f"CREATE TYPE price AS (amount numeric(4, 1)); CREATE TABLE report (c {column})")
+    small.sql("CREATE TABLE t (c text)", f"INSERT INTO t VALUES ('{value}')", sink(receiver, "report", "t"))
+    until(lambda: receiver.sql("SELECT 1 FROM report") or small.sql("SELECT 1 FROM seamline.sinks WHERE error LIKE '%would store%'"), "the sink has tried")
+    assert not receiver.sql("SELECT 1 FROM report")
+
+
+def check_misfits(small, receiver, columns):
+    """Each column has our type, the receiver's, a value that arrives, and one that holds the sink."""
     ours, theirs = (", ".join(f"c{index} {column[side]}" for index, column in enumerate(columns)) for side in (0, 1))
     receiver.sql("CREATE DOMAIN cash AS money; CREATE DOMAIN tenths AS numeric(4, 1)[]; CREATE DOMAIN day AS date")
     receiver.sql(f"CREATE TABLE report (id int, {theirs})")
