@@ -100,6 +100,30 @@ def test_the_case_of_ascii_text_gives_postgresqls_answer_or_an_error(cluster, up
             cluster.sql(query(call, "doc ->> 'city'"))
 
 
+def test_a_composite_value_is_tested_for_null_by_its_fields(cluster, upstream):
+    upstream.sql(
+        "CREATE TYPE part AS (n int); CREATE TYPE address AS (street text, flat part, zip int); CREATE DOMAIN home AS address",
+        "CREATE TABLE t (id serial PRIMARY KEY, a address, h home, many address[])",
+        r"""INSERT INTO t (a) SELECT (street, flat, zip)::address
+            FROM unnest(ARRAY[NULL, '', 'é', ',,', '(,)', '"', '",,"', '\', E'\n']) street,
+                (VALUES (NULL), (ROW(NULL)::part), (ROW(1)::part)) flats(flat), unnest(ARRAY[NULL, 1]) zip""",
+        "INSERT INTO t (a) VALUES (NULL); UPDATE t SET h = a, many = ARRAY[a]",
+    )
+    follow(cluster, upstream, "t")
+    for place in [cluster, upstream]:
+        kind = "MATERIALIZED VIEW" if place is cluster else "VIEW"
+        place.sql(f"CREATE {kind} v AS SELECT id, a FROM t WHERE a IS NOT NULL")
+    upstream.sql("UPDATE t SET a.zip = 2 WHERE id % 3 = 0")
+    agree(
+        cluster,
+        upstream,
+        "SELECT id, a IS NULL AS a, a IS NOT NULL AS b, h IS NULL AS c, h IS NOT NULL AS d, many IS NULL AS e FROM t",
+        "SELECT id, a::text FROM v",
+        "SELECT t.id FROM t LEFT JOIN v USING (id) WHERE v.a IS NULL",
+        "SELECT count(a), count(*) FILTER (WHERE NOT a IS NULL) AS x, count(*) FILTER (WHERE a NOTNULL) AS y FROM t",
+    )
+
+
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",

@@ -300,7 +300,8 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
             Ok(own)
         }
         (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
-        (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_))) => Ok(own),
+        (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_)))
+        | (Some(own @ Foreign(self::Foreign::Composite(_))), Foreign(self::Foreign::Composite(_))) => Ok(own),
         (Some(Varchar(_)), Text | Varchar(_)) => Ok(Varchar(None)),
         (Some(own @ (Text | Varchar(_))), _)
         | (Some(own @ (SmallInt | Int | BigInt | Numeric | Decimal { .. })), SmallInt | Int | BigInt) => Ok(own),
@@ -321,6 +322,7 @@ fn is_same_meaning(a: Type, b: Type) -> bool {
         (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
         // Their OIDs change when upstream is restored from a dump.
         (Type::Foreign(Foreign::Enum(_)), Type::Foreign(Foreign::Enum(_)))
+        | (Type::Foreign(Foreign::Composite(_)), Type::Foreign(Foreign::Composite(_)))
         | (Type::Foreign(Foreign::Other(_)), Type::Foreign(Foreign::Other(_))) => true,
         (Type::Decimal { scale: a, .. }, Type::Decimal { scale: b, .. }) => a == b,
         _ => a == b,

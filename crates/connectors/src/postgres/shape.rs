@@ -97,6 +97,8 @@ pub struct Column {
     pub collation: Collation,
     /// An enum's labels, each with a version that changes if it is renamed.
     pub labels: Option<BTreeMap<String, String>>,
+    /// How many fields it has, if its type is composite.
+    field_count: Option<u16>,
     /// The types that its values are made of, and the relations that define the composite ones.
     pub part_types: Vec<u32>,
     pub part_relations: Vec<u32>,
@@ -214,6 +216,9 @@ impl Column {
         let ty = match (self.base_oid, native) {
             _ if self.prints_names => return unfit(", whose values change with the names of other objects"),
             _ if self.labels.is_some() => Type::Foreign(Foreign::Enum(self.base_oid)),
+            // Its value would print like that of one field that is NULL.
+            _ if self.field_count == Some(0) => return unfit(", which has no fields"),
+            _ if self.field_count.is_some() => Type::Foreign(Foreign::Composite(self.base_oid)),
             (BPCHAR, _) if let Some(length) = length => Type::Foreign(Foreign::Char(length)),
             (BPCHAR, _) => return unfit(" without a length"),
             (INET, _) => Type::Foreign(Foreign::Inet),

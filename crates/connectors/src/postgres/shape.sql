@@ -74,6 +74,8 @@ SELECT json_build_object(
             'labels', CASE WHEN base.typtype = 'e' THEN (
                 SELECT coalesce(json_object_agg(enumlabel, concat(oid, ':', xmin)), '{}')
                 FROM pg_enum WHERE enumtypid = base.oid) END,
+            'field_count', CASE WHEN base.typtype = 'c' THEN (
+                SELECT count(*) FROM pg_attribute WHERE attrelid = base.typrelid AND attnum > 0 AND NOT attisdropped) END,
             'part_types', parts.types,
             'part_relations', parts.relations,
             'prints_names', parts.print_names,
@@ -95,7 +97,7 @@ SELECT json_build_object(
             WITH RECURSIVE chain(oid, modifier) AS (
                 SELECT a.atttypid, a.atttypmod
                 UNION ALL SELECT typbasetype, typtypmod FROM chain JOIN pg_type t USING (oid) WHERE typtype = 'd')
-            SELECT oid, modifier, typtype FROM chain JOIN pg_type USING (oid) WHERE typtype <> 'd') base
+            SELECT oid, modifier, typtype, typrelid FROM chain JOIN pg_type USING (oid) WHERE typtype <> 'd') base
         -- That type and those that it is made of: elements, fields and the bounds of ranges.
         CROSS JOIN LATERAL (
             WITH RECURSIVE part(oid) AS (

@@ -194,7 +194,9 @@ fn key(value: Json) -> Result<String> {
 fn from(ty: Type, text: &str) -> Result<String> {
     Ok(match ty {
         Type::Json | Type::Jsonb => text.into(),
-        Type::Foreign(foreign @ Foreign::Other(_)) => return Err(foreign.refusal("conversion to JSON")),
+        Type::Foreign(foreign @ (Foreign::Other(_) | Foreign::Composite(_))) => {
+            return Err(foreign.refusal("conversion to JSON"));
+        }
         Type::Boolean => (text == "t").to_string(),
         Type::Timestamp | Type::TimestampTz => json::quote(&text.replacen(' ', "T", 1).replace("+00", "+00:00")),
         _ if ty.is_number() && Json::parse(text).is_ok() => text.into(),

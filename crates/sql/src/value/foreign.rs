@@ -26,6 +26,8 @@ pub enum Foreign {
     Inet,
     /// Any other type, by its OID.
     Other(u32),
+    /// The composite type with this OID, whose `IS NULL` goes by its fields. It has at least one.
+    Composite(u32),
 }
 
 impl Foreign {
@@ -34,6 +36,7 @@ impl Foreign {
         match (name, modifiers) {
             ("upstream_char", &[length @ 1..=10_485_760]) => Some(Self::Char(length)),
             ("upstream_enum", &[oid]) => Some(Self::Enum(oid)),
+            ("upstream_composite", &[oid]) => Some(Self::Composite(oid)),
             ("upstream_other", &[oid]) => Some(Self::Other(oid)),
             (_, []) => {
                 [Self::Collated, Self::Nondeterministic, Self::Inet].into_iter().find(|it| it.to_string() == name)
@@ -71,7 +74,7 @@ impl Foreign {
             Self::Collated | Self::Nondeterministic => {
                 "add COLLATE \"C\" to use it as text, or create its table with the option collation = 'C'"
             }
-            Self::Inet | Self::Other(_) => "it can be shown; cast it to text for anything else",
+            Self::Inet | Self::Other(_) | Self::Composite(_) => "it can be shown; cast it to text for anything else",
         }
     }
 
@@ -89,6 +92,7 @@ impl fmt::Display for Foreign {
             Self::Collated => f.write_str("upstream_collated"),
             Self::Nondeterministic => f.write_str("upstream_nondeterministic"),
             Self::Inet => f.write_str("upstream_inet"),
+            Self::Composite(oid) => write!(f, "upstream_composite({oid})"),
             Self::Other(oid) => write!(f, "upstream_other({oid})"),
         }
     }

@@ -266,7 +266,7 @@ impl Binder<'_> {
             Foreign::Char(_) => "rtrim(a, ' ')",
             Foreign::Inet if to == Type::Name => "a",
             Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",
-            Foreign::Enum(_) | Foreign::Other(_) => "a",
+            Foreign::Enum(_) | Foreign::Other(_) | Foreign::Composite(_) => "a",
         };
         self.substitute(definition, vec![value.cast(Type::Text)])
     }

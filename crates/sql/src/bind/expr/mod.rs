@@ -29,7 +29,7 @@ pub use self::coerce::sql_type;
 use self::operator::as_comparison;
 use super::{Binder, Parameter, bounded_value};
 use crate::error::{TYPE_MISMATCH, UNDEFINED_PARAMETER, unsupported};
-use crate::scalar::{Comparison, Function, Scalar};
+use crate::scalar::{Comparison, Function, Patterns, Scalar};
 use crate::value::{Foreign, Numeric, Type};
 
 pub fn unnest(mut expr: &Expr) -> &Expr {
@@ -49,6 +49,25 @@ fn is_power(mut expr: &Expr) -> bool {
 
 fn negate_if(negated: bool, test: Scalar) -> Scalar {
     if negated { test.not() } else { test }
+}
+
+/// `IS NULL`, or `IS NOT NULL`. For a composite value, each must hold of all its fields, so one is not the other's negation.
+fn null_test(value: Scalar, negated: bool) -> Scalar {
+    let Type::Foreign(Foreign::Composite(_)) = value.ty else { return negate_if(negated, value.is_null()) };
+    let call = |function, text, literals: &[&str], ty| {
+        let literals = literals.iter().map(|literal| Scalar::literal(Type::Text, literal));
+        Scalar::call(Function::Patterns(function), [text].into_iter().chain(literals).collect(), ty)
+    };
+    // A NULL field prints as nothing. Any other is in quotes if it is empty, or has a comma, a parenthesis or a quote.
+    let printed = value.cast(Type::Text);
+    let test = match negated {
+        false => call(Patterns::IsMatch, printed, &["^[(],*[)]$", ""], Type::Boolean),
+        true => {
+            let unquoted = call(Patterns::Replace, printed, &[r#""[^"]*""#, "x", "g"], Type::Text);
+            call(Patterns::IsMatch, unquoted, &["[(,][,)]", ""], Type::Boolean).not()
+        }
+    };
+    test.or_else(Scalar::boolean(!negated))
 }
 
 /// A number has the first of `integer`, `bigint` and `numeric` that holds it.
@@ -158,8 +177,8 @@ impl Binder<'_> {
                 }
             },
             Expr::UnaryOp { op, expr } => self.unary(op, expr),
-            Expr::IsNull(value) => Ok(self.scalar(value)?.is_null()),
-            Expr::IsNotNull(value) => Ok(self.scalar(value)?.is_null().not()),
+            Expr::IsNull(value) => Ok(null_test(self.scalar(value)?, false)),
+            Expr::IsNotNull(value) => Ok(null_test(self.scalar(value)?, true)),
             Expr::IsTrue(test) | Expr::IsNotTrue(test) => {
                 let test = Scalar::test(Function::IsTrue, vec![self.condition(test, "IS TRUE")?]);
                 Ok(negate_if(matches!(expr, Expr::IsNotTrue(_)), test))

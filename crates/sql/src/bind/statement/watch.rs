@@ -60,7 +60,9 @@ impl Binder<'_> {
         // These types have no equality but that of their text.
         let ty = |at: usize| Type::of(&view.columns[visible[at]]);
         let keys = list(&|at| match ty(at) {
-            Type::Json | Type::Foreign(Foreign::Inet | Foreign::Other(_)) => format!("c{at}::text"),
+            Type::Json | Type::Foreign(Foreign::Inet | Foreign::Other(_) | Foreign::Composite(_)) => {
+                format!("c{at}::text")
+            }
             Type::Foreign(Foreign::Nondeterministic) => format!("c{at} COLLATE \"C\""),
             _ => format!("c{at}"),
         });
