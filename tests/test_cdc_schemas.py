@@ -124,6 +124,21 @@ def test_a_composite_value_is_tested_for_null_by_its_fields(cluster, upstream):
     )
 
 
+@pytest.mark.parametrize("locale, unlike", [("LOCALE 'C.UTF-8'", "MÜLLER"), ("LOCALE_PROVIDER icu ICU_LOCALE 'tr'", "IZMIR")])
+def test_case_is_guarded_even_before_the_followed_table_is_named(cluster, upstream, locale, unlike):
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app TEMPLATE template0 {locale}")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'müller'), (2, 'izmir'), (3, 'bonn')")
+    follow(cluster, upstream, "t")
+    for query in [
+        "WITH search AS (SELECT lower('@') AS term) SELECT id FROM search JOIN t ON name COLLATE \"C\" = term",
+        "SELECT id FROM (VALUES (lower('@'))) search(term) JOIN t ON name COLLATE \"C\" = term",
+        "SELECT '@' ILIKE 'müller' AND EXISTS (SELECT FROM t)",
+    ]:
+        agree(cluster, upstream, query.replace("'müller'", "'bonn'").replace("@", "BONN"))
+        with refused("0A000", "the case and class of"):
+            cluster.sql(query.replace("@", unlike))
+
+
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",

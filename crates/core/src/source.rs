@@ -54,6 +54,13 @@ pub struct UpstreamTypes {
     pub odd_case: OddCase,
 }
 
+impl UpstreamTypes {
+    /// Whether some function of text must fail on some characters, as upstream would give another result.
+    pub fn needs_guards(&self) -> bool {
+        self.has_unicode_ctype || self.odd_case != OddCase::default()
+    }
+}
+
 /// For each function that changes case, the ASCII characters that a collation has it treat otherwise than `C` does. In Turkish,
 /// `i` and `I` are different letters. ICU's `initcap` begins no word behind an apostrophe.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

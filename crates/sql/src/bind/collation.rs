@@ -21,6 +21,10 @@ pub(super) struct InC {
     columns: BTreeSet<Id>,
     /// Whether text was put in order before any table with a linguistic default had been met.
     has_unchecked_order: bool,
+    /// Whether a call has been bound that a followed table could need a guard for.
+    pub has_guardable_call: bool,
+    /// Whether a followed table that needs guards was first met after such a call.
+    pub lacks_guards: bool,
 }
 
 impl InC {
@@ -72,7 +76,7 @@ impl InC {
 impl Binder<'_> {
     /// Has the `fresh` binder know from the start of the followed tables that this one has met too late, if it has.
     pub(crate) fn with_hindsight(&self, fresh: impl FnOnce() -> Self) -> Option<Self> {
-        let is_late = self.in_c.has_unchecked_order && self.has_linguistic_default();
+        let is_late = self.in_c.lacks_guards || self.in_c.has_unchecked_order && self.has_linguistic_default();
         is_late.then(|| Self { followed: self.followed.clone(), ..fresh() })
     }
 

@@ -15,7 +15,11 @@ use crate::value::{Foreign, Type};
 impl<'a> Binder<'a> {
     /// Records the followed tables under a relation that the statement reads. Fails if its query would now fail upstream.
     pub(super) fn note_followed(&mut self, relation: &'a Relation) -> Result<()> {
-        self.followed.extend(self.context.catalog.upstream_types(relation)?);
+        for types in self.context.catalog.upstream_types(relation)? {
+            self.in_c.lacks_guards |=
+                self.in_c.has_guardable_call && types.needs_guards() && !self.followed.contains(&types);
+            self.followed.push(types);
+        }
         Ok(())
     }
 
@@ -30,14 +34,15 @@ impl<'a> Binder<'a> {
 
     /// The arguments of `function`, made to fail on any non-ASCII text whose result would depend on upstream's collation.
     /// Collations propagate through expressions, and the binder doesn't track them, so this holds for the whole statement.
-    pub(super) fn guard_collation(&self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
+    pub(super) fn guard_collation(&mut self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
         let guarded = match function {
-            _ if !self.followed.iter().any(|types| types.has_unicode_ctype) => 0,
             Function::Strings(Strings::Lower | Strings::Upper | Strings::Initcap) => 1,
             Function::Patterns(_) if may_classify(&arguments[1], &arguments[arguments.len() - 1]) => 2,
             _ => 0,
         };
-        for argument in &mut arguments[..guarded] {
+        self.in_c.has_guardable_call |= guarded > 0;
+        let is_needed = self.followed.iter().any(|types| types.has_unicode_ctype);
+        for argument in arguments[..guarded].iter_mut().filter(|_| is_needed) {
             *argument = Scalar::call(Function::Strings(Strings::RequireAscii), vec![argument.clone()], Type::Text);
         }
         arguments
@@ -45,7 +50,7 @@ impl<'a> Binder<'a> {
 
     /// A call that changes the case of `text`, made to fail also on ASCII text that upstream's default collation would treat
     /// otherwise. The collation is that of `text` and of what it is `compared` with.
-    pub(super) fn change_case(&self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
+    pub(super) fn change_case(&mut self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
         let odd = self.followed.iter().map(|types| match function {
             _ if types.has_linguistic_default && once(&text).chain(compared).any(|it| self.is_in_c(it)) => "",
             Strings::Lower => &types.odd_case.lower,

@@ -156,7 +156,8 @@ impl Binder<'_> {
         if let Function::Strings(case @ (Strings::Lower | Strings::Upper | Strings::Initcap)) = function {
             return Ok(self.change_case(case, arguments.into_iter().next().expect("one argument"), None));
         }
-        self.call_in_zone(function, self.guard_collation(function, arguments), gives)
+        let arguments = self.guard_collation(function, arguments);
+        self.call_in_zone(function, arguments, gives)
     }
 
     fn converted(&mut self, arguments: Vec<Value>, signature: &Signature) -> Result<Vec<Scalar>> {
