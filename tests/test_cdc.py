@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, patiently, refused, seamline, until
+from harness import Upstream, in_background, known_issue, patiently, refused, seamline, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -467,6 +467,53 @@ def test_text_is_not_sorted_if_its_encoding_has_another_order(cluster, upstream)
     for query in ["SELECT min(k) FROM t", "SELECT min(CASE k WHEN 'é' THEN 'é' ELSE '€' END) FROM t"]:
         with refused("0A000"):
             cluster.sql(query)
+
+
+OF_BYTES = ["md5(@)", "octet_length(@)", "bit_length(@)", "ascii(@)", "@::bytea", "chr(CASE @ WHEN 'ab' THEN 97 ELSE 200 END)"]
+OF_CHARACTERS = [
+    *["length(@)", "substr(@, 3)", "left(@, 2)", "right(@, 1)", "strpos(@, 'b')", "lpad(@, 5)", "rpad('a', 4, @)", "reverse(@)"],
+    *["overlay(@ PLACING 'x' FROM 1)", "btrim('a', @)", "translate('b', @, 'xyz')", "@::varchar(2)", "string_to_array(@, NULL)::text"],
+    *["@ LIKE '_b'", "@ ~ '^.b'", "regexp_count(@, '')"],
+]
+OF_NEITHER = [
+    *["md5(convert_to(@, 'UTF8'))", "@ LIKE 'é%'", "@ ~ '[a-c]$'", "btrim(@)", "replace(@, 'é', 'e')", "split_part(@, 'b', 1)"],
+    *["json_object_agg(@, 1)::text", "string_agg(@, 'é')", "concat(@, '.')"],
+]
+
+
+@pytest.mark.parametrize("encoding", ["UTF8", "LATIN1", "WIN1252", "SQL_ASCII"])
+def test_text_is_measured_and_hashed_as_in_its_own_encoding_or_not_at_all(cluster, upstream, encoding):
+    follow_in_encoding(cluster, upstream, encoding, "('ab'), ('éb')")
+    unlike = OF_BYTES * (encoding != "UTF8") + OF_CHARACTERS * (encoding == "SQL_ASCII")
+    for call in OF_BYTES + OF_CHARACTERS + OF_NEITHER:
+        query = f"""SELECT {call.replace("@", '(k COLLATE "C")')} FROM t WHERE k = """
+        agree(cluster, upstream, query + "'ab'")
+        if call in unlike:
+            with refused("0A000", "in the encoding of a followed table"):
+                cluster.sql(query + "'éb'")
+        else:
+            agree(cluster, upstream, query + "'éb'")
+    if unlike:
+        with refused("0A000", "in the encoding of a followed table"):
+            cluster.sql("WITH first AS (SELECT md5('é') AS hash) SELECT hash FROM first, t")
+
+
+def test_the_option_for_c_counts_the_characters_of_utf8_in_sql_ascii(cluster, upstream):
+    source = upstream.source("t")
+    follow_in_encoding(cluster, upstream, "SQL_ASCII", "('éb')")
+    cluster.sql(f"CREATE TABLE in_c {source[:-1]}, collation = 'C')")
+    assert cluster.value("SELECT length(k) FROM in_c") == 2
+
+
+@known_issue("a few results still go by the bytes or the characters of UTF-8, though upstream's encoding is another")
+@pytest.mark.parametrize(
+    "encoding, value", [("LATIN1", "jsonb_build_object(k, 1, 'ab', 2)::text"), ("SQL_ASCII", "format('%3s', k)")]
+)
+def test_keys_and_widths_go_by_upstreams_encoding(cluster, upstream, encoding, value):
+    follow_in_encoding(cluster, upstream, encoding, "('é')")
+    query = f"SELECT {value} FROM t"
+    with contextlib.suppress(psycopg.errors.FeatureNotSupported):
+        assert [(cluster.value(query),)] == upstream.sql(query)
 
 
 def test_collate_c_does_not_sort_text_by_the_bytes_of_another_encoding(cluster, upstream):

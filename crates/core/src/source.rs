@@ -52,12 +52,16 @@ pub struct UpstreamTypes {
     pub has_other_byte_order: bool,
     /// Where its default collation differs from `C` even within ASCII.
     pub odd_case: OddCase,
+    /// Whether its encoding is not `UTF8`, so that characters outside ASCII have other bytes and codes there.
+    pub has_other_encoding: bool,
+    /// Whether it takes each byte for a character, as the encoding `SQL_ASCII` does.
+    pub counts_bytes: bool,
 }
 
 impl UpstreamTypes {
     /// Whether some function of text must fail on some characters, as upstream would give another result.
     pub fn needs_guards(&self) -> bool {
-        self.has_unicode_ctype || self.odd_case != OddCase::default()
+        self.has_unicode_ctype || self.has_other_encoding || self.odd_case != OddCase::default()
     }
 }
 

@@ -112,6 +112,8 @@ impl Link {
             has_linguistic_default: self.shape.has_linguistic_default && !self.in_c,
             has_other_byte_order: self.shape.has_other_byte_order && !self.in_c,
             odd_case: if self.in_c { OddCase::default() } else { self.shape.odd_case.clone() },
+            has_other_encoding: self.shape.encoding != "UTF8",
+            counts_bytes: self.shape.encoding == "SQL_ASCII" && !self.in_c,
         }
     }
 
@@ -125,6 +127,9 @@ impl Link {
             || zip(guarded(&now.odd_case), guarded(&then.odd_case)).any(|(now, then)| now && !then)
         {
             true => Err(format!("a collation in {} is no longer C", next.shape.name)),
+            false if now.has_other_encoding && !then.has_other_encoding || now.counts_bytes && !then.counts_bytes => {
+                Err(format!("the encoding of {} is now {}", next.shape.name, next.shape.encoding))
+            }
             false => Ok(next),
         }
     }

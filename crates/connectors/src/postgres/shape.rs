@@ -32,6 +32,8 @@ pub struct Shape {
     pub has_linguistic_default: bool,
     /// Whether the bytes of its database's encoding are in another order than UTF-8's.
     pub has_other_byte_order: bool,
+    /// The name of that encoding.
+    pub encoding: String,
     /// Of its database's default collation.
     pub odd_case: OddCase,
     /// Whether tables inherit from it, other than as partitions.

@@ -11,6 +11,7 @@ SELECT json_build_object(
             OR NOT bytes.sort_as_utf8
         FROM pg_database d WHERE datname = current_database()),
     'has_other_byte_order', NOT bytes.sort_as_utf8,
+    'encoding', getdatabaseencoding(),
     'odd_case', (
         SELECT json_build_object(
             'lower', coalesce(string_agg(x, '') FILTER (WHERE lower(x) <> lower(x COLLATE "C")), ''),

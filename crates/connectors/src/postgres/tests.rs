@@ -33,7 +33,8 @@ fn log_at(positions: &[WitnessedLsn]) -> Log {
         "has_unlogged_identity": false, "attachment": "", "was_born_attached": true});
     let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_c_default": true, "has_linguistic_default": false,
         "has_other_byte_order": false, "layout": ["id", "note"], "has_children": false, "departures": "",
-        "odd_case": {"lower": "", "upper": "", "initcap": ""}, "members": {"7": own}, "key": ["id"], "publications": {},
+        "encoding": "UTF8", "odd_case": {"lower": "", "upper": "", "initcap": ""},
+        "members": {"7": own}, "key": ["id"], "publications": {},
         "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});
     let mut relation = (*table("id int PRIMARY KEY, note text").relation).clone();
     let (link, _) = Link::new(&mut relation, &serde_json::from_value(shape).unwrap(), false).unwrap();

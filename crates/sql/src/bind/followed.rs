@@ -1,15 +1,16 @@
 //! What the binder must know about the PostgreSQL tables that a statement reads, directly or through views, to give
-//! PostgreSQL's answer or an error: the labels of their enums, and whether their collation is other than `C`.
+//! PostgreSQL's answer or an error: the labels of their enums, and whether their collation is other than `C`, or their
+//! encoding other than UTF-8.
 
 use std::collections::BTreeSet;
 use std::iter::once;
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
-use seamline_core::source::EnumLabel;
+use seamline_core::source::{EnumLabel, UpstreamTypes};
 
 use super::Binder;
-use crate::scalar::{Function, Scalar, Strings};
+use crate::scalar::{Arrays, Function, Patterns, Scalar, Strings};
 use crate::value::{Foreign, Type};
 
 impl<'a> Binder<'a> {
@@ -48,6 +49,46 @@ impl<'a> Binder<'a> {
         arguments
     }
 
+    /// Text whose bytes or codes are asked for, made to fail if it has others in a followed table's encoding.
+    pub(super) fn guard_bytes(&mut self, text: Scalar) -> Scalar {
+        self.require_single_bytes(text, |types| types.has_other_encoding)
+    }
+
+    /// Text whose characters are counted or told apart, made to fail if upstream would take one of them for several.
+    pub(super) fn guard_characters(&mut self, text: Scalar) -> Scalar {
+        self.require_single_bytes(text, |types| types.counts_bytes)
+    }
+
+    fn require_single_bytes(&mut self, text: Scalar, is_needed: fn(&UpstreamTypes) -> bool) -> Scalar {
+        self.in_c.has_guardable_call = true;
+        let is_ascii = text.as_literal().is_some_and(|literal| literal.is_none_or(str::is_ascii));
+        match !is_ascii && self.followed.iter().any(|types| is_needed(types)) {
+            true => Scalar::call(Function::Strings(Strings::RequireSingleBytes), vec![text], Type::Text),
+            false => text,
+        }
+    }
+
+    /// The arguments of `function`, made to fail on any non-ASCII text whose result would depend on upstream's encoding.
+    pub(super) fn guard_encoding(&mut self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
+        use Strings::*;
+        let counted: &[usize] = match function {
+            Function::Strings(OctetLength | Ascii) => return vec![self.guard_bytes(arguments.remove(0))],
+            Function::Strings(Length | Substring | Left | Right | Position | Overlay | Reverse) => &[0],
+            Function::Strings(Pad { .. }) => &[0, 2],
+            Function::Strings(Trim { .. }) => &[1],
+            Function::Strings(Translate) => &[1, 2],
+            // A delimiter that is NULL splits between all characters.
+            Function::Arrays(Arrays::Split) if arguments[1].as_literal().flatten().is_none() => &[0],
+            Function::Patterns(Patterns::IsMatch) if matches_only_ascii(&arguments[1]) => &[],
+            Function::Patterns(_) => &[0, 1],
+            _ => &[],
+        };
+        for &place in counted {
+            arguments[place] = self.guard_characters(arguments[place].clone());
+        }
+        arguments
+    }
+
     /// A call that changes the case of `text`, made to fail also on ASCII text that upstream's default collation would treat
     /// otherwise. The collation is that of `text` and of what it is `compared` with.
     pub(super) fn change_case(&mut self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
@@ -65,6 +106,12 @@ impl<'a> Binder<'a> {
         };
         call(function, self.guard_collation(Function::Strings(function), vec![text]))
     }
+}
+
+/// Whether a regular expression is known to match no character outside ASCII, nor a part of one.
+fn matches_only_ascii(pattern: &Scalar) -> bool {
+    let is_plain = |text: &str| text.is_ascii() && ![".", "\\", "[^", "[:", "(?"].iter().any(|it| text.contains(it));
+    pattern.as_literal().flatten().is_some_and(is_plain)
 }
 
 /// Whether a regular expression may ask for a character's class or case: by an escape, a bracketed class or a flag.

@@ -51,6 +51,8 @@ pub enum Strings {
     RequireAscii,
     /// Its first argument, or an error if that has a character of the second: a letter or a digit, or another before one.
     RequireNoneOf,
+    /// As `RequireAscii`, with an error that blames the encoding.
+    RequireSingleBytes,
 }
 
 /// Where the character after the first `count` starts.
@@ -74,6 +76,13 @@ fn unknown_case(c: char) -> Error {
     ))
 }
 
+fn unknown_bytes(c: char) -> Error {
+    SqlState::NOT_SUPPORTED.error(format!(
+        "the bytes of \"{c}\" in the encoding of a followed table's database are not supported; use convert_to(text, \
+         'UTF8') for those of UTF-8, or create a table in SQL_ASCII with the option collation = 'C' to count characters"
+    ))
+}
+
 impl Strings {
     pub(super) fn apply<'a>(self, rows: Rows<'a>) -> Result<ArrayRef> {
         match self {
@@ -89,10 +98,13 @@ impl Strings {
                 let present = |row| parts[1..].iter().filter_map(|part| part(row)).collect::<Vec<_>>();
                 rows.each(|row| parts[0](row).map(|separator| join(&present(row), separator)).transpose())
             }
-            Self::RequireAscii => rows.map(|text: &'a str| match text.chars().find(|c| !c.is_ascii()) {
-                None => Ok(text),
-                Some(c) => Err(unknown_case(c)),
-            }),
+            Self::RequireAscii | Self::RequireSingleBytes => {
+                rows.map(|text: &'a str| match text.chars().find(|c| !c.is_ascii()) {
+                    None => Ok(text),
+                    Some(c) if self == Self::RequireAscii => Err(unknown_case(c)),
+                    Some(c) => Err(unknown_bytes(c)),
+                })
+            }
             Self::RequireNoneOf => rows.map2(|text: &'a str, odd: &str| {
                 let is_in_word = |at: usize| text.as_bytes()[at..].iter().take(2).any(u8::is_ascii_alphanumeric);
                 match text.char_indices().find(|&(at, c)| odd.contains(c) && is_in_word(at)) {

@@ -113,7 +113,10 @@ impl Binder<'_> {
         } else if let (Some(ty), [key, value]) = (call.name.strip_suffix("_object_agg"), &values[..]) {
             list = Some(Type::named(ty)?);
             let object = self.plain_function("json_build_object", vec![key.clone().into(), value.clone().into()])?;
-            values = vec![self.substitute("left(substr(a::text, 2), -1)", vec![object])?];
+            let cut = |function, text, count| {
+                Scalar::call(Function::Strings(function), vec![text, Scalar::literal(Type::Int, count)], Type::Text)
+            };
+            values = vec![cut(Strings::Left, cut(Strings::Substring, object.cast(Type::Text), 2), -1)];
         }
         if let Some(filter) = call.filter {
             let test = self.condition(filter, "FILTER")?;

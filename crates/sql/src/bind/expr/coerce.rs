@@ -246,10 +246,13 @@ impl Binder<'_> {
             let text = self.convert(value, Type::Varchar(None))?.cast(Type::Text);
             return Ok(Scalar::call(
                 Function::Strings(Strings::Left),
-                vec![text, Scalar::literal(Type::Int, length)],
+                vec![self.guard_characters(text), Scalar::literal(Type::Int, length)],
                 Type::Text,
             )
             .cast(to));
+        }
+        if to.element().unwrap_or(to) == Type::Bytea && value.ty().is_some_and(is_string) {
+            value = self.guard_bytes(value.settle().cast(Type::Text)).into();
         }
         if (value.ty(), to) == (Some(Type::Int), Type::Char) {
             return Ok(value.settle().cast(to));

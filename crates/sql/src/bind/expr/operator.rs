@@ -260,10 +260,11 @@ impl Binder<'_> {
         let escape = escape.map_or(Ok(Scalar::literal(Type::Text, "\\")), |escape| {
             self.argument("like_escape", &escape, Type::Text)
         })?;
-        let sides = [
-            self.convert(text, Type::Text)?,
-            strings(Strings::Escape, vec![self.convert(pattern, Type::Text)?, escape]),
-        ];
+        let (mut text, pattern) = (self.convert(text, Type::Text)?, self.convert(pattern, Type::Text)?);
+        if pattern.as_literal().flatten().is_none_or(|pattern| pattern.contains('_')) {
+            text = self.guard_characters(text);
+        }
+        let sides = [text, strings(Strings::Escape, vec![pattern, escape])];
         let lower = |side: usize| self.change_case(Strings::Lower, sides[side].clone(), Some(&sides[1 - side]));
         let sides = if any_case { [0, 1].map(lower) } else { sides };
         Ok(Scalar::test(Function::Strings(Strings::Like), sides.into()))

@@ -126,7 +126,13 @@ impl Binder<'_> {
         let function = match signature.body {
             Body::Kernel(function) => function,
             Body::Missing => return Err(unsupported(describe(name, &arguments))),
-            Body::Sql(text) => return self.converted(arguments, &signature).and_then(|it| self.substitute(text, it)),
+            Body::Sql(text) => {
+                let mut arguments = self.converted(arguments, &signature)?;
+                if name == "md5" {
+                    arguments[0] = self.guard_bytes(arguments[0].clone());
+                }
+                return self.substitute(text, arguments);
+            }
             Body::Lookup(entries) => {
                 let arguments = self.converted(arguments, &signature)?;
                 return Ok(self.lookup(arguments, entries)?.cast(signature.gives));
@@ -156,7 +162,11 @@ impl Binder<'_> {
         if let Function::Strings(case @ (Strings::Lower | Strings::Upper | Strings::Initcap)) = function {
             return Ok(self.change_case(case, arguments.into_iter().next().expect("one argument"), None));
         }
+        if function == Function::Strings(Strings::Chr) {
+            return Ok(self.guard_bytes(Scalar::call(function, arguments, gives)));
+        }
         let arguments = self.guard_collation(function, arguments);
+        let arguments = self.guard_encoding(function, arguments);
         self.call_in_zone(function, arguments, gives)
     }
 
