@@ -139,6 +139,22 @@ def test_case_is_guarded_even_before_the_followed_table_is_named(cluster, upstre
             cluster.sql(query.replace("@", unlike))
 
 
+def test_distinct_values_are_aggregated_in_upstreams_order_or_not_at_all(cluster, upstream):
+    upstream.sql(
+        "CREATE TYPE mood AS ENUM ('sad', 'ok')",
+        'CREATE TABLE t (id int PRIMARY KEY, w text COLLATE "en-x-icu", m mood)',
+        "INSERT INTO t VALUES (1, 'a', 'sad'), (2, 'B', 'ok')",
+    )
+    follow(cluster, upstream, "t")
+    for call in ["json_agg(DISTINCT @)", "jsonb_agg(DISTINCT @)", "jsonb_object_agg(DISTINCT 'k'::text, @)"]:
+        for column in ["w", "m"]:
+            with refused("0A000", "with DISTINCT is not supported for type upstream_"):
+                cluster.sql(f"SELECT {call.replace('@', column)} FROM t")
+        for text in ['w COLLATE "C"', "m::text"]:
+            agree(cluster, upstream, f"SELECT {call.replace('@', text)}::text FROM t")
+    agree(cluster, upstream, "SELECT count(DISTINCT w) AS w, count(DISTINCT m) AS m, json_agg(m ORDER BY id)::text FROM t")
+
+
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",

@@ -87,13 +87,18 @@ impl Binder<'_> {
             return Err(INVALID_COLUMN_REFERENCE
                 .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));
         }
-        if matches!(&*call.name, "min" | "max") || call.distinct && call.name.ends_with("_agg") && order.is_empty() {
+        if matches!(&*call.name, "min" | "max") {
             // The least or greatest `"char"` is that of its texts.
-            let is_of_text = |value: &&Scalar| value.ty == Type::Char && !call.name.ends_with("_agg");
-            let text = values.first().filter(is_of_text).map(|value| value.clone().cast(Type::Text));
+            let text =
+                values.first().filter(|value| value.ty == Type::Char).map(|value| value.clone().cast(Type::Text));
             self.check_sortable(text.as_ref().or(values.first()))?;
         }
         for value in values.iter().filter(|_| call.distinct) {
+            // PostgreSQL sorts by all arguments to find the distinct ones, and a list shows that order.
+            if call.name.ends_with("_agg") && value.as_literal().is_none() {
+                value.ty.refuse_foreign(&format!("{} with DISTINCT", call.name))?;
+                self.check_sortable([value])?;
+            }
             order.push(Sort::ascending(value.clone().equality_key()?));
         }
         // The text of an element is never NULL, so it isn't skipped.
