@@ -198,6 +198,16 @@ def test_the_console_stays_small_with_900_views(launch, page):
     expect(page.locator("#costs tbody tr")).to_have_count(1)
 
 
+def test_a_write_whose_rows_are_cut_short_counts_all_that_it_wrote(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)")
+    writes = ["INSERT INTO t SELECT generate_series(1, 50)", "UPDATE t SET n = 1", "DELETE FROM t"]
+    question = json.dumps({"sql": "".join(f"{write} RETURNING id;" for write in writes), "limit": 2}).encode()
+    request = urllib.request.Request(f"{cluster.workers[0].http}/api/sql", question, {"Content-Type": "application/json"})
+    results = json.load(urllib.request.urlopen(request, timeout=PATIENCE_S))["results"]
+    assert [result["tag"] for result in results] == ["INSERT 0 50", "UPDATE 50", "DELETE 50"]
+    assert all(result["truncated"] and len(result["rows"]) == 2 for result in results)
+
+
 def test_a_page_from_elsewhere_cant_run_sql_on_an_open_cluster(launch, page):
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE t (id int)")

@@ -163,6 +163,6 @@ impl Answer {
                 outcome.rows.push(cells);
             }
         }
-        Ok(Outcome { tag: counted(tag, outcome.rows.len() as u64), ..outcome })
+        Ok(Outcome { tag: counted(tag, rows.written.unwrap_or(outcome.rows.len()) as u64), ..outcome })
     }
 }

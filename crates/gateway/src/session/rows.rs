@@ -23,6 +23,8 @@ pub struct Rows {
     pub fields: Vec<Field>,
     /// Whether they are a subscription's. Those are sent as they come, which also shows if the client has gone.
     pub is_live: bool,
+    /// How many there are in all, if they are a write's.
+    pub written: Option<usize>,
     /// Whether they are those of a write that has been committed.
     is_committed: bool,
     /// What is left of the batch being handed over.
@@ -62,14 +64,25 @@ impl Rows {
             }
         });
         let (query, current) = (Some(AbortOnDropHandle::new(query)), Reservation::default());
-        Self { fields, is_live: false, is_committed: false, rest: None, current, batches, query, kept: None }
+        Self {
+            fields,
+            is_live: false,
+            written: None,
+            is_committed: false,
+            rest: None,
+            current,
+            batches,
+            query,
+            kept: None,
+        }
     }
 
     /// The rows that a write is to return. All that they need is reserved now, before anything is written.
     pub fn of_write(fields: Vec<Field>, batch: RecordBatch, is_committed: bool) -> Result<Self> {
         let (current, (_, batches)) = (reserve(&batch)?, mpsc::channel(1));
+        let written = Some(batch.num_rows());
         let rest = Some(batch).filter(|batch| batch.num_rows() > 0);
-        Ok(Self { fields, is_live: false, is_committed, rest, current, batches, query: None, kept: None })
+        Ok(Self { fields, is_live: false, written, is_committed, rest, current, batches, query: None, kept: None })
     }
 
     /// What may stop them on their way, given what may stop their statement. After a commit it is too late for that.
