@@ -516,6 +516,13 @@ def test_keys_and_widths_go_by_upstreams_encoding(cluster, upstream, encoding, v
         assert [(cluster.value(query),)] == upstream.sql(query)
 
 
+def test_a_name_does_not_sort_text_by_the_bytes_of_another_encoding(cluster, upstream):
+    follow_in_encoding(cluster, upstream, "WIN1252", "('é'), ('€')")
+    for value in ["""k COLLATE "C" < 'é'::name""", """min((k COLLATE "C")::name)"""]:
+        with refused("0A000", "the encoding of a followed table"):
+            cluster.sql(f"SELECT {value} FROM t")
+
+
 def test_collate_c_does_not_sort_text_by_the_bytes_of_another_encoding(cluster, upstream):
     follow_in_encoding(cluster, upstream, "WIN1252", "('é'), ('€')")
     cluster.sql('CREATE MATERIALIZED VIEW v AS SELECT k COLLATE "C" AS k FROM t', "CREATE TABLE own AS SELECT 'a' AS name")

@@ -155,6 +155,24 @@ def test_distinct_values_are_aggregated_in_upstreams_order_or_not_at_all(cluster
     agree(cluster, upstream, "SELECT count(DISTINCT w) AS w, count(DISTINCT m) AS m, json_agg(m ORDER BY id)::text FROM t")
 
 
+@pytest.mark.parametrize("encoding", ["UTF8", "WIN1252"])
+def test_collate_c_gives_ascii_text_the_case_of_c_wherever_it_stands(cluster, upstream, encoding):
+    locale = f"ENCODING '{encoding}' LOCALE_PROVIDER icu ICU_LOCALE 'en'"
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app TEMPLATE template0 {locale}")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, w text); INSERT INTO t VALUES (1, 'o''neil')")
+    follow(cluster, upstream, "t")
+    agree(
+        cluster,
+        upstream,
+        'SELECT initcap(w COLLATE "C") FROM t',
+        """SELECT initcap((id || 'a''b') COLLATE "C") FROM t""",
+        'SELECT initcap(w COLLATE "C"), count(*) FROM t GROUP BY w COLLATE "C"',
+        """SELECT initcap(string_agg(w COLLATE "C", '')) FROM t""",
+        'SELECT initcap(first_value(w COLLATE "C") OVER ()) FROM t',
+        'SELECT initcap((SELECT w COLLATE "C" FROM t))',
+    )
+
+
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",

@@ -3,9 +3,9 @@
 //! In PostgreSQL, an expression has the collation of its operands. If none has one, as in `doc ->> 'name'` or a literal,
 //! it has the database's default. So a statement that reads a followed table whose database has a linguistic default may
 //! sort only text that is known to derive from a column, or from a `COLLATE "C"`. If that database's encoding has another order
-//! than UTF-8, its `C` is not Seamline's, and neither its columns nor a `COLLATE "C"` count.
+//! than UTF-8, its `C` is not Seamline's, and neither its columns, a `name` nor a `COLLATE "C"` count for sorting.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use recursive::recursive;
 use seamline_core::{Result, SqlState};
@@ -15,10 +15,19 @@ use crate::rel::Rel;
 use crate::scalar::{Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
+/// Whose `C` a text is in. Both give letters the same case.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum C {
+    /// That of a followed database, which sorts by the bytes of its encoding.
+    Upstream,
+    /// Seamline's, which sorts by those of UTF-8.
+    Own,
+}
+
 /// The columns that are known to be in `C`.
 #[derive(Clone, Default)]
 pub(super) struct InC {
-    columns: BTreeSet<Id>,
+    columns: BTreeMap<Id, C>,
     /// Whether text was put in order before any table with a linguistic default had been met.
     has_unchecked_order: bool,
     /// Whether a call has been bound that a followed table could need a guard for.
@@ -29,22 +38,29 @@ pub(super) struct InC {
 
 impl InC {
     #[recursive]
-    fn has(&self, value: &Scalar) -> bool {
+    fn of(&self, value: &Scalar) -> Option<C> {
         match &value.node {
-            _ if !value.ty.is_collatable() => false,
-            Node::Column(id) => self.columns.contains(id),
+            _ if !value.ty.is_collatable() => None,
+            Node::Column(id) => self.columns.get(id).copied(),
             // A `name` is in `C`, unless it was made of other text.
-            Node::Literal(_) => value.ty == Type::Name,
-            Node::Call(_, of) if value.ty == Type::Name && !of.iter().any(|it| it.ty.is_collatable()) => true,
+            Node::Literal(_) => (value.ty == Type::Name).then_some(C::Upstream),
+            Node::Call(_, of) if value.ty == Type::Name && !of.iter().any(|it| it.ty.is_collatable()) => {
+                Some(C::Upstream)
+            }
             // Only `collate` makes such a cast.
-            Node::Call(Function::Cast, of) if of[0].ty == value.ty => true,
-            Node::Call(_, operands) => operands.iter().any(|operand| self.has(operand)),
+            Node::Call(Function::Cast, of) if of[0].ty == value.ty => Some(C::Upstream),
+            Node::Call(_, operands) => operands.iter().filter_map(|operand| self.of(operand)).max(),
         }
     }
 
+    fn has(&self, value: &Scalar) -> bool {
+        self.of(value).is_some()
+    }
+
     fn derive<'s>(&mut self, var: Var, operands: impl IntoIterator<Item = &'s Scalar>) {
-        if operands.into_iter().any(|operand| self.has(operand)) {
-            self.columns.insert(var.id);
+        let known = self.columns.get(&var.id).copied();
+        if let Some(whose) = operands.into_iter().filter_map(|operand| self.of(operand)).chain(known).max() {
+            self.columns.insert(var.id, whose);
         }
     }
 
@@ -81,8 +97,25 @@ impl Binder<'_> {
     }
 
     /// Whether a value is known to be in `C`.
-    pub(super) fn is_in_c(&self, value: &Scalar) -> bool {
+    pub(super) fn is_in_c(&mut self, value: &Scalar) -> bool {
+        self.learn_scopes();
         self.in_c.has(value)
+    }
+
+    /// Whether a value is known to be in a `C` that has the order of UTF-8.
+    fn has_own_order(&self, value: &Scalar) -> bool {
+        self.in_c.of(value).is_some_and(|whose| whose == C::Own || !self.has_other_byte_order())
+    }
+
+    /// Notes the columns that the queries which are being bound compute.
+    fn learn_scopes(&mut self) {
+        for scope in &self.scopes {
+            scope.subqueries.iter().for_each(|subquery| self.in_c.learn(&subquery.rel));
+            scope.group_keys.iter().for_each(|key| self.in_c.derive(key.var, [&key.value]));
+            scope.aggregates.iter().for_each(|(var, aggregate)| self.in_c.derive(*var, &aggregate.arguments));
+            scope.windows.iter().for_each(|(var, window)| self.in_c.derive(*var, &window.arguments));
+            scope.sets.iter().for_each(|(var, array)| self.in_c.derive(*var, [array]));
+        }
     }
 
     fn has_linguistic_default(&self) -> bool {
@@ -96,9 +129,10 @@ impl Binder<'_> {
     /// Notes the stored columns of a scan, but for those with these indices. Text in another collation has a type of its own.
     pub(super) fn note_stored_collations(&mut self, scan: &Table, in_default: &BTreeSet<usize>) {
         let stored = scan.columns.iter().enumerate().filter(|(index, _)| !in_default.contains(index));
-        let admits_foreign = !self.has_other_byte_order();
-        let can_be_in_c = |var: &Var| var.ty.is_collatable() && (admits_foreign || var.ty.foreign().is_none());
-        self.in_c.columns.extend(stored.map(|(_, column)| column.var).filter(can_be_in_c).map(|var| var.id));
+        let texts = stored.map(|(_, column)| column.var).filter(|var| var.ty.is_collatable());
+        self.in_c
+            .columns
+            .extend(texts.map(|var| (var.id, if var.ty.foreign().is_some() { C::Upstream } else { C::Own })));
     }
 
     /// Must be called before expressions name the columns that `rel` computes.
@@ -112,7 +146,7 @@ impl Binder<'_> {
     pub(super) fn in_default_collation(&mut self, table: &Table) -> BTreeSet<usize> {
         self.note_collations(&table.rel);
         let is_in_default =
-            |var: &Var| var.ty.is_collatable() && var.ty.foreign().is_none() && !self.in_c.has(&(*var).into());
+            |var: &Var| var.ty.is_collatable() && var.ty.foreign().is_none() && !self.has_own_order(&(*var).into());
         let vars = table.vars().into_iter().enumerate().filter(|_| self.has_linguistic_default());
         vars.filter(|(_, var)| is_in_default(var)).map(|(index, _)| index).collect()
     }
@@ -124,7 +158,6 @@ impl Binder<'_> {
                 return Err(refusal("COLLATE \"default\""));
             }
             Some(foreign) if foreign.is_collated() && !is_default => value.cast(Type::Text),
-            None if self.has_other_byte_order() => value,
             None if self.has_linguistic_default() && !is_default && !self.in_c.has(&value) => {
                 Scalar { ty: value.ty, node: Node::Call(Function::Cast, vec![value]) }
             }
@@ -139,20 +172,14 @@ impl Binder<'_> {
             self.in_c.has_unchecked_order |= values.into_iter().any(|it| it.ty.is_collatable() || is_jsonb(it));
             return Ok(());
         }
-        for scope in &self.scopes {
-            scope.subqueries.iter().for_each(|subquery| self.in_c.learn(&subquery.rel));
-            scope.group_keys.iter().for_each(|key| self.in_c.derive(key.var, [&key.value]));
-            scope.aggregates.iter().for_each(|(var, aggregate)| self.in_c.derive(*var, &aggregate.arguments));
-            scope.windows.iter().for_each(|(var, window)| self.in_c.derive(*var, &window.arguments));
-            scope.sets.iter().for_each(|(var, array)| self.in_c.derive(*var, [array]));
-        }
+        self.learn_scopes();
         let values = Vec::from_iter(values);
         if values.iter().any(|value| is_jsonb(value)) {
             // Its strings are always in the default collation.
             return Err(refusal("the order of jsonb"));
         }
         let is_text = values.iter().any(|value| value.ty.is_collatable() && value.ty.foreign().is_none());
-        match is_text && !values.iter().any(|value| self.in_c.has(value)) {
+        match is_text && !values.iter().any(|value| self.has_own_order(value)) {
             true if self.has_other_byte_order() => Err(SqlState::NOT_SUPPORTED.error(
                 "the order of this text would follow the encoding of a followed table's database, which is not \
                  supported: create the table with the option collation = 'C' to use the order of UTF-8",

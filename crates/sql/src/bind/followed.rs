@@ -7,7 +7,7 @@ use std::iter::once;
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
-use seamline_core::source::{EnumLabel, UpstreamTypes};
+use seamline_core::source::{EnumLabel, OddCase, UpstreamTypes};
 
 use super::Binder;
 use crate::scalar::{Arrays, Function, Patterns, Scalar, Strings};
@@ -92,8 +92,10 @@ impl<'a> Binder<'a> {
     /// A call that changes the case of `text`, made to fail also on ASCII text that upstream's default collation would treat
     /// otherwise. The collation is that of `text` and of what it is `compared` with.
     pub(super) fn change_case(&mut self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
+        let has_odd_case = self.followed.iter().any(|types| types.odd_case != OddCase::default());
+        let is_in_c = has_odd_case && once(&text).chain(compared).any(|it| self.is_in_c(it));
         let odd = self.followed.iter().map(|types| match function {
-            _ if types.has_linguistic_default && once(&text).chain(compared).any(|it| self.is_in_c(it)) => "",
+            _ if types.has_linguistic_default && is_in_c => "",
             Strings::Lower => &types.odd_case.lower,
             Strings::Upper => &types.odd_case.upper,
             _ => &types.odd_case.initcap,
