@@ -523,6 +523,15 @@ def test_a_name_does_not_sort_text_by_the_bytes_of_another_encoding(cluster, ups
             cluster.sql(f"SELECT {value} FROM t")
 
 
+def test_a_range_of_characters_does_not_go_by_the_codes_of_unicode_in_another_encoding(cluster, upstream):
+    follow_in_encoding(cluster, upstream, "KOI8R", "('привет'), ('да'), ('a')")
+    query = """SELECT k FROM t WHERE k COLLATE "C" ~ {}""".format
+    agree(cluster, upstream, query("'^[a-z]+$'"), query("'^[дп]'"), query("'д-?а'"))
+    for pattern in ["'^[а-я]+$'", r"'\xc4'", """('[а-' || (k COLLATE "C") || ']')"""]:
+        with refused("0A000", "in the encoding of a followed table"):
+            cluster.sql(query(pattern))
+
+
 def test_collate_c_does_not_sort_text_by_the_bytes_of_another_encoding(cluster, upstream):
     follow_in_encoding(cluster, upstream, "WIN1252", "('é'), ('€')")
     cluster.sql('CREATE MATERIALIZED VIEW v AS SELECT k COLLATE "C" AS k FROM t', "CREATE TABLE own AS SELECT 'a' AS name")

@@ -227,6 +227,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
+- [A regular expression's range went by Unicode, whatever upstream's encoding](ranges-in-another-encoding.md)
 - [Text in `C` was taken for text that can be sorted, and the other way round](whose-c-a-text-is-in.md)
 - [`/api/sql` counted only the rows of a write that it showed](count-of-a-write-cut-short.md)
 - [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)

@@ -83,6 +83,11 @@ impl<'a> Binder<'a> {
             Function::Patterns(_) => &[0, 1],
             _ => &[],
         };
+        if matches!(function, Function::Patterns(_)) && may_go_by_codes(&arguments[1]) {
+            for argument in &mut arguments[..2] {
+                *argument = self.require_single_bytes(argument.clone(), |types| types.has_other_byte_order);
+            }
+        }
         for &place in counted {
             arguments[place] = self.guard_characters(arguments[place].clone());
         }
@@ -114,6 +119,16 @@ impl<'a> Binder<'a> {
 fn matches_only_ascii(pattern: &Scalar) -> bool {
     let is_plain = |text: &str| text.is_ascii() && ![".", "\\", "[^", "[:", "(?"].iter().any(|it| text.contains(it));
     pattern.as_literal().flatten().is_some_and(is_plain)
+}
+
+/// Whether a regular expression may go by the codes of characters outside ASCII: in a range, or by a numeric escape.
+fn may_go_by_codes(pattern: &Scalar) -> bool {
+    let Some(Some(pattern)) = pattern.as_literal() else { return true };
+    let is_code = |rest: &str| matches!(rest.as_bytes(), [b'u' | b'U' | b'x', ..] | [b'0'..=b'7', b'0'..=b'7', ..]);
+    let is_bound = |pair: &[u8]| pair.contains(&b'-') && !pair.is_ascii();
+    pattern.split('\\').skip(1).any(is_code)
+        || pattern.contains('[')
+            && (pattern.as_bytes().windows(2).any(is_bound) || pattern.contains("-\\") && !pattern.is_ascii())
 }
 
 /// Whether a regular expression may ask for a character's class or case: by an escape, a bracketed class or a flag.
