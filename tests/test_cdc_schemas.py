@@ -100,6 +100,79 @@ def test_the_case_of_ascii_text_gives_postgresqls_answer_or_an_error(cluster, up
             cluster.sql(query(call, "doc ->> 'city'"))
 
 
+def test_a_composite_value_is_tested_for_null_by_its_fields(cluster, upstream):
+    upstream.sql(
+        "CREATE TYPE part AS (n int); CREATE TYPE address AS (street text, flat part, zip int); CREATE DOMAIN home AS address",
+        "CREATE TABLE t (id serial PRIMARY KEY, a address, h home, many address[])",
+        r"""INSERT INTO t (a) SELECT (street, flat, zip)::address
+            FROM unnest(ARRAY[NULL, '', 'é', ',,', '(,)', '"', '",,"', '\', E'\n']) street,
+                (VALUES (NULL), (ROW(NULL)::part), (ROW(1)::part)) flats(flat), unnest(ARRAY[NULL, 1]) zip""",
+        "INSERT INTO t (a) VALUES (NULL); UPDATE t SET h = a, many = ARRAY[a]",
+    )
+    follow(cluster, upstream, "t")
+    for place in [cluster, upstream]:
+        kind = "MATERIALIZED VIEW" if place is cluster else "VIEW"
+        place.sql(f"CREATE {kind} v AS SELECT id, a FROM t WHERE a IS NOT NULL")
+    upstream.sql("UPDATE t SET a.zip = 2 WHERE id % 3 = 0")
+    agree(
+        cluster,
+        upstream,
+        "SELECT id, a IS NULL AS a, a IS NOT NULL AS b, h IS NULL AS c, h IS NOT NULL AS d, many IS NULL AS e FROM t",
+        "SELECT id, a::text FROM v",
+        "SELECT t.id FROM t LEFT JOIN v USING (id) WHERE v.a IS NULL",
+        "SELECT count(a), count(*) FILTER (WHERE NOT a IS NULL) AS x, count(*) FILTER (WHERE a NOTNULL) AS y FROM t",
+    )
+
+
+@pytest.mark.parametrize("locale, unlike", [("LOCALE 'C.UTF-8'", "MÜLLER"), ("LOCALE_PROVIDER icu ICU_LOCALE 'tr'", "IZMIR")])
+def test_case_is_guarded_even_before_the_followed_table_is_named(cluster, upstream, locale, unlike):
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app TEMPLATE template0 {locale}")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'müller'), (2, 'izmir'), (3, 'bonn')")
+    follow(cluster, upstream, "t")
+    for query in [
+        "WITH search AS (SELECT lower('@') AS term) SELECT id FROM search JOIN t ON name COLLATE \"C\" = term",
+        "SELECT id FROM (VALUES (lower('@'))) search(term) JOIN t ON name COLLATE \"C\" = term",
+        "SELECT '@' ILIKE 'müller' AND EXISTS (SELECT FROM t)",
+    ]:
+        agree(cluster, upstream, query.replace("'müller'", "'bonn'").replace("@", "BONN"))
+        with refused("0A000", "the case and class of"):
+            cluster.sql(query.replace("@", unlike))
+
+
+def test_distinct_values_are_aggregated_in_upstreams_order_or_not_at_all(cluster, upstream):
+    upstream.sql(
+        "CREATE TYPE mood AS ENUM ('sad', 'ok')",
+        'CREATE TABLE t (id int PRIMARY KEY, w text COLLATE "en-x-icu", m mood)',
+        "INSERT INTO t VALUES (1, 'a', 'sad'), (2, 'B', 'ok')",
+    )
+    follow(cluster, upstream, "t")
+    for call in ["json_agg(DISTINCT @)", "jsonb_agg(DISTINCT @)", "jsonb_object_agg(DISTINCT 'k'::text, @)"]:
+        for column in ["w", "m"]:
+            with refused("0A000", "with DISTINCT is not supported for type upstream_"):
+                cluster.sql(f"SELECT {call.replace('@', column)} FROM t")
+        for text in ['w COLLATE "C"', "m::text"]:
+            agree(cluster, upstream, f"SELECT {call.replace('@', text)}::text FROM t")
+    agree(cluster, upstream, "SELECT count(DISTINCT w) AS w, count(DISTINCT m) AS m, json_agg(m ORDER BY id)::text FROM t")
+
+
+@pytest.mark.parametrize("encoding", ["UTF8", "WIN1252"])
+def test_collate_c_gives_ascii_text_the_case_of_c_wherever_it_stands(cluster, upstream, encoding):
+    locale = f"ENCODING '{encoding}' LOCALE_PROVIDER icu ICU_LOCALE 'en'"
+    upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app TEMPLATE template0 {locale}")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, w text); INSERT INTO t VALUES (1, 'o''neil')")
+    follow(cluster, upstream, "t")
+    agree(
+        cluster,
+        upstream,
+        'SELECT initcap(w COLLATE "C") FROM t',
+        """SELECT initcap((id || 'a''b') COLLATE "C") FROM t""",
+        'SELECT initcap(w COLLATE "C"), count(*) FROM t GROUP BY w COLLATE "C"',
+        """SELECT initcap(string_agg(w COLLATE "C", '')) FROM t""",
+        'SELECT initcap(first_value(w COLLATE "C") OVER ()) FROM t',
+        'SELECT initcap((SELECT w COLLATE "C" FROM t))',
+    )
+
+
 def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
     upstream.sql(
         "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",

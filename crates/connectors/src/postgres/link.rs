@@ -112,6 +112,8 @@ impl Link {
             has_linguistic_default: self.shape.has_linguistic_default && !self.in_c,
             has_other_byte_order: self.shape.has_other_byte_order && !self.in_c,
             odd_case: if self.in_c { OddCase::default() } else { self.shape.odd_case.clone() },
+            has_other_encoding: self.shape.encoding != "UTF8",
+            counts_bytes: self.shape.encoding == "SQL_ASCII" && !self.in_c,
         }
     }
 
@@ -125,6 +127,9 @@ impl Link {
             || zip(guarded(&now.odd_case), guarded(&then.odd_case)).any(|(now, then)| now && !then)
         {
             true => Err(format!("a collation in {} is no longer C", next.shape.name)),
+            false if now.has_other_encoding && !then.has_other_encoding || now.counts_bytes && !then.counts_bytes => {
+                Err(format!("the encoding of {} is now {}", next.shape.name, next.shape.encoding))
+            }
             false => Ok(next),
         }
     }
@@ -300,7 +305,8 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
             Ok(own)
         }
         (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
-        (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_))) => Ok(own),
+        (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_)))
+        | (Some(own @ Foreign(self::Foreign::Composite(_))), Foreign(self::Foreign::Composite(_))) => Ok(own),
         (Some(Varchar(_)), Text | Varchar(_)) => Ok(Varchar(None)),
         (Some(own @ (Text | Varchar(_))), _)
         | (Some(own @ (SmallInt | Int | BigInt | Numeric | Decimal { .. })), SmallInt | Int | BigInt) => Ok(own),
@@ -321,6 +327,7 @@ fn is_same_meaning(a: Type, b: Type) -> bool {
         (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
         // Their OIDs change when upstream is restored from a dump.
         (Type::Foreign(Foreign::Enum(_)), Type::Foreign(Foreign::Enum(_)))
+        | (Type::Foreign(Foreign::Composite(_)), Type::Foreign(Foreign::Composite(_)))
         | (Type::Foreign(Foreign::Other(_)), Type::Foreign(Foreign::Other(_))) => true,
         (Type::Decimal { scale: a, .. }, Type::Decimal { scale: b, .. }) => a == b,
         _ => a == b,

@@ -1,21 +1,26 @@
 //! What the binder must know about the PostgreSQL tables that a statement reads, directly or through views, to give
-//! PostgreSQL's answer or an error: the labels of their enums, and whether their collation is other than `C`.
+//! PostgreSQL's answer or an error: the labels of their enums, and whether their collation is other than `C`, or their
+//! encoding other than UTF-8.
 
 use std::collections::BTreeSet;
 use std::iter::once;
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
-use seamline_core::source::EnumLabel;
+use seamline_core::source::{EnumLabel, OddCase, UpstreamTypes};
 
 use super::Binder;
-use crate::scalar::{Function, Scalar, Strings};
+use crate::scalar::{Arrays, Function, Patterns, Scalar, Strings};
 use crate::value::{Foreign, Type};
 
 impl<'a> Binder<'a> {
     /// Records the followed tables under a relation that the statement reads. Fails if its query would now fail upstream.
     pub(super) fn note_followed(&mut self, relation: &'a Relation) -> Result<()> {
-        self.followed.extend(self.context.catalog.upstream_types(relation)?);
+        for types in self.context.catalog.upstream_types(relation)? {
+            self.in_c.lacks_guards |=
+                self.in_c.has_guardable_call && types.needs_guards() && !self.followed.contains(&types);
+            self.followed.push(types);
+        }
         Ok(())
     }
 
@@ -30,24 +35,72 @@ impl<'a> Binder<'a> {
 
     /// The arguments of `function`, made to fail on any non-ASCII text whose result would depend on upstream's collation.
     /// Collations propagate through expressions, and the binder doesn't track them, so this holds for the whole statement.
-    pub(super) fn guard_collation(&self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
+    pub(super) fn guard_collation(&mut self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
         let guarded = match function {
-            _ if !self.followed.iter().any(|types| types.has_unicode_ctype) => 0,
             Function::Strings(Strings::Lower | Strings::Upper | Strings::Initcap) => 1,
             Function::Patterns(_) if may_classify(&arguments[1], &arguments[arguments.len() - 1]) => 2,
             _ => 0,
         };
-        for argument in &mut arguments[..guarded] {
+        self.in_c.has_guardable_call |= guarded > 0;
+        let is_needed = self.followed.iter().any(|types| types.has_unicode_ctype);
+        for argument in arguments[..guarded].iter_mut().filter(|_| is_needed) {
             *argument = Scalar::call(Function::Strings(Strings::RequireAscii), vec![argument.clone()], Type::Text);
+        }
+        arguments
+    }
+
+    /// Text whose bytes or codes are asked for, made to fail if it has others in a followed table's encoding.
+    pub(super) fn guard_bytes(&mut self, text: Scalar) -> Scalar {
+        self.require_single_bytes(text, |types| types.has_other_encoding)
+    }
+
+    /// Text whose characters are counted or told apart, made to fail if upstream would take one of them for several.
+    pub(super) fn guard_characters(&mut self, text: Scalar) -> Scalar {
+        self.require_single_bytes(text, |types| types.counts_bytes)
+    }
+
+    fn require_single_bytes(&mut self, text: Scalar, is_needed: fn(&UpstreamTypes) -> bool) -> Scalar {
+        self.in_c.has_guardable_call = true;
+        let is_ascii = text.as_literal().is_some_and(|literal| literal.is_none_or(str::is_ascii));
+        match !is_ascii && self.followed.iter().any(|types| is_needed(types)) {
+            true => Scalar::call(Function::Strings(Strings::RequireSingleBytes), vec![text], Type::Text),
+            false => text,
+        }
+    }
+
+    /// The arguments of `function`, made to fail on any non-ASCII text whose result would depend on upstream's encoding.
+    pub(super) fn guard_encoding(&mut self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
+        use Strings::*;
+        let counted: &[usize] = match function {
+            Function::Strings(OctetLength | Ascii) => return vec![self.guard_bytes(arguments.remove(0))],
+            Function::Strings(Length | Substring | Left | Right | Position | Overlay | Reverse) => &[0],
+            Function::Strings(Pad { .. }) => &[0, 2],
+            Function::Strings(Trim { .. }) => &[1],
+            Function::Strings(Translate) => &[1, 2],
+            // A delimiter that is NULL splits between all characters.
+            Function::Arrays(Arrays::Split) if arguments[1].as_literal().flatten().is_none() => &[0],
+            Function::Patterns(Patterns::IsMatch) if matches_only_ascii(&arguments[1]) => &[],
+            Function::Patterns(_) => &[0, 1],
+            _ => &[],
+        };
+        if matches!(function, Function::Patterns(_)) && may_go_by_codes(&arguments[1]) {
+            for argument in &mut arguments[..2] {
+                *argument = self.require_single_bytes(argument.clone(), |types| types.has_other_byte_order);
+            }
+        }
+        for &place in counted {
+            arguments[place] = self.guard_characters(arguments[place].clone());
         }
         arguments
     }
 
     /// A call that changes the case of `text`, made to fail also on ASCII text that upstream's default collation would treat
     /// otherwise. The collation is that of `text` and of what it is `compared` with.
-    pub(super) fn change_case(&self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
+    pub(super) fn change_case(&mut self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
+        let has_odd_case = self.followed.iter().any(|types| types.odd_case != OddCase::default());
+        let is_in_c = has_odd_case && once(&text).chain(compared).any(|it| self.is_in_c(it));
         let odd = self.followed.iter().map(|types| match function {
-            _ if types.has_linguistic_default && once(&text).chain(compared).any(|it| self.is_in_c(it)) => "",
+            _ if types.has_linguistic_default && is_in_c => "",
             Strings::Lower => &types.odd_case.lower,
             Strings::Upper => &types.odd_case.upper,
             _ => &types.odd_case.initcap,
@@ -60,6 +113,22 @@ impl<'a> Binder<'a> {
         };
         call(function, self.guard_collation(Function::Strings(function), vec![text]))
     }
+}
+
+/// Whether a regular expression is known to match no character outside ASCII, nor a part of one.
+fn matches_only_ascii(pattern: &Scalar) -> bool {
+    let is_plain = |text: &str| text.is_ascii() && ![".", "\\", "[^", "[:", "(?"].iter().any(|it| text.contains(it));
+    pattern.as_literal().flatten().is_some_and(is_plain)
+}
+
+/// Whether a regular expression may go by the codes of characters outside ASCII: in a range, or by a numeric escape.
+fn may_go_by_codes(pattern: &Scalar) -> bool {
+    let Some(Some(pattern)) = pattern.as_literal() else { return true };
+    let is_code = |rest: &str| matches!(rest.as_bytes(), [b'u' | b'U' | b'x', ..] | [b'0'..=b'7', b'0'..=b'7', ..]);
+    let is_bound = |pair: &[u8]| pair.contains(&b'-') && !pair.is_ascii();
+    pattern.split('\\').skip(1).any(is_code)
+        || pattern.contains('[')
+            && (pattern.as_bytes().windows(2).any(is_bound) || pattern.contains("-\\") && !pattern.is_ascii())
 }
 
 /// Whether a regular expression may ask for a character's class or case: by an escape, a bracketed class or a flag.

@@ -246,10 +246,13 @@ impl Binder<'_> {
             let text = self.convert(value, Type::Varchar(None))?.cast(Type::Text);
             return Ok(Scalar::call(
                 Function::Strings(Strings::Left),
-                vec![text, Scalar::literal(Type::Int, length)],
+                vec![self.guard_characters(text), Scalar::literal(Type::Int, length)],
                 Type::Text,
             )
             .cast(to));
+        }
+        if to.element().unwrap_or(to) == Type::Bytea && value.ty().is_some_and(is_string) {
+            value = self.guard_bytes(value.settle().cast(Type::Text)).into();
         }
         if (value.ty(), to) == (Some(Type::Int), Type::Char) {
             return Ok(value.settle().cast(to));
@@ -266,7 +269,7 @@ impl Binder<'_> {
             Foreign::Char(_) => "rtrim(a, ' ')",
             Foreign::Inet if to == Type::Name => "a",
             Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",
-            Foreign::Enum(_) | Foreign::Other(_) => "a",
+            Foreign::Enum(_) | Foreign::Other(_) | Foreign::Composite(_) => "a",
         };
         self.substitute(definition, vec![value.cast(Type::Text)])
     }
