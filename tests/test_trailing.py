@@ -102,6 +102,25 @@ def test_reads_and_subscribers_wait_until_it_has_rejoined(cluster):
     assert not cluster.logged("can't go on")
 
 
+def test_nobody_subscribes_since_an_epoch_at_which_the_view_trailed(cluster):
+    """A block can read the view at that epoch. But the changes that are kept start from the last epoch that had it whole."""
+    subscriber = Subscriber("counted")
+    subscriber.catch_up(cluster)
+    flood(cluster, 150_000)
+    late = Subscriber("counted")
+    late.epoch = cluster.value("SELECT current_epoch()")
+    assert "counted" in trailing(cluster)
+    cluster.sql("DELETE FROM ev WHERE k = 7")
+    until(lambda: not trailing(cluster), "it has rejoined")
+    for crashed in cluster.workers[-1:] + [None]:
+        with refused("72000"):
+            late.catch_up(cluster)
+        assert subscriber.catch_up(cluster) == {(2,): 1}
+        if crashed:
+            cluster.stop(crashed, signal.SIGKILL)
+            patiently(cluster.sql, "FLUSH")
+
+
 def test_a_transaction_whose_epoch_lacks_a_view_computes_it(cluster):
     flood(cluster, 150_000)
     with cluster.connect() as connection:

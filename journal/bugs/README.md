@@ -119,6 +119,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subscriber resumed in a cluster that had been created anew](resumed-in-another-cluster.md)
 - [A subscriber that came during a replacement was ended by it](subscriber-during-a-replacement.md)
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
+- [A subscription since an epoch at which its view trailed repeated changes](subscribed-since-a-trailing-epoch.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)
 - [A table that was added during a transaction upstream got no changes, before PostgreSQL 15.13](added-during-a-transaction.md)

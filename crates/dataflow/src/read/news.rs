@@ -96,7 +96,7 @@ async fn history(
 ) -> Result<History> {
     let read = HistoryRead { manifest: owner.manifest, arrangement, since };
     match reader.ask(&mut Some(owner.address.clone()), || Ask::History(read.clone())).await? {
-        Reply::History(history) => Ok(history.unwrap_or(History { floor: latest, ..History::default() })),
+        Reply::History(history) => Ok(history.unwrap_or(History::starting_at(latest))),
         _ => Err(SqlState::INTERNAL.error("the wrong reply to a read")),
     }
 }
@@ -106,6 +106,12 @@ fn spans(histories: &[History], since: Epoch, latest: Epoch, name: &str) -> Resu
     if let Some(floor) = histories.iter().map(|history| history.floor).max().filter(|&floor| floor > since) {
         return Err(SqlState::SNAPSHOT_TOO_OLD.error(format!(
             "the changes of \"{name}\" are retained only since epoch {floor}, not since {since}; \
+             subscribe without SINCE, to start again from a snapshot"
+        )));
+    }
+    if histories.iter().any(|history| history.trailed_at(since)) {
+        return Err(SqlState::SNAPSHOT_TOO_OLD.error(format!(
+            "the changes of \"{name}\" since epoch {since} are not known, as it trailed then; \
              subscribe without SINCE, to start again from a snapshot"
         )));
     }

@@ -20,7 +20,7 @@ pub(crate) mod shipment;
 mod split;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -405,17 +405,20 @@ impl Dataflow {
 
     /// Has the state keep what subscribers may ask for, at the end of an epoch that is to be committed.
     fn keep_histories(&mut self, barrier: &Barrier) {
-        let mut kept = BTreeMap::new();
+        let (mut kept, mut trailing) = (BTreeMap::new(), BTreeSet::new());
         for (&id, retention) in self.catalog.retentions() {
             let is_wanted = barrier.uptime < retention.until;
             if is_wanted && self.catalog.get(id).is_some_and(|it| it.is_ready() || it.is_recopying() || it.is_stopped())
             {
-                let is_doubtful = self.views.get(&id).is_some_and(|view| view.overrun().is_some())
-                    || with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
+                let trails = self.views.get(&id).is_some_and(|view| view.overrun().is_some());
+                trailing.extend(trails.then(|| rows_of(id)));
+                let is_doubtful =
+                    trails || with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
                 kept.insert(rows_of(id), (Milestone { at: barrier.uptime, is_doubtful }, *retention));
             }
         }
         self.state.keep_histories(barrier.epoch, &kept);
+        self.state.note_trailing(barrier.epoch, |id| trailing.contains(&id));
     }
 
     /// Whether this worker knows of anything that may make reads of the relation fail.

@@ -282,13 +282,18 @@ impl State {
     pub fn keep_histories(&mut self, commit: Epoch, kept: &BTreeMap<ArrangementId, (Milestone, Retention)>) {
         self.histories.retain(|id, _| kept.contains_key(id));
         for (&id, &(milestone, Retention { span, .. })) in kept {
-            let history = self.histories.entry(id).or_insert(History { floor: commit, ..History::default() });
+            let history = self.histories.entry(id).or_insert(History::starting_at(commit));
             let last_change = self.backlogs.get(&id).and_then(|backlog| backlog.last_through(commit));
             if commit > history.floor && (milestone.is_doubtful || last_change > Some(history.last_through(commit))) {
                 history.commits.insert(commit, milestone);
             }
             history.trim(milestone.at, span);
         }
+    }
+
+    /// Notes in each history whether its arrangement is that of a view that `trails` at this commit.
+    pub fn note_trailing(&mut self, commit: Epoch, trails: impl Fn(ArrangementId) -> bool) {
+        self.histories.iter_mut().for_each(|(&id, history)| history.note_trailing(commit, trails(id)));
     }
 
     /// Forgets an arrangement's history, if it has one.

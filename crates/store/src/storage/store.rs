@@ -265,7 +265,7 @@ impl Store {
     pub async fn history(&self, manifest: Extent, id: ArrangementId, since: Epoch) -> Result<Option<History>> {
         let manifest = self.manifest(manifest).await?;
         let Some(history) = manifest.histories.get(&id) else { return Ok(None) };
-        let mut whole = History { floor: history.floor, ..History::default() };
+        let mut whole = History { trailed: history.trailed.clone(), ..History::starting_at(history.floor) };
         whole.add_commits(history, since);
         let wanted = Vec::from_iter(history.chapters_within(since, Epoch(u64::MAX)).map(|it| it.manifest));
         // Past the cache, which so many would only empty.

@@ -22,7 +22,13 @@ pub struct History {
     pub commits: BTreeMap<Epoch, Milestone>,
     /// They are only ever read whole, so they aren't split when partitions move: one of the new owners takes each.
     pub chapters: Vec<Chapter>,
+    /// When its view trailed, so that the stored rows were not the view's. Each period goes from a commit up to, and without,
+    /// the one that has the view whole again, or [`STILL_TRAILING`].
+    pub(crate) trailed: BTreeMap<Epoch, Epoch>,
 }
+
+/// The end of a period of trailing that isn't over.
+const STILL_TRAILING: Epoch = Epoch(u64::MAX);
 
 /// Some commits of one worker's history, stored as a manifest that has only those and their backlog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +51,25 @@ pub struct Milestone {
 }
 
 impl History {
+    /// One with nothing before this commit.
+    pub fn starting_at(floor: Epoch) -> Self {
+        Self { floor, ..Self::default() }
+    }
+
+    /// Whether the view trailed at `epoch`. The changes after such an epoch start from older rows than a read of it gives.
+    pub fn trailed_at(&self, epoch: Epoch) -> bool {
+        self.trailed.range(..=epoch).any(|(_, &end)| epoch < end)
+    }
+
+    /// Notes whether the view trails at the latest `commit`.
+    pub(crate) fn note_trailing(&mut self, commit: Epoch, trails: bool) {
+        if !trails {
+            self.trailed.values_mut().for_each(|end| *end = commit.min(*end));
+        } else if !self.trailed_at(commit) {
+            self.trailed.insert(commit, STILL_TRAILING);
+        }
+    }
+
     /// The latest epoch at which the arrangement is known to have been as it was at the last commit through `epoch`.
     pub(crate) fn last_through(&self, epoch: Epoch) -> Epoch {
         self.commits.range(..=epoch).next_back().map_or(self.floor, |(&last, _)| last)
@@ -66,6 +91,9 @@ impl History {
     pub(crate) fn join(&mut self, other: &Self, is_heir: bool) {
         self.add_commits(other, other.floor);
         self.chapters.extend(other.chapters.iter().filter(|_| is_heir).cloned());
+        for (&start, &end) in &other.trailed {
+            self.trailed.entry(start).and_modify(|own| *own = end.max(*own)).or_insert(end);
+        }
         self.raise_floor(other.floor);
     }
 
@@ -80,6 +108,7 @@ impl History {
         self.floor = self.floor.max(floor);
         self.commits = self.commits.split_off(&self.floor.next());
         self.chapters.retain(|chapter| chapter.last > self.floor);
+        self.trailed.retain(|_, end| *end > self.floor);
     }
 
     /// Takes out the commits through `last`, as a history of their own.
@@ -108,6 +137,20 @@ mod tests {
         joined.join(&history(20, [30, 40], true), true);
         let commits = Vec::from_iter(joined.commits.iter().map(|(epoch, it)| (epoch.0, it.is_doubtful)));
         assert_eq!((joined.floor, commits), (Epoch(20), vec![(30, true), (40, true), (50, false)]));
+    }
+
+    #[test]
+    fn trailing_is_known_to_a_new_owner_and_at_the_floor() {
+        let (mut old, mut new) = (history(10, [20, 30, 40, 50], true), History::default());
+        for commit in [10, 20, 30, 40, 50] {
+            old.note_trailing(Epoch(commit), commit != 30);
+        }
+        old.raise_floor(Epoch(20));
+        new.join(&old, true);
+        new.note_trailing(Epoch(60), false);
+        assert_eq!([20, 30, 40, 50, 60].map(|it| new.trailed_at(Epoch(it))), [true, false, true, true, false]);
+        new.raise_floor(Epoch(60));
+        assert!(new.trailed.is_empty());
     }
 
     #[test]
