@@ -191,6 +191,17 @@ def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, 
     assert cluster.sql("SELECT source_offset FROM t_rejected") == ([] if expected else [(1,)])
 
 
+def test_an_omitted_value_is_not_taken_from_a_before_that_debezium_made_up(cluster, mock):
+    """If the log has only the old key, each other NOT NULL column has its default there, or an empty value."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text, n int) {mock.source('t', format='debezium-json')}")
+    mock.send("t", [{"op": "c", "after": {"id": id, "note": "long", "n": 1}} for id in (1, 2)])
+    for id, made_up in (1, ""), (2, "its default"), (3, ""):
+        mock.send("t", [{"op": "u", "before": {"id": id, "note": made_up, "n": 0}, "after": {"id": id, "note": UNAVAILABLE, "n": 2}}])
+    await_offsets(cluster, {"t/0": 4})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, "long", 2), (2, "long", 2)]
+    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(4,)]
+
+
 def test_a_field_in_another_case_does_not_displace_the_one_with_the_columns_name(cluster, mock):
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, v int) {mock.source('t')}")
     fields = [{"v": 1, "V": 9}, {"V": 9, "v": 2}, {"v": 3, "V": None}, {"v": None, "V": 9}, {"V": 5}]

@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
+- [A Debezium update replaced a large value with one that its `before` had made up](debezium-made-up-before.md)
 - [A Debezium update turns a large array that it left alone into NULL](debezium-null-for-an-omitted-array.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)

@@ -203,12 +203,12 @@ impl Decoder {
             .collect())
     }
 
-    /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits. Failing that,
-    /// an update leaves those as they are stored.
+    /// Puts `after` in the place of `before`, which may have another key. An update leaves the values that `after` omits as they
+    /// are stored. Only a key's are taken from `before`, where a `NOT NULL` column that the log lacks has a made-up value.
     fn change(&mut self, before: Option<&str>, after: &str, is_update: bool) -> Result<(), Reason> {
         let (old, mut new, mut omitted) = (self.values(before.unwrap_or("{}"))?, self.values(after)?, Vec::new());
         for (column, value) in new.iter_mut().enumerate().filter(|(_, value)| value.is_some_and(is_unavailable)) {
-            *value = old[column].filter(|old| !is_unavailable(old));
+            *value = old[column].filter(|old| self.rows.identifies(column) && !is_unavailable(old));
             match value {
                 Some(_) => {}
                 None if is_update && !self.rows.identifies(column) => omitted.push(column),
