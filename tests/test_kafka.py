@@ -238,6 +238,25 @@ def test_a_decimal_in_base_64_is_rejected_though_it_looks_like_a_number(cluster,
     assert "base 64" in cluster.value("SELECT reason FROM t_rejected")
 
 
+def test_bytes_in_hex_are_rejected_though_they_look_like_base_64(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {mock.source('t', format='debezium-json')}")
+    for id, (type, b) in enumerate([("string", "deadbeef"), ("bytes", "deadbeef"), ("string", "AP8="), ("string", "")]):
+        schema = {"fields": [{"field": "after", "fields": [{"field": "b", "type": type}]}]}
+        mock.send("t", [{"schema": schema, "payload": {"op": "c", "after": {"id": id, "b": b}}}])
+    await_offsets(cluster, {"t/0": 3})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, bytes.fromhex("75e69d6de79f")), (2, b"\0\xff"), (3, b"")]
+    assert "binary.handling.mode" in cluster.value("SELECT reason FROM t_rejected")
+
+
+@known_issue("bytes that Debezium sends in hex and without a schema are read as base 64")
+def test_bytes_in_hex_without_a_schema_are_not_stored_as_others(cluster, mock):
+    """By default, Debezium sends the very same message for six other bytes."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {mock.source('t', format='debezium-json')}")
+    mock.send("t", [{"op": "c", "after": {"id": 1, "b": "deadbeef"}}])
+    await_offsets(cluster, {"t/0": 0})
+    assert cluster.sql("SELECT b FROM t") in ([], [(bytes.fromhex("deadbeef"),)])
+
+
 def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
     """librdkafka goes on parsing within the batch, where the padding reads as a message of no length."""
     with Relay() as relay, Tansu(tmp_path, relay) as broker:

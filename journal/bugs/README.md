@@ -168,6 +168,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
+- [Debezium's bytes in hex were read as base 64](debezium-bytes-in-hex.md)
 - [Debezium's times were read in the wrong units](debezium-units.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)

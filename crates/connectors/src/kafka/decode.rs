@@ -179,7 +179,7 @@ impl Decoder {
         }
     }
 
-    /// The logical type that an event's `schema` gives each column, without its package.
+    /// The logical type that an event's `schema` gives each column, without its package; or else its plain type.
     fn logical_types(&self, schema: &str) -> Result<Vec<Option<String>>, Reason> {
         let fields = |schema| json::pick(schema, ["fields"]).map(|[fields]| fields.unwrap_or("[]"));
         // As an object, so that its names go to the same columns as a row's.
@@ -190,7 +190,8 @@ impl Decoder {
             }
             json::elements(fields(part)?, |field| {
                 let [name, items] = json::pick(field, ["field", "items"])?;
-                let [logical_type] = json::pick(items.unwrap_or(field), ["name"])?;
+                let [logical_type, plain_type] = json::pick(items.unwrap_or(field), ["name", "type"])?;
+                let logical_type = logical_type.or(plain_type.filter(|it| it.starts_with('"')));
                 logical_types.extend(name.map(|name| format!("{name}:{}", logical_type.unwrap_or("null"))));
                 Ok(())
             })
@@ -314,6 +315,11 @@ fn is_unavailable(value: &str) -> bool {
     }
 }
 
+/// Whether a text has only the digits with which Debezium writes bytes in hex, and isn't empty.
+fn is_hex(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
 /// The sum of the exponents in a number or an array of them, whatever their signs.
 fn exponents(text: &str) -> usize {
     let exponent = |rest: &str| {
@@ -362,7 +368,12 @@ fn as_sql<'a>(
             format!("{{{}}}", items.join(",")).into()
         }
         (Some(b'"'), Type::Bytea) if is_debezium => {
-            let bytes = BASE64_STANDARD.decode(&*json::string(value)?).map_err(|error| error.to_string())?;
+            let text = json::string(value)?;
+            // Bytes in hex and in base 64 can both have this type, and hex digits also read as base 64.
+            if logical_type == Some("string") && is_hex(&text) {
+                return Err("it may be in hex or in base 64; run Debezium with binary.handling.mode=bytes".into());
+            }
+            let bytes = BASE64_STANDARD.decode(&*text).map_err(|error| error.to_string())?;
             let mut hex = String::from("\\x");
             bytes.iter().for_each(|byte| write!(hex, "{byte:02x}").expect("writing to memory"));
             hex.into()
