@@ -339,6 +339,16 @@ def test_a_number_means_the_same_date_in_a_key_as_in_a_value(cluster, mock):
     assert cluster.sql("SELECT day - '1970-01-01', n FROM t ORDER BY n") == [(19723, 1), (19724, 2), (200101, 3)]
 
 
+def test_a_key_in_braces_that_is_no_object_is_the_value_of_its_column(cluster, mock):
+    """But an object that was cut short is rejected."""
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
+    keys = [b"{u1}:cart", b"{u2}", b"{u3}", b' { "id": "a"}', b'{"id": "b"']
+    mock.send("t", [*((key, {"n": n}) for n, key in enumerate(keys)), (b"{u3}", None)])
+    await_offsets(cluster, {"t/0": 5})
+    assert cluster.sql("SELECT * FROM t ORDER BY n") == [("{u1}:cart", 0), ("{u2}", 1), ("a", 3)]
+    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(4,)]
+
+
 def test_a_message_that_cannot_be_held_holds_nothing_up(cluster, mock):
     """Each of its numbers stands for 100,000 digits. To expand them all would take minutes."""
     cluster.sql(f"CREATE TABLE t (id int, amounts numeric[]) {mock.source('t')}")

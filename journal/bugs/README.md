@@ -10,6 +10,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Debezium update turns a large array that it left alone into NULL](debezium-null-for-an-omitted-array.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)
+- [A Kafka key that began with a brace was rejected](kafka-key-in-braces.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)

@@ -244,7 +244,7 @@ impl Decoder {
     fn key(&mut self, key: &str) -> Result<(), Reason> {
         match *self.rows.target().key() {
             [column] if key.starts_with('"') || json::is_number(key) => self.set(column, key),
-            [column] if !key.trim_ascii_start().starts_with('{') => {
+            [column] if !json::begins_as_object(key) => {
                 self.rows.set(column, key);
                 Ok(())
             }

@@ -39,6 +39,12 @@ pub fn is_number(mut text: &str) -> bool {
     text.starts_with(|c: char| c == '-' || c.is_ascii_digit()) && value(&mut text).is_some() && text.is_empty()
 }
 
+/// Whether a text is an object, or may be a damaged one: its brace is followed by a name, by the closing brace alone, or by nothing.
+pub fn begins_as_object(text: &str) -> bool {
+    let inside = text.trim_matches(is_space).strip_prefix('{').map(|rest| rest.trim_start_matches(is_space));
+    inside.is_some_and(|rest| rest.starts_with('"') || matches!(rest, "}" | ""))
+}
+
 /// What a string says, given its text.
 pub fn string(text: &str) -> Result<Cow<'_, str>, Reason> {
     match text.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
