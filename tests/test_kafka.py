@@ -581,6 +581,41 @@ def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock
     assert f"deleted the offsets 1 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
 
 
+@known_issue("a transaction's marker that retention has deleted is reported as a lost message")
+def test_a_deleted_marker_is_no_lost_message(cluster, mock):
+    mock.create("t", 4)
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    producer = Producer(mock.settings | {"transactional.id": "p"})
+    producer.init_transactions()
+    producer.begin_transaction()
+    producer.produce("t", b'{"n": 1}', partition=0)
+    producer.commit_transaction()
+    await_offsets(cluster, {"t/0": 0})
+    cluster.kill()
+    mock.send("t", [{"n": 2}])
+    mock.trim("t", 2)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2})
+    assert cluster.sql("SELECT * FROM t_rejected") == []
+
+
+@known_issue("a tombstone that compaction has removed before it was read leaves its row")
+def test_a_tombstone_that_was_compacted_away_leaves_no_row(cluster, tmp_path):
+    """Neither broker compacts. So the relay serves the offsets 0 and 2 from a topic that never had the tombstone at 1:
+    it renumbers the second batch, which is known by its offset, its format and its count of messages."""
+    with Relay() as relay, Tansu(tmp_path, relay) as broker:
+        broker.create("t", 1)
+        cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {broker.source('t', format='upsert-json')}")
+        broker.send("t", [("deleted", {"n": 1})])
+        await_offsets(cluster, {"t/0": 0})
+        cluster.kill()
+        broker.send("t", [("kept", {"n": 2})])
+        relay.change = lambda data: re.sub(rb"(?s)\x00{7}\x01(?=.{8}\x02.{40}\x00{3}\x01)", bytes(7) + b"\x02", data)
+        cluster.start()
+        await_offsets(cluster, {"t/0": 2})
+        assert cluster.sql("SELECT id FROM t") == [("kept",)] or cluster.sql("SELECT * FROM t_rejected")
+
+
 def test_messages_deleted_before_any_of_their_partition_was_read_are_accounted_for(cluster, mock):
     """But a table misses nothing that was deleted before it was created."""
     mock.create("t", 4)
