@@ -1,7 +1,7 @@
 # Debezium's bytes in hex were read as base 64
 
 - **Showed as.** With `binary.handling.mode=hex`, the four bytes `deadbeef` were stored as `75e69d6de79f`.
-- **Found by.** A tester of clients and connectors, from the code.
+- **Found by.** A tester of clients and connectors.
 - **Cause.** Hex digits are also valid base 64, which is Debezium's default, and all that was expected.
 - **Fix.** A `bytea` that the message's schema calls a `string`, and that has only hex digits in lower case, is rejected. The default mode calls it `bytes`.
 - **Cost.** The mode `base64` also calls it a `string`, so the few of its values that look like hex are rejected too: one in 256 of three random bytes, one in 65,536 of six. The default mode sends the same text, and loses none.

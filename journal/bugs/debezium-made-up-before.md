@@ -1,7 +1,7 @@
 # A Debezium update replaced a large value with one that its `before` had made up
 
 - **Showed as.** An update whose `after` omitted a large `note`, and whose `before` had `""` there, stored the empty text.
-- **Found by.** A tester of clients and connectors, from the code.
+- **Found by.** A tester of clients and connectors.
 - **Cause.** An omitted value was [taken from `before`](debezium-updates.md). But PostgreSQL may log an old row with only its identity's columns, as when those are large, and Debezium then gives each other
   `NOT NULL` column its default, or an empty value (`convertValue`). That is from its source; we didn't run it for this.
 - **Fix.** Only a key's values are taken from `before`. Any other stays as it is stored.
