@@ -191,6 +191,17 @@ def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, 
     assert cluster.sql("SELECT source_offset FROM t_rejected") == ([] if expected else [(1,)])
 
 
+def test_an_omitted_value_is_not_taken_from_a_before_that_debezium_made_up(cluster, mock):
+    """If the log has only the old key, each other NOT NULL column has its default there, or an empty value."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text, n int) {mock.source('t', format='debezium-json')}")
+    mock.send("t", [{"op": "c", "after": {"id": id, "note": "long", "n": 1}} for id in (1, 2)])
+    for id, made_up in (1, ""), (2, "its default"), (3, ""):
+        mock.send("t", [{"op": "u", "before": {"id": id, "note": made_up, "n": 0}, "after": {"id": id, "note": UNAVAILABLE, "n": 2}}])
+    await_offsets(cluster, {"t/0": 4})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, "long", 2), (2, "long", 2)]
+    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(4,)]
+
+
 def test_a_field_in_another_case_does_not_displace_the_one_with_the_columns_name(cluster, mock):
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, v int) {mock.source('t')}")
     fields = [{"v": 1, "V": 9}, {"V": 9, "v": 2}, {"v": 3, "V": None}, {"v": None, "V": 9}, {"V": 5}]
@@ -225,6 +236,25 @@ def test_a_decimal_in_base_64_is_rejected_though_it_looks_like_a_number(cluster,
     await_offsets(cluster, {"t/0": 1})
     assert cluster.sql("SELECT * FROM t") == [(1, Decimal("12.5"))]
     assert "base 64" in cluster.value("SELECT reason FROM t_rejected")
+
+
+def test_bytes_in_hex_are_rejected_though_they_look_like_base_64(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {mock.source('t', format='debezium-json')}")
+    for id, (type, b) in enumerate([("string", "deadbeef"), ("bytes", "deadbeef"), ("string", "AP8="), ("string", "")]):
+        schema = {"fields": [{"field": "after", "fields": [{"field": "b", "type": type}]}]}
+        mock.send("t", [{"schema": schema, "payload": {"op": "c", "after": {"id": id, "b": b}}}])
+    await_offsets(cluster, {"t/0": 3})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, bytes.fromhex("75e69d6de79f")), (2, b"\0\xff"), (3, b"")]
+    assert "binary.handling.mode" in cluster.value("SELECT reason FROM t_rejected")
+
+
+@known_issue("bytes that Debezium sends in hex and without a schema are read as base 64")
+def test_bytes_in_hex_without_a_schema_are_not_stored_as_others(cluster, mock):
+    """By default, Debezium sends the very same message for six other bytes."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {mock.source('t', format='debezium-json')}")
+    mock.send("t", [{"op": "c", "after": {"id": 1, "b": "deadbeef"}}])
+    await_offsets(cluster, {"t/0": 0})
+    assert cluster.sql("SELECT b FROM t") in ([], [(bytes.fromhex("deadbeef"),)])
 
 
 def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
@@ -307,6 +337,16 @@ def test_a_number_means_the_same_date_in_a_key_as_in_a_value(cluster, mock):
     mock.send("t", [(19723, {"day": 19723, "n": 1}), (b"2024-01-02", {"n": 2}), (200101, {"n": 3}), ("2020-01-01", None)])
     await_offsets(cluster, {"t/0": 3})
     assert cluster.sql("SELECT day - '1970-01-01', n FROM t ORDER BY n") == [(19723, 1), (19724, 2), (200101, 3)]
+
+
+def test_a_key_in_braces_that_is_no_object_is_the_value_of_its_column(cluster, mock):
+    """But an object that was cut short is rejected."""
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
+    keys = [b"{u1}:cart", b"{u2}", b"{u3}", b' { "id": "a"}', b'{"id": "b"']
+    mock.send("t", [*((key, {"n": n}) for n, key in enumerate(keys)), (b"{u3}", None)])
+    await_offsets(cluster, {"t/0": 5})
+    assert cluster.sql("SELECT * FROM t ORDER BY n") == [("{u1}:cart", 0), ("{u2}", 1), ("a", 3)]
+    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(4,)]
 
 
 def test_a_message_that_cannot_be_held_holds_nothing_up(cluster, mock):
@@ -539,6 +579,41 @@ def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock
     first = cluster.value("SELECT min(n) FROM t WHERE n > 0")
     assert cluster.value("SELECT count(*) FROM t") == 42 - first
     assert f"deleted the offsets 1 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
+
+
+@known_issue("a transaction's marker that retention has deleted is reported as a lost message")
+def test_a_deleted_marker_is_no_lost_message(cluster, mock):
+    mock.create("t", 4)
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    producer = Producer(mock.settings | {"transactional.id": "p"})
+    producer.init_transactions()
+    producer.begin_transaction()
+    producer.produce("t", b'{"n": 1}', partition=0)
+    producer.commit_transaction()
+    await_offsets(cluster, {"t/0": 0})
+    cluster.kill()
+    mock.send("t", [{"n": 2}])
+    mock.trim("t", 2)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2})
+    assert cluster.sql("SELECT * FROM t_rejected") == []
+
+
+@known_issue("a tombstone that compaction has removed before it was read leaves its row")
+def test_a_tombstone_that_was_compacted_away_leaves_no_row(cluster, tmp_path):
+    """Neither broker compacts. So the relay serves the offsets 0 and 2 from a topic that never had the tombstone at 1:
+    it renumbers the second batch, which is known by its offset, its format and its count of messages."""
+    with Relay() as relay, Tansu(tmp_path, relay) as broker:
+        broker.create("t", 1)
+        cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {broker.source('t', format='upsert-json')}")
+        broker.send("t", [("deleted", {"n": 1})])
+        await_offsets(cluster, {"t/0": 0})
+        cluster.kill()
+        broker.send("t", [("kept", {"n": 2})])
+        relay.change = lambda data: re.sub(rb"(?s)\x00{7}\x01(?=.{8}\x02.{40}\x00{3}\x01)", bytes(7) + b"\x02", data)
+        cluster.start()
+        await_offsets(cluster, {"t/0": 2})
+        assert cluster.sql("SELECT id FROM t") == [("kept",)] or cluster.sql("SELECT * FROM t_rejected")
 
 
 def test_messages_deleted_before_any_of_their_partition_was_read_are_accounted_for(cluster, mock):

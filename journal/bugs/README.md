@@ -6,9 +6,11 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
+- [A Debezium update replaced a large value with one that its `before` had made up](debezium-made-up-before.md)
 - [A Debezium update turns a large array that it left alone into NULL](debezium-null-for-an-omitted-array.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)
+- [A Kafka key that began with a brace was rejected](kafka-key-in-braces.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
@@ -121,6 +123,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subscriber resumed in a cluster that had been created anew](resumed-in-another-cluster.md)
 - [A subscriber that came during a replacement was ended by it](subscriber-during-a-replacement.md)
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
+- [A subscription since an epoch at which its view trailed repeated changes](subscribed-since-a-trailing-epoch.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)
 - [A table that was added during a transaction upstream got no changes, before PostgreSQL 15.13](added-during-a-transaction.md)
@@ -170,6 +173,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
+- [Debezium's bytes in hex were read as base 64](debezium-bytes-in-hex.md)
 - [Debezium's times were read in the wrong units](debezium-units.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)

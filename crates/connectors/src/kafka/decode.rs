@@ -179,7 +179,7 @@ impl Decoder {
         }
     }
 
-    /// The logical type that an event's `schema` gives each column, without its package.
+    /// The logical type that an event's `schema` gives each column, without its package; or else its plain type.
     fn logical_types(&self, schema: &str) -> Result<Vec<Option<String>>, Reason> {
         let fields = |schema| json::pick(schema, ["fields"]).map(|[fields]| fields.unwrap_or("[]"));
         // As an object, so that its names go to the same columns as a row's.
@@ -190,7 +190,8 @@ impl Decoder {
             }
             json::elements(fields(part)?, |field| {
                 let [name, items] = json::pick(field, ["field", "items"])?;
-                let [logical_type] = json::pick(items.unwrap_or(field), ["name"])?;
+                let [logical_type, plain_type] = json::pick(items.unwrap_or(field), ["name", "type"])?;
+                let logical_type = logical_type.or(plain_type.filter(|it| it.starts_with('"')));
                 logical_types.extend(name.map(|name| format!("{name}:{}", logical_type.unwrap_or("null"))));
                 Ok(())
             })
@@ -203,12 +204,12 @@ impl Decoder {
             .collect())
     }
 
-    /// Puts `after` in the place of `before`, which may have another key, and the values that `after` omits. Failing that,
-    /// an update leaves those as they are stored.
+    /// Puts `after` in the place of `before`, which may have another key. An update leaves the values that `after` omits as they
+    /// are stored. Only a key's are taken from `before`, where a `NOT NULL` column that the log lacks has a made-up value.
     fn change(&mut self, before: Option<&str>, after: &str, is_update: bool) -> Result<(), Reason> {
         let (old, mut new, mut omitted) = (self.values(before.unwrap_or("{}"))?, self.values(after)?, Vec::new());
         for (column, value) in new.iter_mut().enumerate().filter(|(_, value)| value.is_some_and(is_unavailable)) {
-            *value = old[column].filter(|old| !is_unavailable(old));
+            *value = old[column].filter(|old| self.rows.identifies(column) && !is_unavailable(old));
             match value {
                 Some(_) => {}
                 None if is_update && !self.rows.identifies(column) => omitted.push(column),
@@ -243,7 +244,7 @@ impl Decoder {
     fn key(&mut self, key: &str) -> Result<(), Reason> {
         match *self.rows.target().key() {
             [column] if key.starts_with('"') || json::is_number(key) => self.set(column, key),
-            [column] if !key.trim_ascii_start().starts_with('{') => {
+            [column] if !json::begins_as_object(key) => {
                 self.rows.set(column, key);
                 Ok(())
             }
@@ -314,6 +315,11 @@ fn is_unavailable(value: &str) -> bool {
     }
 }
 
+/// Whether a text has only the digits with which Debezium writes bytes in hex, and isn't empty.
+fn is_hex(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
 /// The sum of the exponents in a number or an array of them, whatever their signs.
 fn exponents(text: &str) -> usize {
     let exponent = |rest: &str| {
@@ -362,7 +368,12 @@ fn as_sql<'a>(
             format!("{{{}}}", items.join(",")).into()
         }
         (Some(b'"'), Type::Bytea) if is_debezium => {
-            let bytes = BASE64_STANDARD.decode(&*json::string(value)?).map_err(|error| error.to_string())?;
+            let text = json::string(value)?;
+            // Bytes in hex and in base 64 can both have this type, and hex digits also read as base 64.
+            if logical_type == Some("string") && is_hex(&text) {
+                return Err("it may be in hex or in base 64; run Debezium with binary.handling.mode=bytes".into());
+            }
+            let bytes = BASE64_STANDARD.decode(&*text).map_err(|error| error.to_string())?;
             let mut hex = String::from("\\x");
             bytes.iter().for_each(|byte| write!(hex, "{byte:02x}").expect("writing to memory"));
             hex.into()
