@@ -96,6 +96,34 @@ def test_a_cluster_does_not_start_from_an_old_log_and_deletes_nothing(launch):
     assert cluster.value("SELECT sum(n) FROM t") == 3
 
 
+def test_a_store_that_has_lost_its_copy_of_the_logs_latest_entry_keeps_that_commit(launch):
+    """The log, and every object that it names, are sound."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "ALTER SYSTEM SET hold_commits = on")
+    cluster.kill()
+    cluster.nodes, store = [], cluster.folder / "store"
+    latest = max(int(folder.name) for folder in (store / "meta/log").iterdir())
+    [copy] = (store / "commits").glob(f"{latest:020}-*")
+    copy.unlink()
+    rebuild = rebuild_log(cluster)
+    assert rebuild.returncode == 0, rebuild.stderr
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
+
+
+def test_a_copy_of_a_store_that_is_behind_does_not_take_the_log_over(launch, tmp_path):
+    """It lacks only one entry of the log, but also the objects of that entry's commit."""
+    cluster = launch(workers=1, meta=tmp_path / "log")
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "ALTER SYSTEM SET hold_commits = on")
+    cluster.kill()
+    copy = shutil.copytree(cluster.folder / "store", tmp_path / "copy")
+    for file in [max((copy / "commits").iterdir()), *copy.glob("objects/*"), *copy.glob("spares/*")]:
+        file.unlink()
+    assert "is missing" in rebuild_log(cluster, store=copy).stderr
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
+
+
 def test_no_second_log_is_built_for_a_running_cluster_nor_any_log_over_missing_objects(launch):
     cluster = launch()
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")

@@ -1,4 +1,5 @@
 //! `seamline rebuild-log`: restores a commit log that was lost, or put back from a backup, from its copy in the store.
+//! It also mends a store that has lost its copy of the log's latest entry.
 
 use std::time::Duration;
 

@@ -133,7 +133,8 @@ impl Coordinator {
         }
         let is_mirrored = async || match &latest {
             Some(entry) if !self.mirror.has_copy(entry).await? => {
-                let reason = "the store doesn't have the commit log's latest entry: check --store and --meta";
+                let reason = "the store doesn't have the commit log's latest entry: check --store and --meta, and if \
+                              both are right, run `seamline rebuild-log` and leave the log as it is";
                 Err(SqlState::INVALID_ARGUMENT.error(reason))
             }
             _ => Ok(()),

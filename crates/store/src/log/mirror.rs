@@ -5,7 +5,8 @@
 //!
 //! | highest copy | meaning | what is done |
 //! | --- | --- | --- |
-//! | `n` or lower | the log is current | nothing |
+//! | lower | the bucket has lost the latest copy, or is another's | no coordinator starts, until [`Mirror::rebuild`] |
+//! | `n` | the log is current | nothing |
 //! | `n + 1` | it was never decided, or the log has lost just this one | if it is a commit, it is appended |
 //! | higher | the log has lost entries | an error, until [`Mirror::rebuild`] |
 //!
@@ -63,7 +64,7 @@ pub struct Mirror {
 pub struct Rebuilt {
     /// The log's last entry before the rebuild.
     pub before: Option<Entry>,
-    /// The entry that the rebuild has written, unless the log had lost nothing.
+    /// The entry that the rebuild has written, unless nothing had been lost.
     pub after: Option<Entry>,
 }
 
@@ -144,9 +145,13 @@ impl Mirror {
 
     /// What changes every few seconds, for as long as any coordinator leads from this bucket.
     pub async fn signs_of_life(&self) -> Result<(u64, Option<Bytes>)> {
-        let has_pulse = self.bucket.has_file(PULSE.0, PULSE.1).await?;
-        let pulse = if has_pulse { Some(self.bucket.get_file(PULSE.0, PULSE.1).await?) } else { None };
+        let pulse = self.pulse().await?;
         Ok((self.highest().await?, pulse))
+    }
+
+    async fn pulse(&self) -> Result<Option<Bytes>> {
+        let has_pulse = self.bucket.has_file(PULSE.0, PULSE.1).await?;
+        Ok(if has_pulse { Some(self.bucket.get_file(PULSE.0, PULSE.1).await?) } else { None })
     }
 
     /// The log's latest entry, checked against the bucket: it has every commit that was ever acknowledged.
@@ -221,6 +226,7 @@ impl Mirror {
     }
 
     /// Brings a log that has lost entries up to the bucket's last commit, once all that commit's objects are found.
+    /// If it is the bucket that has lost its copy of the log's latest entry, that entry's commit is the last.
     /// `leases_lapse` must take longer than a [`LEASE`] from its first poll, unless there can be no other log.
     pub async fn rebuild(&self, leases_lapse: impl Future<Output = ()>) -> Result<Rebuilt> {
         let (highest, files) = self.newest_files().await?;
@@ -230,7 +236,10 @@ impl Mirror {
             return Err(SqlState::MISSING.error(format!("the store has no copy of a commit log in {FOLDER}/")));
         };
         let is_ours = match &before {
-            Some(before) if highest <= last => self.has_copy(before).await?,
+            Some(entry) if highest <= last && self.has_copy(entry).await? => {
+                return Ok(Rebuilt { before, after: None });
+            }
+            Some(before) if highest <= last => highest + 1 == last && self.has_lost_copy_of(before, &newest).await?,
             Some(before) => leads_to(before, &newest),
             None => true,
         };
@@ -239,9 +248,7 @@ impl Mirror {
                 "the commit log is not of this store's history, but of another cluster or a copy: check --store and --meta",
             ));
         }
-        if highest <= last {
-            return Ok(Rebuilt { before, after: None });
-        }
+        let newest = before.clone().filter(|_| highest < last).unwrap_or(newest);
         let objects = BTreeSet::from_iter(self.bucket.list().await?);
         if let Some(commit) = &newest.commit {
             self.check_objects(commit, &objects).await?;
@@ -249,9 +256,9 @@ impl Mirror {
         // No generation that may have written an object, or may still, is used again. A rival for the highest number
         // may have raised it by one.
         let used = objects.iter().map(|object| object.generation).fold(newest.generation, Generation::max);
-        let entry = Entry { number: highest + 1, generation: Generation(used.0 + 1), ..newest };
+        let entry = Entry { number: newest.number + 1, generation: Generation(used.0 + 1), ..newest };
         self.copy(&entry).await?;
-        self.fence(&entry).await?;
+        self.fence(highest, &entry).await?;
         leases_lapse.await;
         if !self.log.append_after(last, &entry).await {
             return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
@@ -259,11 +266,20 @@ impl Mirror {
         Ok(Rebuilt { before, after: Some(entry) })
     }
 
-    /// Makes sure that nothing but the `rebuilt` entry can follow the earlier ones, in any log.
-    async fn fence(&self, rebuilt: &Entry) -> Result<()> {
-        let older = self.files().await?.into_iter().filter(|(number, _)| *number < rebuilt.number);
+    /// Whether `entry`, which has the number after the `newest` copy, continues that and was made by a leader of this bucket.
+    /// One that was made for another bucket, since a copy of either was taken, is of a term that has left no trace here.
+    async fn has_lost_copy_of(&self, entry: &Entry, newest: &Entry) -> Result<bool> {
+        let is_of_its_term = |pulse: Bytes| pulse.starts_with(format!("{} ", entry.timeline).as_bytes());
+        let has_led_here = newest.timeline == entry.timeline || self.pulse().await?.is_some_and(is_of_its_term);
+        Ok(has_led_here && leads_to(newest, entry))
+    }
+
+    /// Makes sure that nothing but the `rebuilt` entry can follow the copies up to number `highest`, in any log.
+    async fn fence(&self, highest: u64, rebuilt: &Entry) -> Result<()> {
+        let older = self.files().await?.into_iter().filter(|(number, _)| *number <= highest);
         self.delete_all(FOLDER, older.map(|(_, name)| name).collect()).await?;
-        if self.newest_files().await?.1 != [file_name(rebuilt.number, &encode(rebuilt))] {
+        let newer = self.files().await?.into_iter().filter(|(number, _)| *number > highest);
+        if !newer.map(|(_, name)| name).eq([file_name(rebuilt.number, &encode(rebuilt))]) {
             let reason = "a coordinator has written to this store meanwhile: stop it, and run this again";
             return Err(SqlState::UNAVAILABLE.error(reason));
         }

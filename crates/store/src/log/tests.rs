@@ -224,6 +224,39 @@ async fn no_log_of_another_cluster_or_history_is_rebuilt() {
 }
 
 #[tokio::test]
+async fn a_log_whose_latest_copy_is_lost_keeps_its_commit() {
+    let claim = Entry { number: 5, timeline: Timeline(7), ..committing(4, 4) };
+    for latest in [committing(5, 5), claim] {
+        let (log, mirror) = mirrored(4, 4).await;
+        assert!(log.append(&latest).await);
+        mirror.put_pulse(Timeline(7), 1).await.unwrap();
+        let rebuilt = mirror.rebuild(async {}).await.unwrap().after.unwrap();
+        assert!(rebuilt.commit == latest.commit && mirror.has_copy(&rebuilt).await.unwrap());
+        assert_eq!(mirror.latest().await, Ok(Some(rebuilt)));
+        assert!(!log.append(&committing(6, 6)).await, "the old leader is fenced");
+    }
+}
+
+#[tokio::test]
+async fn no_log_that_is_ahead_is_taken_over_by_a_store_that_it_was_not_written_for() {
+    let (claim, foreign) = (Timeline(7), ClusterId(7));
+    for entries in [
+        vec![Entry { number: 5, timeline: claim, ..committing(4, 4) }],
+        vec![Entry { cluster: foreign, ..committing(5, 5) }],
+        vec![committing(5, 3)],
+        vec![committing(5, 5), committing(6, 6)],
+    ] {
+        let (log, mirror) = mirrored(4, 4).await;
+        mirror.put_pulse(Timeline(0), 1).await.unwrap();
+        for entry in &entries {
+            assert!(log.append(entry).await);
+        }
+        assert_eq!(mirror.rebuild(async {}).await.unwrap_err().state, SqlState::INVALID_ARGUMENT);
+        assert_eq!((log.latest().await.unwrap().as_ref(), mirror.highest().await), (entries.last(), Ok(4)));
+    }
+}
+
+#[tokio::test]
 async fn a_log_that_lacks_more_is_refused_until_it_is_rebuilt() {
     for kept in [0, 18] {
         let (log, mirror) = mirrored(kept, 20).await;
