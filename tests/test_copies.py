@@ -271,3 +271,20 @@ def test_a_copy_whose_tables_had_all_stopped_leaves_the_originals_slot_alone_eve
     assert upstream.sql(f"{SLOTS} WHERE active_pid = {reader}")
     upstream.sql("INSERT INTO t VALUES (2, 2)")
     agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_table_that_is_created_through_a_worker_with_another_key_stops_no_other_once_that_has_left(launch, upstream, tmp_path):
+    cluster = launch(workers=1)
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    upstream.sql("CREATE TABLE u (n int PRIMARY KEY)")
+    (tmp_path / "key").write_text("that of another user")
+    newcomer = cluster.start_newcomer("worker-9", key_file=tmp_path / "key")
+    has_joined = "SELECT 1 FROM seamline.nodes WHERE name = 'worker-9' AND partitions > 0"
+    until(lambda: patiently(cluster.sql, has_joined), "it has joined")
+    with psycopg.connect(newcomer.sql, autocommit=True) as connection:
+        patiently(connection.execute, "SET background_ddl = true")
+        patiently(connection.execute, f"CREATE TABLE u {upstream.source('u')}")
+    newcomer.process.terminate()
+    newcomer.process.wait()
+    upstream.sql("INSERT INTO t VALUES (1)")
+    until(lambda: patiently(cluster.sql, "SELECT * FROM t"), "t has followed")

@@ -42,7 +42,7 @@ pub async fn define(
     let mut options = Options::new(options)?;
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
         Some(kafka::CONNECTOR) => kafka::define(table, options, catalog, vault).await,
-        _ => postgres::define(table, options, vault).await,
+        _ => postgres::define(table, options, catalog, vault).await,
     }
 }
 

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use crate::options::invalid;
 
-/// No JSON begins with this. The nonce and the ciphertext follow, in base 64.
+/// No JSON begins with this. The nonce and the ciphertext follow, in base 64; and after a space each, any under other keys.
 const ENCRYPTED: &str = "aes-256-gcm:";
 
 const OTHER_SECRET: SqlState = SqlState::new("F0000");
@@ -90,10 +90,27 @@ impl Vault {
         Ok(Secret(format!("{ENCRYPTED}{}", BASE64_STANDARD.encode([&nonce[..], &bytes].concat()))))
     }
 
+    /// Adds to `sealed` what it `replaces` and this node can't decrypt, as that is all that the nodes with those keys can.
+    pub(crate) fn keep_others<'a>(
+        &self,
+        Secret(mut sealed): Secret,
+        replaces: impl Iterator<Item = &'a Secret>,
+    ) -> Secret {
+        if sealed.starts_with(ENCRYPTED) {
+            let others = replaces.flat_map(|it| ciphertexts(&it.0)).filter(|it| self.decrypt(it).is_none());
+            others.for_each(|other| sealed.extend([" ", other]));
+        }
+        Secret(sealed)
+    }
+
+    fn decrypt(&self, ciphertext: &str) -> Option<Vec<u8>> {
+        self.keys.iter().find_map(|key| decrypt(key, ciphertext))
+    }
+
     pub(crate) fn open<T: DeserializeOwned>(&self, Secret(sealed): &Secret) -> Result<T> {
-        let text = match sealed.strip_prefix(ENCRYPTED) {
-            None => sealed.clone().into_bytes(),
-            Some(encrypted) => self.keys.iter().find_map(|key| decrypt(key, encrypted)).ok_or_else(|| {
+        let text = match sealed.starts_with(ENCRYPTED) {
+            false => sealed.clone().into_bytes(),
+            true => ciphertexts(sealed).find_map(|it| self.decrypt(it)).ok_or_else(|| {
                 OTHER_SECRET.error(
                     "its passwords are encrypted under a secret that this node doesn't have: give every node the --secret-file \
                      of the cluster that stored them, or as --key-file the file `key` from that cluster's folder or from \
@@ -103,6 +120,11 @@ impl Vault {
         };
         serde_json::from_slice(&text).map_err(|_| SqlState::CORRUPT.error("the source's settings can't be read"))
     }
+}
+
+/// The newest is the first.
+fn ciphertexts(sealed: &str) -> impl Iterator<Item = &str> {
+    sealed.strip_prefix(ENCRYPTED).into_iter().flat_map(|all| all.split(' '))
 }
 
 fn decrypt(key: &LessSafeKey, encrypted: &str) -> Option<Vec<u8>> {
@@ -126,5 +148,18 @@ mod tests {
         }
         assert_eq!(open(&ours, &Vault::default().seal(&"public", false).unwrap()).unwrap(), "public");
         assert!(Vault::new(&[b""]).seal(&"hunter2", true).is_err());
+    }
+
+    #[test]
+    fn a_node_replaces_only_the_passwords_that_it_can_read() {
+        let (ours, theirs) = (Vault::new(&[b"ours"]), Vault::new(&[b"theirs"]));
+        let mut sealed = ours.seal(&"first", true).unwrap();
+        for (vault, password, expected) in
+            [(&theirs, "second", ["first", "second"]), (&ours, "third", ["third", "second"])]
+        {
+            sealed = vault.keep_others(vault.seal(&password, true).unwrap(), [&sealed].into_iter());
+            assert_eq!([&ours, &theirs].map(|it| it.open::<String>(&sealed).unwrap()), expected);
+            assert_eq!(ciphertexts(&sealed.0).count(), 2);
+        }
     }
 }

@@ -53,7 +53,7 @@ pub const CONNECTOR: &str = "postgres";
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
-pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) -> Result<Defined> {
+pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
     let (database, name) = (Database::new(&mut options)?, options.required("table")?);
     // `collation = 'C'` lets queries sort and change the case of text that would otherwise get `0A000`; the gain was
     // not measured. Off because their answers can then differ from upstream's. Turn it on if the order of bytes will
@@ -67,16 +67,14 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     let (settings, slot) = (plain(&link), format!("seamline_{:016x}", rand::random::<u64>()));
     let owner = vault.owner().await?;
     table.source.insert(options.into_source(CONNECTOR, settings, Some(slot), owner.clone())).types = link.types();
-    Ok(Defined {
-        relation: table,
-        slot: Some(Slot {
-            database: database.identity(),
-            owner,
-            settings: vault.seal(&database, database.has_password())?,
-            is_superseded: false,
-        }),
-        notices,
-    })
+    let (identity, sealed) = (database.identity(), vault.seal(&database, database.has_password())?);
+    let shared = catalog
+        .slots()
+        .iter()
+        .filter(|(name, it)| it.database == identity && it.owner == owner && catalog.is_named(name));
+    let settings = vault.keep_others(sealed, shared.map(|(_, it)| &it.settings));
+    let slot = Slot { database: identity, owner, settings, is_superseded: false };
+    Ok(Defined { relation: table, slot: Some(slot), notices })
 }
 
 /// The settings with which a table is to be copied again, from whichever table upstream now has the name in its options.
