@@ -87,7 +87,7 @@ def test_a_copy_never_says_that_it_follows_the_originals_upstream(launch, upstre
 
 
 def test_a_copy_of_a_copy_adopts_sources_for_itself(launch, upstream, tmp_path):
-    """Its barriers are slow, so the statement comes before the commits that detach them anew, one by one."""
+    """Its barriers are slow, so the statement comes before the commit that detaches them anew."""
     original = launch(workers=1)
     for table in "abc":
         mirror(original, upstream, table, "n int PRIMARY KEY")
@@ -100,6 +100,21 @@ def test_a_copy_of_a_copy_adopts_sources_for_itself(launch, upstream, tmp_path):
     upstream.sql(*(f"INSERT INTO {table} VALUES (1)" for table in "abc"))
     agree(second, upstream, "SELECT count(*) FROM a, b, c")
     original.nodes = first.nodes = []
+
+
+def test_adopting_a_moved_cluster_with_many_sources_adopts_them_all(launch, upstream, tmp_path):
+    """Over a slow store, to detach them one commit at a time would take longer than a statement waits."""
+    original, count = launch(workers=1), 30
+    upstream.sql(*(f"CREATE TABLE t{n} (n int PRIMARY KEY)" for n in range(count)))
+    original.sql("SET background_ddl = true", *(f"CREATE TABLE t{n} {upstream.source(f't{n}')}" for n in range(count)))
+    running = "SELECT count(*) FROM seamline.sources WHERE state = 'running'"
+    until(lambda: original.value(running) == count, "all are copied")
+    original.kill()
+    original.nodes = []
+    moved = launch(workers=1, store=shutil.move(original.folder / "store", tmp_path / "store"), slow_store=True)
+    patiently(moved.sql, "ALTER SYSTEM ADOPT SOURCES")
+    moved.pass_commits(3)
+    assert moved.sql("SELECT table_name, state FROM seamline.sources WHERE error ~ 'copy'") == []
 
 
 def test_a_copy_leaves_the_slot_of_an_original_that_is_down_alone(cluster, copy_of, upstream):

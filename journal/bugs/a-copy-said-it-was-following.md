@@ -7,4 +7,5 @@
 - **Also checked.** `ALTER SYSTEM ADOPT SOURCES` adopts only what is detached, so it waits too. Until those commits the tables can be read, as of the copy,
   and `/metrics` doesn't count them as down. A transaction that has already read its epoch doesn't wait.
 - **Cost.** That wait, which ends 20 s after a worker's first such statement, as commits may have stopped. The states are then shown as the catalog has them.
+  An adoption [fails instead](only-some-sources-adopted.md).
 - **Tests.** `test_copies.py`: `test_a_copy_never_says_that_it_follows_the_originals_upstream`.

@@ -33,16 +33,20 @@ fn last_store(source: &Source) -> &str {
 
 /// Detaches the tables that aren't this `owner`'s, and forgets others' slots once no table could be adopted with them.
 pub async fn disown_others(inlet: &dyn Inlet, catalog: &Catalog, owner: &str) -> Result<()> {
-    let sources = Vec::from_iter(catalog.iter().filter_map(|(id, table)| Some((id, table.source.as_deref()?))));
-    for &(id, source) in &sources {
+    let mut others = Vec::new();
+    for (id, source) in catalog.iter().filter_map(|(id, table)| Some((id, table.source.as_deref()?))) {
         let is_settled = match &source.state {
             SourceState::Detached { store, .. } => store == owner,
             _ => source.owner == owner && source.slot.iter().all(|name| catalog.slots()[name].owner == owner),
         };
         if !is_settled {
             tracing::warn!(table = id.0, "a source belongs to another cluster, and is detached");
-            inlet.detach(id, owner.to_owned()).await?;
+            others.push(id);
         }
+    }
+    // In one commit, so that nobody can adopt only some of them.
+    if !others.is_empty() {
+        inlet.detach(&others, owner).await?;
     }
     for (name, slot) in catalog.slots() {
         if slot.owner != owner && !catalog.is_named(name) {

@@ -78,8 +78,8 @@ pub trait Inlet: Send + Sync {
     /// Has a command about a source carried out in this generation, and returns once that is committed.
     async fn amend(&self, command: Command) -> Result<()>;
 
-    /// See [`Command::DetachSource`]. Returns once that is committed.
-    async fn detach(&self, table: RelationId, store: String) -> Result<()>;
+    /// See [`Command::DetachSource`]. Returns once that is committed, which is for all `tables` at once.
+    async fn detach(&self, tables: &[RelationId], store: &str) -> Result<()>;
 
     /// Takes a slot that is gone from its database out of the catalog.
     async fn forget_slot(&self, name: &str) -> Result<()>;

@@ -133,7 +133,7 @@ async fn give_up(job: &Job, slot: &str, owner: String) -> Result<()> {
         tracing::warn!(slot, "a slot is in use by another cluster, and is left in its database");
         return job.inlet.forget_slot(slot).await;
     };
-    job.inlet.detach(table, owner).await?;
+    job.inlet.detach(&[table], &owner).await?;
     Err(SqlState::NOT_READY.error(format!("the slot {slot} is in use by another cluster")))
 }
 

@@ -5,15 +5,15 @@
 //! * A transaction that has already read its epoch can't move on, so it computes the view's query at that epoch.
 //! * Any other statement waits for a commit that has the view whole, and runs at that.
 //!
-//! A copy of a cluster trails in another way: its first commits detach the original's sources. A statement that would show
-//! or adopt them waits for those.
+//! A copy of a cluster trails in another way: an early commit detaches the original's sources. A statement that would show
+//! or adopt them waits for that.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_connectors::awaits_detaching;
-use seamline_core::Result;
-use seamline_core::cluster::Snapshot;
+use seamline_core::cluster::{Command, Snapshot};
+use seamline_core::{Result, SqlState};
 use seamline_sql::{Context, Parsed, Statement, Statistics};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -21,7 +21,8 @@ use super::{Parameter, Planned, Session};
 
 /// How long to wait for news of a commit before asking the log, as a worker that is cut off hears none.
 const QUIET: Duration = Duration::from_secs(1);
-/// How long a worker's statements wait for sources to be detached, once in its life. Commits may have stopped.
+/// How long a worker's statements wait for sources to be detached, as commits may have stopped. Those that only show
+/// them wait once in its life. One that would adopt them waits each time, and then fails.
 const MAX_DETACHING: Duration = Duration::from_secs(20);
 
 impl Session {
@@ -39,6 +40,7 @@ impl Session {
                 planned.map(|(statement, binding)| Planned { statement, binding })
             }
         };
+        let mut adopting_deadline = None;
         loop {
             let snapshot = self.snapshot().await?;
             let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
@@ -53,7 +55,18 @@ impl Session {
             let mut planned = planned?;
             self.login.require(&catalog, planned.statement.role(self.login.name()))?;
             self.transaction().held.admit_planned(&planned.statement)?;
-            if planned.statement.concerns_detached_sources()
+            if matches!(planned.statement, Statement::Command(Command::AdoptSources)) && !self.has_read_its_epoch() {
+                let deadline = *adopting_deadline.get_or_insert_with(|| Instant::now() + MAX_DETACHING);
+                if timeout_at(deadline, awaits_detaching(&catalog, &self.vault)).await != Ok(false) {
+                    if Instant::now() >= deadline {
+                        let reason =
+                            "the other cluster's sources are yet to be detached, so none was adopted: try again";
+                        return Err(SqlState::UNAVAILABLE.error(reason));
+                    }
+                    self.move_on_from(snapshot).await;
+                    continue;
+                }
+            } else if planned.statement.shows_sources()
                 && !self.has_read_its_epoch()
                 && let deadline = *self.detaching_deadline.get_or_init(|| Instant::now() + MAX_DETACHING)
                 && Instant::now() < deadline

@@ -114,8 +114,9 @@ impl Inlet for Seated {
         self.command(Command::Fenced(self.seat.terms.generation, Box::new(command))).await
     }
 
-    async fn detach(&self, table: RelationId, store: String) -> Result<()> {
-        self.command(Command::DetachSource(table, store)).await
+    async fn detach(&self, tables: &[RelationId], store: &str) -> Result<()> {
+        let commands = tables.iter().map(|table| Command::DetachSource(*table, store.to_owned()));
+        self.command(Command::Together(commands.collect())).await
     }
 
     async fn forget_slot(&self, name: &str) -> Result<()> {

@@ -120,10 +120,9 @@ impl Statement {
         is_new.then(|| Command::AddWriterZone(id, zone.into()))
     }
 
-    /// Whether it shows or adopts the sources that belong to another cluster.
-    pub fn concerns_detached_sources(&self) -> bool {
-        matches!(self, Self::Command(Command::AdoptSources))
-            || self.scanned().iter().any(|source| matches!(source, Source::System(SystemView::Sources)))
+    /// Whether it reads `seamline.sources`.
+    pub fn shows_sources(&self) -> bool {
+        self.scanned().iter().any(|source| matches!(source, Source::System(SystemView::Sources)))
     }
 
     fn scanned(&self) -> Vec<&Source> {
