@@ -113,6 +113,34 @@ def test_a_backup_that_succeeds_after_damage_to_an_earlier_one_can_be_restored(l
     assert launch(store=tmp_path / "store", workers=1).value("SELECT count(DISTINCT md5) FROM t") == 20001
 
 
+def test_a_backup_succeeds_after_damage_to_the_entry_of_the_latest_one(launch, tmp_path):
+    cluster = launch(workers=1)
+    back_up = ["backup", "--dir", cluster.folder, "--to", tmp_path / "backups"]
+    restore = ["restore", "--from", tmp_path / "backups", "--store", tmp_path / "store"]
+    damaged, _, _ = seamline(*back_up)
+    entry = tmp_path / f"backups/backups/{damaged}"
+    entry.write_bytes(entry.read_bytes()[:-1])
+    seamline(*restore, fails_saying=f"backups/{damaged}")
+    cluster.sql("CREATE TABLE t (n int)")
+    assert seamline(*back_up)[0] == seamline(*restore)[0]
+
+
+@pytest.mark.parametrize("folder", ["objects", "spares"])
+def test_a_backup_mends_one_copy_of_a_vital_object_although_the_other_is_sound(launch, tmp_path, folder):
+    """Commits are held, so that both backups need the same objects."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)", "ALTER SYSTEM SET hold_commits = on")
+    back_up = ["backup", "--dir", cluster.folder, "--to", tmp_path / "backups"]
+    seamline(*back_up)
+    copies = [tmp_path / "backups" / folder / spare.name for spare in (tmp_path / "backups/spares").iterdir()]
+    sound = [copy.read_bytes() for copy in copies]
+    copies[0].unlink()
+    for copy in copies[1:]:
+        copy.write_bytes(bytes(it ^ 1 for it in copy.read_bytes()))
+    assert seamline(*back_up)[1] == len(copies) > 1
+    assert [copy.read_bytes() for copy in copies] == sound
+
+
 def test_a_backup_copies_all_that_is_missing_before_it_reads_anything_back(stack, launch):
     """Reading back may take longer than its commit is pinned."""
     bucket, cluster, requests = stack.enter_context(Bucket()), launch(workers=1), []

@@ -12,7 +12,7 @@
 //! Objects are immutable, so a backup copies only those that the earlier ones lack, and one that is interrupted loses nothing.
 //! But a store that was put back to a snapshot uses their names again. And the destination can be damaged. So an object counts as
 //! present only once it has been read back. One that fails is copied again if the latest backup names the same checksums, which
-//! shows that it is the same object; otherwise the backup is refused.
+//! shows that it is the same object; otherwise the backup is refused. An object and its spare mend each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -78,8 +78,7 @@ async fn prepare(origin: &str, commit: &Commit, to: &Bucket) -> Result<Extents> 
     }
     to.delete_abandoned(ABANDONED_AFTER).await?;
     let mut known = Extents::new();
-    if let Some(&latest) = epochs(to).await?.last() {
-        let (_, latest) = read(to, latest).await?;
+    if let Some(latest) = latest_sound(to).await? {
         // Another backup of this cluster may have overtaken this one.
         let has_led_to =
             |it: &Commit, later: &Commit| it.lineage.position().is_some_and(|it| later.lineage.contains(it));
@@ -92,6 +91,17 @@ async fn prepare(origin: &str, commit: &Commit, to: &Bucket) -> Result<Extents> 
     Ok(known)
 }
 
+/// The commit of the latest backup whose entry is not damaged.
+async fn latest_sound(backups: &Bucket) -> Result<Option<Commit>> {
+    for epoch in epochs(backups).await?.into_iter().rev() {
+        match read(backups, epoch).await {
+            Err(error) if error.state == SqlState::CORRUPT => tracing::warn!("{}", error.message),
+            found => return found.map(|(_, commit)| Some(commit)),
+        }
+    }
+    Ok(None)
+}
+
 /// The epochs that have a whole backup.
 pub async fn epochs(backups: &Bucket) -> Result<BTreeSet<Epoch>> {
     Ok(backups.list_files(ENTRIES).await?.iter().filter_map(|name| name.parse().ok().map(Epoch)).collect())
@@ -99,7 +109,10 @@ pub async fn epochs(backups: &Bucket) -> Result<BTreeSet<Epoch>> {
 
 /// The entry of the backup of `epoch`, and apart from it, its commit.
 async fn read(backups: &Bucket, epoch: Epoch) -> Result<(Entry, Commit)> {
-    let mut entry = decode(&backups.get_file(ENTRIES, &epoch.0.to_string()).await?)?;
+    let name = epoch.0.to_string();
+    let mut entry = decode(&backups.get_file(ENTRIES, &name).await?).map_err(|error| {
+        error.state.error(format!("the backup in {ENTRIES}/{name} can't be restored: {}", error.message))
+    })?;
     let commit = entry.commit.take().ok_or_else(|| SqlState::CORRUPT.error("a backup has no commit"))?;
     Ok((entry, commit))
 }
@@ -164,6 +177,10 @@ async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> R
                     tracing::warn!("at the destination, {}; it is copied again", error.message);
                 }
                 Err(error) if error.state == SqlState::CORRUPT => return Err(of_another_history()),
+                Ok(sound) if vital.contains(&object) => {
+                    let has_mended = persevere_for(PATIENCE, || to.mend_twins(object, &extents, &sound)).await?;
+                    return Ok(has_mended.then_some(sound.len() as u64));
+                }
                 found => return found.map(|_| None),
             }
         }

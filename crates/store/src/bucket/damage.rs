@@ -102,6 +102,19 @@ impl Bucket {
         self.or_spare(extents[0], get_from).await
     }
 
+    /// Puts `sound` in the place of a vital object, or of its spare, if these `extents` can't be read from that. Says whether it did.
+    pub(crate) async fn mend_twins(&self, object: ObjectName, extents: &[Extent], sound: &Bytes) -> Result<bool> {
+        let (name, mut has_mended) = (object.to_string(), false);
+        for folder in [OBJECTS, SPARES] {
+            if !self.get_file(folder, &name).await.is_ok_and(|bytes| extents.iter().all(|it| holds(&bytes, it))) {
+                tracing::warn!("{folder}/{name} can't be read back, and is copied from its twin");
+                self.put_file(folder, &name, sound.clone()).await?;
+                has_mended = true;
+            }
+        }
+        Ok(has_mended)
+    }
+
     /// What `get` finds in the folder of objects, or if that is damaged at `extent`, in that of spares.
     async fn or_spare<F: Future<Output = Result<Bytes>>>(
         &self,
