@@ -764,6 +764,38 @@ def test_any_number_of_drops_get_through_although_writers_wait_for_the_room(smal
     assert_goes_through(30, cluster, "INSERT INTO later VALUES (1)")
 
 
+def test_a_load_that_has_filled_the_store_stops_no_commits_once_its_worker_has_died(small_disk, launch):
+    """That worker has no partitions, so its death starts no generation."""
+    cluster = launch(store=small_disk, workers=1)
+    cluster.sql("CREATE TABLE other (id int PRIMARY KEY)")
+    until((small_disk / "reserve").exists, "room is set aside")
+    scanner = cluster.start_newcomer("scanner", backfill_only=True)
+
+    def connect():
+        with contextlib.suppress(psycopg.OperationalError):
+            return psycopg.connect(scanner.sql, autocommit=True)
+
+    with contextlib.closing(until(connect, "the scanner takes sessions")) as connection:
+        patiently(connection.execute, "FLUSH")
+        loading = in_background(connection.execute, "CREATE TABLE big AS SELECT md5(n::text) FROM generate_series(1, 20000000) n")
+        until(lambda: "no commit for" in node_errors(cluster), "the load has filled the store")
+        scanner.process.kill()
+        assert loading.exception()
+    assert_goes_through(30, cluster, "FLUSH")
+    # Rows may have to wait for the load's objects, which are kept for 20 s in case that worker still reads them.
+    assert_goes_through(60, cluster, "INSERT INTO other VALUES (1)")
+
+
+def test_a_block_that_drops_a_table_and_then_its_schema_gets_through_on_a_full_store(small_disk, launch):
+    cluster = launch(store=small_disk, workers=1)
+    cluster.sql("CREATE SCHEMA s", "CREATE TABLE s.bulk (word text)", "CREATE TABLE other (word text)")
+    until((small_disk / "reserve").exists, "room is set aside")
+    fill(small_disk)
+    in_background(cluster.sql, "INSERT INTO other SELECT md5(n::text) FROM generate_series(1, 100000) AS numbers (n)")
+    until(lambda: "no commit for" in node_errors(cluster), "the store is full")
+    assert_goes_through(30, cluster, "BEGIN; DROP TABLE IF EXISTS s.bulk; DROP SCHEMA IF EXISTS s; COMMIT")
+
+
 @pytest.mark.parametrize("small_disk", ["0"], indirect=True)
 def test_a_file_system_that_tells_no_size_is_not_taken_for_full(small_disk, launch):
     """It has no limit, and reports no blocks at all, as many in user space do."""

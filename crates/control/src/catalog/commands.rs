@@ -389,8 +389,19 @@ pub(crate) fn is_drop(catalog: &Catalog, command: &Command) -> bool {
     match command.inner() {
         Command::Drop { .. } | Command::DropSchema { cascade: true, .. } => true,
         Command::Cancel(id) => catalog.get(*id).is_some_and(|table| table.is_staging),
-        Command::Together(commands) => !commands.is_empty() && commands.iter().all(|it| is_drop(catalog, it)),
+        Command::Together(commands) => {
+            // To drop an empty schema makes no room, but the same block may have emptied it.
+            let mut others = commands.iter().filter(|it| !drops_only_empty_schemas(it));
+            others.clone().next().is_some() && others.all(|it| is_drop(catalog, it))
+        }
         _ => false,
+    }
+}
+
+fn drops_only_empty_schemas(command: &Command) -> bool {
+    match command.inner() {
+        Command::Together(commands) => commands.iter().all(drops_only_empty_schemas),
+        other => matches!(other, Command::DropSchema { cascade: false, .. }),
     }
 }
 

@@ -124,8 +124,8 @@ pub(crate) struct LiveGeneration {
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     /// The objects that the workers had named by the last proposal.
     objects_named: u64,
-    /// The worker that has asked for each staging table.
-    loaders: BTreeMap<RelationId, LinkId>,
+    /// Who has asked for each staging table.
+    loaders: BTreeMap<RelationId, Asker>,
 }
 
 impl LiveGeneration {
@@ -312,7 +312,7 @@ impl LiveGeneration {
             self.define(definitions);
             if is_staging {
                 self.loaders.retain(|table, _| self.catalog.get(*table).is_some());
-                self.loaders.extend(outcome.relations.iter().map(|table| (*table, asker.0)));
+                self.loaders.extend(outcome.relations.iter().map(|table| (*table, asker)));
             }
             outcome
         });
@@ -324,8 +324,14 @@ impl LiveGeneration {
     pub(crate) fn lost(&mut self, link: LinkId) {
         if self.links.contains(&link) {
             self.abandon();
-        } else if self.goes_on() && self.loaders.values().any(|loader| *loader == link) {
-            self.define(commands::abandon_loads(&self.catalog, |table| self.loaders.get(&table) == Some(&link)));
+        } else if self.goes_on() {
+            let left = BTreeMap::from_iter(self.loaders.extract_if(.., |_, loader| loader.0 == link));
+            // Such a load may be what has filled the store, so its end counts as a drop.
+            let drops = left.iter().map(|(table, loader)| (*loader, Command::Cancel(*table)));
+            self.uncommitted.drops.extend(drops.filter(|(_, drop)| commands::is_drop(&self.catalog, drop)));
+            if !left.is_empty() {
+                self.define(commands::abandon_loads(&self.catalog, |table| left.contains_key(&table)));
+            }
         }
     }
 

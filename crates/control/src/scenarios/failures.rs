@@ -66,10 +66,14 @@ fn a_view_that_is_at_fault_stays_failed_until_it_or_a_view_on_it_is_refreshed() 
 fn any_form_of_drop_gets_past_a_commit_that_has_no_room_and_nothing_else_does() {
     let table = Catalog::default().next_id();
     let drop = || Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: true, cascade: false };
+    let drop_empty_schema =
+        || Command::Together(vec![Command::DropSchema { name: "s".into(), if_exists: true, cascade: false }]);
     for (command, is_drop) in [
         (drop(), true),
         (Command::Together(vec![drop(), drop()]), true),
         (Command::DropSchema { name: "s".into(), if_exists: true, cascade: true }, true),
+        (Command::Together(vec![drop(), drop_empty_schema()]), true),
+        (drop_empty_schema(), false),
         (Command::Cancel(table), true),
         (Command::Cancel(RelationId(table.0 + 100)), false),
         (Command::Together(vec![drop(), Command::CreateSchema { name: "s".into(), if_not_exists: true }]), false),
