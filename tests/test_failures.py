@@ -12,6 +12,7 @@ import pytest
 
 from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, seamline, until
 from harness.bucket import Bucket, Relay
+from harness.cluster import BINARY
 from shop import CUSTOMERS, PLANS, WITNESSES, orders
 
 #: Longer than it takes a node to give up on another.
@@ -111,9 +112,37 @@ def test_up_restarts_a_node_that_it_could_not_start_at_first(launch):
     patiently(cluster.sql, "FLUSH")
 
 
+def test_up_restarts_a_node_that_died_while_the_binary_was_empty(launch, tmp_path, monkeypatch):
+    """As a copy to a full disk leaves it."""
+    binary = tmp_path / "seamline"
+    shutil.copy(BINARY, binary)
+    monkeypatch.setattr("harness.cluster.BINARY", binary)
+    cluster = launch(workers=1, restart=True)
+    victim = cluster.leader()
+    binary.unlink()
+    binary.touch(0o755)
+    os.kill(victim.pid, signal.SIGKILL)
+    until(lambda: (cluster.folder / "up.log").read_text().count(victim.name) >= 2, "a start has failed")
+    shutil.copy(BINARY, tmp_path / "new")
+    (tmp_path / "new").replace(binary)
+    until(lambda: any(it.name == victim.name and it.running and it.pid != victim.pid for it in cluster.listed()), "it runs again")
+    cluster.nodes = cluster.listed()
+    patiently(cluster.sql, "FLUSH")
+
+
 def test_the_status_of_a_cluster_that_was_killed_is_not_that_of_another_on_its_port(launch):
     cluster, other = launch(workers=1), launch(workers=1)
     cluster.kill()
+    listing = cluster.folder / "cluster.json"
+    listing.write_text(listing.read_text().replace(cluster.workers[0].sql, other.workers[0].sql))
+    until(lambda: "no cluster is running" in seamline("status", "--dir", cluster.folder).stderr, "it is known to be down")
+    cluster.start()
+
+
+def test_the_status_of_a_killed_cluster_without_its_nodes_folders_is_not_that_of_another(launch):
+    cluster, other = launch(workers=1), launch(workers=1)
+    cluster.kill()
+    cluster.wipe_node_folders()
     listing = cluster.folder / "cluster.json"
     listing.write_text(listing.read_text().replace(cluster.workers[0].sql, other.workers[0].sql))
     until(lambda: "no cluster is running" in seamline("status", "--dir", cluster.folder).stderr, "it is known to be down")

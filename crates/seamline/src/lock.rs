@@ -4,6 +4,7 @@
 //! who holds them, which lets `up` find a node that someone else has started.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -50,10 +51,11 @@ pub fn holder(dir: &Path) -> Option<u32> {
     (i32::from(lock.l_type) != libc::F_UNLCK && lock.l_pid > 0).then_some(lock.l_pid as u32)
 }
 
-/// Whether a folder is known to be held by no other process. Unlike [`holder`], this also sees one in another container.
+/// Whether a folder is known to be held by no other process, or has been wiped. Unlike [`holder`], this also sees a
+/// process in another container.
 pub fn is_free(dir: &Path) -> bool {
     let lock = File::open(dir.join(FILE)).and_then(|file| control(&file, libc::F_GETLK));
-    lock.is_ok_and(|lock| i32::from(lock.l_type) == libc::F_UNLCK)
+    lock.map_or_else(|error| error.kind() == ErrorKind::NotFound, |lock| i32::from(lock.l_type) == libc::F_UNLCK)
 }
 
 fn control(file: &File, command: i32) -> std::io::Result<libc::flock> {

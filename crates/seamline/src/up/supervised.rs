@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::listing::Entry;
 use crate::lock;
@@ -68,6 +68,8 @@ impl Supervised {
     }
 
     fn spawn(&mut self) -> Result<Child> {
+        // An empty file would be run as a script and succeed, like a node that has left the cluster.
+        ensure!(!fs::metadata(&self.entry.argv[0]).is_ok_and(|file| file.len() == 0), "the program is an empty file");
         let log = File::options().create(true).append(true).open(&self.log)?;
         self.log_start = log.metadata()?.len() as usize;
         let mut command = Command::new(&self.entry.argv[0]);
