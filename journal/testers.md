@@ -13,7 +13,7 @@ and not of finds, and more bugs must be expected in the same places. Nobody else
 
 These are from the code, or were seen once, and have no test.
 
-- **Stores.** The loss of two or more of the newest files in `commits/` beside a sound log may stop all coordinators. A node whose own folder is full writes no note of its store.
+- **Stores.** A node whose own folder is full writes no note of its store.
   `up` forgets the notes if `<dir>/store` vanishes, as an automounted one can. A hard-linked copy at a path that was once an alias may pass for the original.
 - **A rebuilt log.** An old site still lets in a user who was dropped on the new one. A read may wait without end if the log's generation falls. A late duplicate of a `PUT` may renew its lease. Of two rebuilds at once, the first may report success for what the second has fenced.
   The status could not be read in an outage of the store that began just after a `CREATE VIEW`.

@@ -96,15 +96,19 @@ def test_a_cluster_does_not_start_from_an_old_log_and_deletes_nothing(launch):
     assert cluster.value("SELECT sum(n) FROM t") == 3
 
 
-def test_a_store_that_has_lost_its_copy_of_the_logs_latest_entry_keeps_that_commit(launch):
+@pytest.mark.parametrize(
+    "count", [1, pytest.param(2, marks=known_issue("a store that has lost two of its newest copies is taken for an older copy of itself"))]
+)
+def test_a_store_that_has_lost_its_copy_of_the_logs_latest_entry_keeps_that_commit(launch, count):
     """The log, and every object that it names, are sound."""
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "ALTER SYSTEM SET hold_commits = on")
     cluster.kill()
     cluster.nodes, store = [], cluster.folder / "store"
     latest = max(int(folder.name) for folder in (store / "meta/log").iterdir())
-    [copy] = (store / "commits").glob(f"{latest:020}-*")
-    copy.unlink()
+    for behind in range(count):
+        [copy] = (store / "commits").glob(f"{latest - behind:020}-*")
+        copy.unlink()
     rebuild = rebuild_log(cluster)
     assert rebuild.returncode == 0, rebuild.stderr
     cluster.start()
