@@ -8,7 +8,7 @@ import subprocess
 import psycopg
 import pytest
 
-from harness import Upstream, patiently, refused, seamline, until
+from harness import Upstream, known_issue, patiently, refused, seamline, until
 from harness.cluster import with_flags
 from harness.kafka import Mock
 from test_cdc import agree, await_error, leftovers, mirror
@@ -303,3 +303,25 @@ def test_a_table_that_is_created_through_a_worker_with_another_key_stops_no_othe
     newcomer.process.wait()
     upstream.sql("INSERT INTO t VALUES (1)")
     until(lambda: patiently(cluster.sql, "SELECT * FROM t"), "t has followed")
+
+
+@known_issue("ADOPT SOURCES also takes the sources that a moved copy had from its original", strict=False)
+def test_a_copy_that_is_moved_adopts_its_own_sources_and_spares_its_originals(cluster, copy_of, launch, upstream, tmp_path):
+    """The original is down meanwhile."""
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    [(slot, _, _)] = upstream.sql(f"{SLOTS} WHERE NOT temporary")
+    staging = copy_of(cluster)
+    staging.start()
+    await_error(staging, "t", "stopped")
+    mirror(staging, upstream, "own", "n int PRIMARY KEY")
+    staging.kill()
+    staging.nodes = []
+
+    moved = launch(store=shutil.move(staging.folder / "store", tmp_path / "store"))
+    await_error(moved, "own", "stopped")
+    moved.sql("ALTER SYSTEM ADOPT SOURCES")
+    upstream.sql("INSERT INTO own VALUES (1)")
+    until(lambda: moved.sql("SELECT * FROM own"), "its own table has carried on")
+    moved.pass_commits(20)
+    cluster.start()
+    assert upstream.sql(f"{SLOTS} WHERE slot_name = '{slot}'"), "the original's slot has been dropped"
