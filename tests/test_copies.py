@@ -8,7 +8,7 @@ import subprocess
 import psycopg
 import pytest
 
-from harness import Upstream, patiently, refused, seamline, until
+from harness import Upstream, known_issue, patiently, refused, seamline, until
 from harness.cluster import with_flags
 from harness.kafka import Mock
 from test_cdc import agree, await_error, leftovers, mirror
@@ -87,7 +87,7 @@ def test_a_copy_never_says_that_it_follows_the_originals_upstream(launch, upstre
 
 
 def test_a_copy_of_a_copy_adopts_sources_for_itself(launch, upstream, tmp_path):
-    """Its barriers are slow, so the statement comes before the commits that detach them anew, one by one."""
+    """Its barriers are slow, so the statement comes before the commit that detaches them anew."""
     original = launch(workers=1)
     for table in "abc":
         mirror(original, upstream, table, "n int PRIMARY KEY")
@@ -100,6 +100,21 @@ def test_a_copy_of_a_copy_adopts_sources_for_itself(launch, upstream, tmp_path):
     upstream.sql(*(f"INSERT INTO {table} VALUES (1)" for table in "abc"))
     agree(second, upstream, "SELECT count(*) FROM a, b, c")
     original.nodes = first.nodes = []
+
+
+def test_adopting_a_moved_cluster_with_many_sources_adopts_them_all(launch, upstream, tmp_path):
+    """Over a slow store, to detach them one commit at a time would take longer than a statement waits."""
+    original, count = launch(workers=1), 30
+    upstream.sql(*(f"CREATE TABLE t{n} (n int PRIMARY KEY)" for n in range(count)))
+    original.sql("SET background_ddl = true", *(f"CREATE TABLE t{n} {upstream.source(f't{n}')}" for n in range(count)))
+    running = "SELECT count(*) FROM seamline.sources WHERE state = 'running'"
+    until(lambda: original.value(running) == count, "all are copied")
+    original.kill()
+    original.nodes = []
+    moved = launch(workers=1, store=shutil.move(original.folder / "store", tmp_path / "store"), slow_store=True)
+    patiently(moved.sql, "ALTER SYSTEM ADOPT SOURCES")
+    moved.pass_commits(3)
+    assert moved.sql("SELECT table_name, state FROM seamline.sources WHERE error ~ 'copy'") == []
 
 
 def test_a_copy_leaves_the_slot_of_an_original_that_is_down_alone(cluster, copy_of, upstream):
@@ -271,3 +286,42 @@ def test_a_copy_whose_tables_had_all_stopped_leaves_the_originals_slot_alone_eve
     assert upstream.sql(f"{SLOTS} WHERE active_pid = {reader}")
     upstream.sql("INSERT INTO t VALUES (2, 2)")
     agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_table_that_is_created_through_a_worker_with_another_key_stops_no_other_once_that_has_left(launch, upstream, tmp_path):
+    cluster = launch(workers=1)
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    upstream.sql("CREATE TABLE u (n int PRIMARY KEY)")
+    (tmp_path / "key").write_text("that of another user")
+    newcomer = cluster.start_newcomer("worker-9", key_file=tmp_path / "key")
+    has_joined = "SELECT 1 FROM seamline.nodes WHERE name = 'worker-9' AND partitions > 0"
+    until(lambda: patiently(cluster.sql, has_joined), "it has joined")
+    with psycopg.connect(newcomer.sql, autocommit=True) as connection:
+        patiently(connection.execute, "SET background_ddl = true")
+        patiently(connection.execute, f"CREATE TABLE u {upstream.source('u')}")
+    newcomer.process.terminate()
+    newcomer.process.wait()
+    upstream.sql("INSERT INTO t VALUES (1)")
+    until(lambda: patiently(cluster.sql, "SELECT * FROM t"), "t has followed")
+
+
+@known_issue("ADOPT SOURCES also takes the sources that a moved copy had from its original", strict=False)
+def test_a_copy_that_is_moved_adopts_its_own_sources_and_spares_its_originals(cluster, copy_of, launch, upstream, tmp_path):
+    """The original is down meanwhile."""
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    [(slot, _, _)] = upstream.sql(f"{SLOTS} WHERE NOT temporary")
+    staging = copy_of(cluster)
+    staging.start()
+    await_error(staging, "t", "stopped")
+    mirror(staging, upstream, "own", "n int PRIMARY KEY")
+    staging.kill()
+    staging.nodes = []
+
+    moved = launch(store=shutil.move(staging.folder / "store", tmp_path / "store"))
+    await_error(moved, "own", "stopped")
+    moved.sql("ALTER SYSTEM ADOPT SOURCES")
+    upstream.sql("INSERT INTO own VALUES (1)")
+    until(lambda: moved.sql("SELECT * FROM own"), "its own table has carried on")
+    moved.pass_commits(20)
+    cluster.start()
+    assert upstream.sql(f"{SLOTS} WHERE slot_name = '{slot}'"), "the original's slot has been dropped"

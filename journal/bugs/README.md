@@ -150,6 +150,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
 - [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
+- [A worker with another key took a database's tables down, also after it had left](password-replaced-under-another-key.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
 - [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
@@ -231,6 +232,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
+- [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
+- [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
