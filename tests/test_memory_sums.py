@@ -304,3 +304,26 @@ def test_a_small_worker_fails_no_ready_view_for_good():
         small.process.wait()
         patiently(cluster.pass_commits, 20)
         assert cluster.value("SELECT count(*) FROM v") == 79996
+
+
+@pytest.mark.parametrize("first", ["worker-0", "worker-1"])
+def test_a_kafka_message_waits_for_either_of_two_equal_workers(launch, first):
+    """Both crash. One is back first, with too little memory."""
+    cluster = launch(workers=2, memory="512MiB")
+    cluster.sql("CREATE TABLE with_both (n int)")
+    small, workers = cluster.node(first), cluster.workers
+    for worker in workers:
+        os.kill(worker.pid, signal.SIGSTOP)
+    for worker in workers:
+        cluster.stop(worker, signal.SIGKILL)
+    small.pid = cluster.spawn_node(with_flags(small.argv, {"memory": "128MiB"}), first).pid
+    cluster.nodes.append(small)
+    until(lambda: f" pid={small.pid} " in (cluster.folder / f"{first}.log").read_text(), "it has its ports")
+    with Mock() as broker:
+        broker.create("t", 4)
+        one_batch(broker, "zstd", [b'{"n": 1, "ignored": "%s"}' % (b"x" * 10_000_000)])
+        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
+        rejected = lambda: patiently(cluster.sql, "SELECT reason FROM t_rejected")  # noqa: E731
+        waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
+        until(lambda: patiently(cluster.sql, waiting) or rejected(), "the small worker has met the message")
+        assert not rejected()

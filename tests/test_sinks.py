@@ -572,6 +572,31 @@ def test_a_deletions_triggers_run_before_an_insertions_in_a_table_that_refers_to
         assert sorted(receiver.sql("TABLE search")) == [(1,), (2,)]
 
 
+def test_a_parents_update_leaves_other_rows_alone_in_a_table_that_refers_to_itself(small, receiver):
+    """A trigger removes the remarks on a row that goes. Rows 2 and 3 never change, and 3 is in another tree."""
+    receiver.sql(
+        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, n int); CREATE TABLE remarks (id int)",
+        trigger("tidy", "AFTER DELETE ON report", "DELETE FROM remarks WHERE id = OLD.id; RETURN NULL"),
+    )
+    small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0), (3, NULL, 0)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("INSERT INTO remarks VALUES (2), (3)")
+    small.sql("UPDATE t SET n = 1 WHERE id = 1")
+    await_equal(small, receiver, "report", "t")
+    assert sorted(receiver.sql("TABLE remarks")) == [(2,), (3,)]
+
+
+def test_a_parent_changes_without_updates_in_a_table_that_refers_to_itself(small, receiver):
+    receiver.sql(
+        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, n int)",
+        trigger("forbid", "BEFORE UPDATE ON report", "RAISE 'no updates'"),
+    )
+    small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    small.sql("UPDATE t SET n = 1 WHERE id = 1")
+    await_equal(small, receiver, "report", "t")
+
+
 def test_a_parent_is_updated_as_it_gets_a_grandchild_under_cascade_in_a_table_that_refers_to_itself(small, receiver):
     receiver.sql("CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report ON DELETE CASCADE, n int)")
     small.sql("CREATE TABLE t (id int PRIMARY KEY, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0)", sink(receiver, "report", "t"))

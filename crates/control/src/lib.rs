@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use seamline_core::clock::Uptime;
 use seamline_core::{
-    Catalog, Commit, Epoch, Extent, Generation, LargestWorker, Lineage, Member, ObjectName, Ownership, RelationId,
+    Catalog, Commit, Epoch, Extent, Generation, LargestWorkers, Lineage, Member, ObjectName, Ownership, RelationId,
     RowsScanned, Trailing,
 };
 
@@ -153,7 +153,7 @@ pub struct Proposal {
     /// See [`Commit::trailing`]. It may [lack](Trailing::lacks) the record of the commit before, which has to be stored first.
     pub trailing: Trailing,
     once_readable: BTreeSet<RelationId>,
-    largest_worker: LargestWorker,
+    largest_workers: LargestWorkers,
     holdings: Holdings,
 }
 
@@ -166,7 +166,7 @@ impl Proposal {
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
     pub fn complete(self, catalog: Vec<Extent>, lineage: Lineage) -> (Commit, Holdings) {
         let Self { generation, epoch, ownership, members, scanned, trailing, holdings, .. } = self;
-        let Self { barrier_at, uptime, confirmed_time, once_readable, largest_worker, .. } = self;
+        let Self { barrier_at, uptime, confirmed_time, once_readable, largest_workers, .. } = self;
         let commit = Commit {
             generation,
             epoch,
@@ -180,7 +180,7 @@ impl Proposal {
             scanned,
             trailing,
             once_readable,
-            largest_worker,
+            largest_workers,
         };
         (commit, holdings)
     }

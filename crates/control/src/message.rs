@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
-    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, LargestWorker, ObjectName,
+    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, LargestWorkers, ObjectName,
     Ownership, Partition, PeerAddress, RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
@@ -221,7 +221,7 @@ pub struct Start {
     /// Whether an epoch has lately met damaged rows. Writes are then checked before they are admitted.
     pub suspects_damage: bool,
     /// It need not be a member.
-    pub largest_worker: LargestWorker,
+    pub largest_workers: LargestWorkers,
 }
 
 impl Start {

@@ -110,23 +110,28 @@ pub struct Member {
     pub failing: Vec<RelationId>,
 }
 
-/// The worker with the most `--memory` that the cluster has had. It counts while it is away, as nothing tells whether it will
-/// return, and so until it is back with less, or another has as much.
+/// The workers with the most `--memory` that the cluster has had. They count while they are away, as nothing tells whether they
+/// will return, and so until each is back with less, or a member has as much.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LargestWorker {
-    /// Its name.
-    pub name: String,
-    /// Its `--memory`.
+pub struct LargestWorkers {
+    /// Their names.
+    pub names: BTreeSet<String>,
+    /// The `--memory` of each.
     pub memory_bytes: u64,
 }
 
-impl LargestWorker {
-    /// The largest in a generation of these `members`, if it was `last` before.
-    pub fn among<'a>(members: impl Iterator<Item = (&'a str, u64)> + Clone, last: Option<&'a Self>) -> Self {
-        let absent = last.filter(|last| members.clone().all(|(name, _)| name != last.name));
-        let all = absent.map(|it| (&*it.name, it.memory_bytes)).into_iter().chain(members);
-        let (name, memory_bytes) = all.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
-        Self { name: name.into(), memory_bytes }
+impl LargestWorkers {
+    /// The largest in a generation of these `members`, if they were the `last` before.
+    pub fn among(members: &BTreeMap<&str, u64>, last: Option<&Self>) -> Self {
+        let memory_bytes = members.values().copied().max().unwrap_or(0);
+        if let Some(last) = last.filter(|last| last.memory_bytes > memory_bytes) {
+            let absent = BTreeSet::from_iter(last.names.iter().filter(|it| !members.contains_key(&***it)).cloned());
+            if !absent.is_empty() {
+                return Self { names: absent, ..*last };
+            }
+        }
+        let largest = members.iter().filter(|(_, bytes)| **bytes == memory_bytes);
+        Self { names: largest.map(|(name, _)| name.to_string()).collect(), memory_bytes }
     }
 }
 
@@ -167,7 +172,7 @@ pub struct Commit {
     /// The views that an earlier commit had readable, and that have failed since, or are being built again.
     pub once_readable: BTreeSet<RelationId>,
     /// As of that generation.
-    pub largest_worker: LargestWorker,
+    pub largest_workers: LargestWorkers,
 }
 
 /// The views that *trail* at one commit: they are ready, but are kept up to date in the background, because an epoch

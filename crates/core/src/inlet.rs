@@ -10,7 +10,7 @@ use async_trait::async_trait;
 
 use crate::cluster::{Acknowledgement, Command, Snapshot};
 use crate::write::{RowSizes, Write};
-use crate::{Epoch, LargestWorker, ObjectName, RelationId, Result};
+use crate::{Epoch, LargestWorkers, ObjectName, RelationId, Result};
 
 /// Writes to any number of tables, which go into one epoch together with the offsets that they reach.
 #[derive(Debug, Default)]
@@ -53,7 +53,7 @@ pub trait Inlet: Send + Sync {
     fn epoch_bytes(&self) -> usize;
 
     /// As of this generation.
-    fn largest_worker(&self) -> LargestWorker;
+    fn largest_workers(&self) -> LargestWorkers;
 
     /// What the rows of a batch are to count for, at least.
     fn row_sizes(&self) -> RowSizes;

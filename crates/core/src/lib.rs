@@ -41,7 +41,7 @@ pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Outgrown, Over
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{
-    Addresses, Commit, Extent, LargestWorker, LastWhole, Member, ObjectName, RowsScanned, Trailing, Upload,
+    Addresses, Commit, Extent, LargestWorkers, LastWhole, Member, ObjectName, RowsScanned, Trailing, Upload,
 };
 pub use epoch::{Epoch, Generation};
 pub use error::{Error, Result, SqlState};

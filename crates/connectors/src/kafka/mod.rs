@@ -103,7 +103,7 @@ async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Re
     let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
     let key = relation.key().to_vec();
     let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
-    let share = Share::take(job.inlet.largest_worker());
+    let share = Share::take(job.inlet.largest_workers());
     let read = move |consumer: &Consumer| consumer.run(own, offsets, decoder, share, sender, to_tell);
     let reading = with_consumer(settings, read)?;
 

@@ -7,7 +7,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use seamline_core::{LargestWorker, Result, SqlState, memory};
+use seamline_core::{LargestWorkers, Result, SqlState, memory};
 
 use crate::job::DOWN;
 
@@ -50,11 +50,11 @@ pub fn max_message_bytes() -> usize {
 
 /// One consumer's share, for as long as it reads.
 pub struct Share {
-    largest: LargestWorker,
+    largest: LargestWorkers,
 }
 
 impl Share {
-    pub fn take(largest: LargestWorker) -> Self {
+    pub fn take(largest: LargestWorkers) -> Self {
         CONSUMERS.fetch_add(1, Relaxed);
         Self { largest }
     }
@@ -63,13 +63,14 @@ impl Share {
     /// take it: a reject is for good, and so must not depend on who happens to read the partition.
     pub fn reason_to_reject(&self, bytes: u64) -> Result<String> {
         let reason = format!("it unpacks to {bytes} bytes, and this worker's --memory allows {}", max_message_bytes());
-        let LargestWorker { name, memory_bytes } = &self.largest;
+        let LargestWorkers { names, memory_bytes } = &self.largest;
         if bytes > memory_bytes / MESSAGES_PER_MEMORY as u64 {
             return Ok(reason);
         }
+        let names = Vec::from_iter(names.iter().map(String::as_str)).join(", ");
         Err(DOWN.error(format!(
-            "a message waits for a larger worker: {reason}. Give the smaller workers the {} MiB of {name}, or stop them \
-             while that runs. To have the message rejected, start {name} with less",
+            "a message waits for a larger worker: {reason}. Give the smaller workers the {} MiB of {names}, or stop them \
+             while a larger one runs. To have the message rejected, start {names} with less",
             memory_bytes.div_ceil(1 << 20)
         )))
     }

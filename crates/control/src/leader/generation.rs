@@ -505,7 +505,7 @@ impl LiveGeneration {
             scanned: take(&mut committing.scanned),
             trailing,
             once_readable,
-            largest_worker: self.terms.largest_worker.clone(),
+            largest_workers: self.terms.largest_workers.clone(),
             holdings: Holdings(uploads),
         }))
     }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use seamline_core::clock::SteadyClock;
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
-use seamline_core::{Catalog, Commit, Error, Generation, LargestWorker, Ownership, RelationId, SqlState};
+use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownership, RelationId, SqlState};
 
 use crate::builds::Builds;
 use crate::catalog::commands;
@@ -435,13 +435,13 @@ impl Leader {
         }
         let (links, ownership) = self.assign(candidates);
         let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
-        let sizes = nodes.clone().map(|node| (&*node.name, node.memory_bytes.unwrap_or(0)));
-        let largest_worker = LargestWorker::among(sizes, self.commit.as_ref().map(|it| &it.largest_worker));
+        let sizes = nodes.clone().map(|node| (&*node.name, node.memory_bytes.unwrap_or(0))).collect();
+        let largest_workers = LargestWorkers::among(&sizes, self.commit.as_ref().map(|it| &it.largest_workers));
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
         self.rebalance_at = (!is_balanced(&ownership, links.len())).then(|| now + self.settings.rebalance_after);
         let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
         let (generation, commit, skipped_epochs) = (self.generation, self.commit.clone(), self.skipped_epochs);
-        let terms = Start { generation, workers, ownership, commit, skipped_epochs, suspects_damage, largest_worker };
+        let terms = Start { generation, workers, ownership, commit, skipped_epochs, suspects_damage, largest_workers };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         if self.settings.second_homes {
             let mut followed = vec![Vec::new(); links.len()];

@@ -246,7 +246,7 @@ impl Cluster {
             scanned: BTreeMap::new(),
             trailing,
             once_readable: Default::default(),
-            largest_worker: Default::default(),
+            largest_workers: Default::default(),
         };
         self.history.insert(epoch, (catalog.clone(), tables.clone()));
         self.committed = Some((commit.clone(), catalog.clone(), tables.clone()));

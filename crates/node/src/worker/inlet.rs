@@ -9,7 +9,7 @@ use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
 use seamline_core::write::{Replay, RowSizes, Write};
-use seamline_core::{Epoch, LargestWorker, ObjectName, RelationId, Result};
+use seamline_core::{Epoch, LargestWorkers, ObjectName, RelationId, Result};
 
 use super::producers::confirm_home;
 use super::{Seat, Shared, Worker, recovering};
@@ -61,8 +61,8 @@ impl Inlet for Seated {
         self.seat.inbox.capacity.min(MAX_BATCH_BYTES)
     }
 
-    fn largest_worker(&self) -> LargestWorker {
-        self.seat.terms.largest_worker.clone()
+    fn largest_workers(&self) -> LargestWorkers {
+        self.seat.terms.largest_workers.clone()
     }
 
     fn row_sizes(&self) -> RowSizes {

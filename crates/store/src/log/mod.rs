@@ -26,7 +26,7 @@ pub use memory::Memory;
 pub use mirror::{LEASE, Mirror, Rebuilt};
 
 /// Opens every entry, ahead of its checksum. The digits are the version of its format.
-const FORMAT: &[u8; 8] = b"SLOG0019";
+const FORMAT: &[u8; 8] = b"SLOG0020";
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 

@@ -150,7 +150,7 @@ fn committing(number: u64, epoch: u64) -> Entry {
         scanned,
         trailing,
         once_readable: Default::default(),
-        largest_worker: Default::default(),
+        largest_workers: Default::default(),
     };
     Entry { commit: Some(commit), generation, ..entry(number, "leader") }
 }

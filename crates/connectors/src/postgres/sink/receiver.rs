@@ -62,6 +62,11 @@ pub struct Refusal {
     until: Instant,
 }
 
+/// Whether a constraint, a lack of rights or a trigger has refused a statement, so that its connection is still sound.
+fn is_verdict(error: &Error) -> bool {
+    ["23", "42", "P0"].iter().any(|class| error.state.as_str().starts_with(class))
+}
+
 /// Says why the sink is down.
 type Report<'a> = &'a (dyn Fn(&Error) + Sync);
 
@@ -275,18 +280,30 @@ impl<'a> Receiver<'a> {
     /// Writes the changes to the table. Returns by how much that has changed its checksum, and how many rows were added or removed,
     /// if an update counts as both; or else the violation of a constraint that another order of the writes may avoid.
     async fn write(&mut self, has_deletions: bool) -> Result<Result<[i128; 2]>> {
-        let Statements { insert, apply, writes, .. } = &self.statements;
+        let Statements { insert, apply, apply_in_place, .. } = &self.statements;
+        let in_place = apply_in_place.clone().filter(|_| has_deletions && !self.self_references.is_empty());
+        let savepoint = if in_place.is_some() { "SAVEPOINT in_turn;" } else { "" };
+        let violation = match self.try_write(savepoint, if has_deletions { apply } else { insert }.clone()).await? {
+            Err(error) if has_deletions && self.may_depend_on_order(&error) => error,
+            made => return made.map(Ok),
+        };
+        // A parent that is updated is never gone. But the receiver may not allow updates, so its verdict on them isn't the last.
+        let Some(in_place) = in_place else { return Ok(Err(violation)) };
+        self.expected_writes = None;
+        Ok(self.try_write("ROLLBACK TO in_turn;", in_place).await?.or(Err(violation)))
+    }
+
+    /// Runs a statement that writes the changes, after the ones to go `first`. The inner error is the receiver's own.
+    async fn try_write(&mut self, first: &str, write: String) -> Result<Result<[i128; 2]>> {
+        let writes = &self.statements.writes;
         let deferred = on_trusted_path(&self.link.settings.table, "SET CONSTRAINTS ALL IMMEDIATE");
-        let write = if has_deletions { apply } else { insert };
-        match self.link.numbers(&format!("{writes}; {write} {deferred} {writes}")).await {
+        match self.link.numbers(&format!("{first} {writes}; {write} {deferred} {writes}")).await {
             Ok([before, lost, gained, updates, after]) => {
                 self.expected_writes = self.expected_writes.map(|count| count + after - before);
                 Ok(Ok([gained - lost, after - before + updates]))
             }
-            Err(error) if has_deletions && self.may_depend_on_order(&error) => {
-                // Reads to the end of the statement that has failed.
-                within(PATIENCE, self.link.connection.row()).await.map(|_| Err(error))
-            }
+            // Reads to the end of the statement that has failed.
+            Err(error) if is_verdict(&error) => within(PATIENCE, self.link.connection.row()).await.map(|_| Err(error)),
             Err(error) => Err(error),
         }
     }

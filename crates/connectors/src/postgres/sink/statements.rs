@@ -54,7 +54,9 @@ pub struct Statements {
     pub insert: String,
     /// The same for any changes.
     pub apply: String,
-    /// If that updates rows: makes those updates and deletions that the constraints allow one at a time.
+    /// If that updates no rows, although they have a key: the same by updates.
+    pub apply_in_place: Option<String>,
+    /// If [`Self::apply`] updates rows: makes those updates and deletions that the constraints allow one at a time.
     pub apply_singly: Option<String>,
     /// Returns the checksum of the whole table.
     pub checksum: String,
@@ -146,8 +148,9 @@ impl Statements {
             ["deleted", "updated", "inserted"].map(|it| format!("(SELECT {returned} FROM {it})"));
         let all = "n AS NOT MATERIALIZED (TABLE pg_temp.seamline_net)";
         let cascade_check = has_own_data.then(|| CascadeCheck::new(table, key.as_ref()));
-        let (apply, apply_singly) = match key.filter(|_| has_own_data) {
-            None => (format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0"), None),
+        let in_turn = format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0");
+        let (apply, apply_in_place, apply_singly) = match key {
+            None => (in_turn, None, None),
             Some(key) => {
                 let paired = paired(&key);
                 let update = format!("UPDATE {table} t SET ({names}) = ROW((n.typed).*)");
@@ -170,7 +173,10 @@ impl Statements {
                         ELSIF NOT has_updated THEN DELETE FROM {table} t WHERE {is_same}; END IF;
                     EXCEPTION WHEN integrity_constraint_violation THEN NULL; END; END LOOP; END"
                 );
-                (merge, Some(format!("DO {}", escape_literal(&singly))))
+                match has_own_data {
+                    true => (merge, None, Some(format!("DO {}", escape_literal(&singly)))),
+                    false => (in_turn, Some(merge), None),
+                }
             }
         };
         let make_way = match has_own_data {
@@ -208,6 +214,7 @@ impl Statements {
             cascade_check,
             insert: on_trusted_path(table, &format!("WITH {all}, {inserted} SELECT 0, {gained}, 0")),
             apply: on_trusted_path(table, &apply),
+            apply_in_place: apply_in_place.map(|it| on_trusted_path(table, &it)),
             apply_singly: apply_singly.map(|it| on_trusted_path(table, &it)),
             checksum: on_trusted_path(table, &format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
             writes: format!("SELECT sum({own}) FROM {parts} parts"),
