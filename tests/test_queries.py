@@ -5,7 +5,7 @@ crates/sql/tests/postgres/cases has many more forms of each, with recorded answe
 
 import pytest
 
-from harness import known_issue, outcome
+from harness import known_issue, outcome, refused
 
 ITEMS = [
     """CREATE TABLE items (id int PRIMARY KEY, name text, price numeric(8,2), quantity int, code text, weight real,
@@ -474,12 +474,34 @@ def test_a_window_clause_may_follow_the_select_list(oracle):
     assert oracle.same("SELECT 1 AS window").rows
 
 
-@pytest.mark.parametrize("cutoff", ["now() - interval '1 day'", "(SELECT at FROM since)"], ids=["now", "subquery"])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT * FROM t WHERE at > now() - interval '1 day'",
+        "SELECT * FROM t WHERE at > (SELECT at FROM since)",
+        "SELECT id, ref FROM t, unnest(tags) tag WHERE at > now() - interval '1 day'",
+        "SELECT * FROM (SELECT * FROM t ORDER BY id LIMIT 10) q WHERE at > now() - interval '1 day'",
+    ],
+    ids=["now", "subquery", "unnest", "sorted"],
+)
 @pytest.mark.parametrize("form", ["WITH s AS MATERIALIZED ({}) SELECT id FROM s", "SELECT id FROM ({} OFFSET 0) s"], ids=["materialized", "offset"])
-def test_a_query_raises_no_error_of_a_row_that_was_left_out_behind_a_fence(oracle, form, cutoff):
-    oracle.run("CREATE TABLE t (id int PRIMARY KEY, ref text, at timestamptz)", "INSERT INTO t VALUES (1, '1', now()), (2, 'bad', '2020-01-01')")
+def test_a_query_raises_no_error_of_a_row_that_was_left_out_behind_a_fence(oracle, form, rows):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, ref text, at timestamptz, tags int[])")
+    oracle.run("INSERT INTO t VALUES (1, '1', now(), '{1}'), (2, 'bad', '2020-01-01', '{2}')")
     oracle.run("CREATE TABLE since (at timestamptz)", "INSERT INTO since VALUES ('2021-01-01')")
-    oracle.same_as_read_and_view(form.format(f"SELECT * FROM t WHERE at > {cutoff}") + " WHERE ref::int > 0")
+    oracle.same_as_read_and_view(form.format(rows) + " WHERE ref::int > 0")
+
+
+def test_a_fence_holds_in_a_lateral_query(oracle):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, ref text)", "INSERT INTO t VALUES (1, '1'), (2, 'bad')")
+    oracle.run("CREATE TABLE u (id int)", "INSERT INTO u VALUES (1), (2)", "CREATE TABLE ok (id int)", "INSERT INTO ok VALUES (1)")
+    oracle.same_as_read_and_view("SELECT u.id FROM u, LATERAL (SELECT ref FROM t JOIN ok USING (id) WHERE t.id = u.id OFFSET 0) s WHERE ref::int > 0")
+
+
+def test_a_fence_does_not_hide_that_a_view_joins_the_clock(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, at timestamptz)")
+    with refused("0A000", "on one side of a comparison"):
+        cluster.sql("CREATE MATERIALIZED VIEW v AS WITH p AS MATERIALIZED (SELECT now() AS n) SELECT id, n - at AS age FROM t, p")
 
 
 @pytest.mark.parametrize(
@@ -493,6 +515,8 @@ def test_a_query_raises_no_error_of_a_row_that_was_left_out_behind_a_fence(oracl
         "SELECT id FROM (SELECT id, 1 / (k - 10) FROM t OFFSET 0) s",
         "SELECT id, next FROM t a, LATERAL (SELECT a.k + 1 AS next OFFSET 0) s",
         "SELECT * FROM t OFFSET 0",
+        "WITH s AS MATERIALIZED (SELECT id, 1 / (k - 10) FROM t) SELECT EXISTS (SELECT FROM s)",
+        "WITH s AS MATERIALIZED (SELECT unnest(ARRAY[3, 1, 2]) AS n) SELECT array_agg(n) FROM s",
     ],
 )
 def test_a_fence_changes_no_rows(oracle, query):

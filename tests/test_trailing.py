@@ -255,10 +255,22 @@ def test_commits_go_on_however_many_views_have_begun_to_trail_at_different_epoch
             flood.result()
 
 
-def test_a_subquery_for_recent_rows_raises_no_error_of_an_old_one(cluster):
+YOUNG = "now() - at < interval '1 day'"
+
+
+def test_a_materialized_query_of_recent_rows_breaks_ties_as_its_view_does(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, g int, k int, at timestamptz)")
+    cluster.sql("INSERT INTO t SELECT i, 0, 10 - i, now() FROM generate_series(1, 5) i")
+    query = f"WITH s AS MATERIALIZED (SELECT id, k, row_number() OVER (PARTITION BY g) AS n FROM t WHERE {YOUNG}) SELECT k FROM s WHERE n = 1"
+    assert cluster.sql(f"CREATE MATERIALIZED VIEW verified AS {query}", "VERIFY MATERIALIZED VIEW verified") == []
+    assert_a_transaction_reads_the_same_while_it_trails(cluster, query, "SELECT * FROM v")
+
+
+@pytest.mark.parametrize("recent", [RECENT, YOUNG], ids=["cutoff", "age"])
+def test_a_subquery_for_recent_rows_raises_no_error_of_an_old_one(cluster, recent):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, ref text, at timestamptz)", "CREATE TABLE u (id int PRIMARY KEY)")
     cluster.sql("INSERT INTO u VALUES (1), (2)", "INSERT INTO t VALUES (1, '1', now()), (2, 'bad', '2020-01-01')")
-    query = f"SELECT id FROM u WHERE EXISTS (SELECT FROM t WHERE {RECENT} AND ref::int = u.id)"
+    query = f"SELECT id FROM u WHERE EXISTS (SELECT FROM t WHERE {recent} AND ref::int = u.id)"
     assert cluster.sql(f"CREATE MATERIALIZED VIEW verified AS {query}", "SELECT * FROM verified") == [(1,)]
     assert cluster.sql("VERIFY MATERIALIZED VIEW verified") == []
     assert_a_transaction_reads_the_same_while_it_trails(cluster, query, "SELECT * FROM v")

@@ -6,6 +6,7 @@
   was lifted over the window, with the column that it reads.
 - **Fix.** In a read that stands for a view, `now()` isn't folded (`Scalar::unfolded`). A lifted expression is computed beneath the window (`rel/lift.rs`).
   A tester of the fix found that `now() - interval '1 day'` then counted as a value that can fail, and was tested too late: false errors, and all pairs of a join. So it is computed at once, and stays unfolded.
+  Such a read also turns `now() - at < ...` into a cutoff, as the view does.
 - **Open.** A view computes a comparison with `now()` or a subquery once, so if it has the same one beneath a window and above it, it needs a column less. Computing it twice was tried, and cured that. But `GROUP BY` and `DISTINCT ON`
   then no longer knew their own expressions, and ordinary views were refused, so it was undone.
 - **Cost.** Such reads can't narrow a scan by `now()`, which was not measured.

@@ -382,7 +382,9 @@ impl Rel {
     /// The order that a subquery gave these rows, if any, with columns added for its keys. SQL doesn't promise that the
     /// outer query keeps to it, but PostgreSQL does keep to it, and people rely on that.
     pub fn expose_order(&mut self, ids: &mut Ids) -> Vec<Sort> {
+        let is_fence = self.is_fence();
         match self {
+            Self::Sort { input, is_stored: false, .. } if is_fence => input.expose_order(ids),
             Self::Sort { order, .. } => order.clone(),
             Self::Filter(input, _) | Self::Window(input, ..) => input.expose_order(ids),
             // In a read this is a mere filter, and a view must have the same order as the read that verifies it.

@@ -265,6 +265,7 @@ impl Rel {
     fn is_clock(&self) -> bool {
         match self {
             Self::Project(input, _) | Self::Filter(input, _) => input.is_clock(),
+            Self::Sort { input, .. } if self.is_fence() => input.is_clock(),
             _ => matches!(self, Self::Scan(Source::Clock, _)),
         }
     }

@@ -300,7 +300,7 @@ impl Scalar {
         Self { ty: self.ty, node: Node::Call(Function::OrNull, vec![self]) }
     }
 
-    fn is_unfolded(&self) -> bool {
+    pub fn is_unfolded(&self) -> bool {
         matches!(&self.node, Node::Call(Function::OrNull, value) if value[0].as_literal().is_some())
     }
 

@@ -177,9 +177,9 @@ impl Binder<'_> {
         })
     }
 
-    /// Whether a value is computed from that time alone.
+    /// Whether a value is computed from that time alone, in a view or in a read that stands for one.
     pub(in crate::bind) fn is_of_clock(&mut self, value: &Scalar) -> bool {
-        self.known_clock().is_some_and(|now| value.columns() == BTreeSet::from([now.id]))
+        value.is_unfolded() || self.known_clock().is_some_and(|now| value.columns() == BTreeSet::from([now.id]))
     }
 
     fn set_aside(&mut self, rel: Rel, kind: JoinKind, tests: Vec<Scalar>) {

@@ -90,7 +90,7 @@ impl Binder<'_> {
             }
             let mut table = self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?;
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
-                table = self.behind_fence(table, true);
+                table = self.behind_fence(table);
             }
             self.ctes.push(Cte { name, table, is_read: false });
         }
@@ -109,7 +109,7 @@ impl Binder<'_> {
         };
         let (offset, limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(&clauses))?;
         if order.is_empty() && offset == 0 && limit.is_none() {
-            return Ok(if clauses.offset.is_some() { self.behind_fence(table, false) } else { table });
+            return Ok(if clauses.offset.is_some() { self.behind_fence(table) } else { table });
         } else if order.is_empty() {
             order = table.rel.expose_order(&mut self.ids);
         }
@@ -119,10 +119,8 @@ impl Binder<'_> {
     }
 
     /// Keeps an outer query's tests from failing on rows that this one leaves out, as `MATERIALIZED` and `OFFSET 0` do in PostgreSQL.
-    fn behind_fence(&mut self, table: Table, is_stored: bool) -> Table {
-        // A correlated query is joined with the outer one, which no fence would survive. A sorted one has its sort for a fence.
-        let can_have_one = table.rel.free().is_empty() && table.rel.clone().expose_order(&mut self.ids).is_empty();
-        if can_have_one { Table { rel: table.rel.fenced(&mut self.ids, is_stored), ..table } } else { table }
+    fn behind_fence(&mut self, table: Table) -> Table {
+        Table { rel: table.rel.fenced(&mut self.ids, false), ..table }
     }
 
     pub(super) fn sort(&mut self, item: &OrderByExpr) -> Result<Sort> {
