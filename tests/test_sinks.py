@@ -844,10 +844,31 @@ def test_a_type_of_another_kind_rounds_and_cuts_nothing(small, receiver):
     check_misfits(small, receiver, columns)
 
 
-@known_issue("a sink doesn't compare the parts of a range, a composite or an extension's type with what it has sent")
-@pytest.mark.parametrize("column, value", [("daterange", '["2020-01-01 10:00",)'), ("price", "(1.25)")])
-def test_a_type_with_parts_rounds_and_cuts_none_of_them(small, receiver, column, value):
-    receiver.sql(f"CREATE TYPE price AS (amount numeric(4, 1)); CREATE TABLE report (c {column})")
+def test_a_type_with_parts_rounds_and_cuts_none_of_them(small, receiver):
+    receiver.sql("""CREATE TYPE price AS (gone int, note text, code char(3), "Net %s" numeric(4, 1)); ALTER TYPE price DROP ATTRIBUTE gone;
+        CREATE DOMAIN offer AS price; CREATE TYPE stay AS (days daterange, prices offer[], doc jsonb, wait interval minute);
+        CREATE TYPE weights AS RANGE (subtype = real); CREATE TYPE nothing AS ()""")
+    columns = [
+        ("daterange", "[2020-01-01,2020-01-05]", '["2020-01-01 10:00",)'),
+        ("daterange", " empty ", '[2020-01-01,"2020-01-01 10:00")'),
+        ("tsrange", ' ("2020-01-01 10:00:00.5",infinity] ', '(,"2020-01-01 10:00+02")'),
+        ("weights", "[0.1,2)", "[1,16777217)"),
+        ("daterange[]", '{"[2020-01-01,)",NULL,empty}', '{empty,"[2020-01-01 10:00,)"}'),
+        ("datemultirange", '{["2020-01-03",2020-01-05], empty, (,2020-01-04)}', '{[2019-01-01,2019-01-02), ["2020-01-01 10:00",)}'),
+        ("price", '("a,""b)","x  ",1.50)', "(,,1.25)"),
+        ("offer[]", '{{"(,,)"},{NULL}}', '{"(,,1)","(,,1.25)"}'),
+        ("stay", '("[2020-01-01,)","{""(a,b,1.5)""}","{""a"":1}",5)', '(,"{""(a,b,1.55)""}",,)'),
+        ("stay", "(empty,{},,)", '(,,"{""a"":1,""a"":2}",)'),
+        ("int4range", "(1,5]", None),
+        ("nothing", "()", None),
+    ]
+    check_misfits(small, receiver, [("text", *column) for column in columns])
+
+
+@known_issue("a sink can't tell what an extension's type has kept of the text that it was sent")
+@pytest.mark.parametrize("extension, value", [("seg", "1.23456789"), ("hstore", "a=>1, a=>2")])
+def test_an_extensions_type_rounds_and_cuts_nothing(small, receiver, extension, value):
+    receiver.sql(f"CREATE EXTENSION {extension}; CREATE TABLE report (c {extension})")
     small.sql("CREATE TABLE t (c text)", f"INSERT INTO t VALUES ('{value}')", sink(receiver, "report", "t"))
     until(lambda: receiver.sql("SELECT 1 FROM report") or small.sql("SELECT 1 FROM seamline.sinks WHERE error LIKE '%would store%'"), "the sink has tried")
     assert not receiver.sql("SELECT 1 FROM report")

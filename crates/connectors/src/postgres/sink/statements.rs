@@ -178,12 +178,14 @@ impl Statements {
             false => format!("DELETE FROM {table}; SELECT 0"),
         };
         let misfits = Vec::from_iter(conversions.iter().filter_map(|conversion| misfit(sink, conversion)));
+        let widths = conversions.iter().filter_map(|it| it.last()).flat_map(|it| it.split_whitespace());
+        let splitters = String::from_iter(BTreeSet::from_iter(widths.flat_map(str::parse)).into_iter().map(splitter));
         let count = |prefix| ["inserted", "updated", "deleted"].map(|how| format!("{prefix}_{how}(oid)")).join(" + ");
         let (own, reported) = (count("pg_stat_get_xact_tuples"), count("pg_stat_get_tuples"));
         let parts = with_descendants(table);
         Self {
             set_up: format!(
-                "CREATE TEMPORARY TABLE seamline_changes (weight bigint, record text) ON COMMIT DELETE ROWS;
+                "{splitters}CREATE TEMPORARY TABLE seamline_changes (weight bigint, record text) ON COMMIT DELETE ROWS;
                 CREATE TEMPORARY TABLE seamline_sent ({});
                 CREATE TEMPORARY TABLE seamline_typed ({fields}) AS SELECT {names} FROM {table} WITH NO DATA;
                 CREATE TEMPORARY TABLE seamline_net (weight bigint, record text, typed pg_temp.seamline_typed) ON COMMIT DELETE ROWS",
@@ -268,11 +270,17 @@ fn sum(value: &str) -> String {
     format!("coalesce(pg_catalog.sum({value}), 0)")
 }
 
+/// Creates the type that reads a composite of `width` fields as the text of each.
+fn splitter(width: usize) -> String {
+    let fields = Vec::from_iter((1..=width).map(|place| format!("f{place} text"))).join(", ");
+    format!("CREATE TEMPORARY TABLE seamline_fields_{width} ({fields});")
+}
+
 /// Selects a column's name and both values, if its type has rounded or cut the one that was sent.
 fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
-    let [name, common, through, brackets] = conversion else { return None };
+    let [name, common, through, brackets, parts, _] = conversion else { return None };
     let index = sink.position(name)?;
-    let (sent, typed) = (format!("(n.sent).c{index}"), format!("(n.typed).c{index}"));
+    let (sent, typed) = ("part.sent", "part.typed");
     let differs = match loss(common.trim_end_matches("[]")) {
         Some(loss) => {
             let listed = |value: String| if brackets.is_empty() { format!("ARRAY[{value}]") } else { value };
@@ -281,7 +289,11 @@ fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
         }
         None => format!("{typed}::{through}::{common} <> {sent}::{common}"),
     };
-    Some(format!("SELECT {}, left({sent}, 100), left({typed}::text, 100) WHERE {differs}", escape_literal(name)))
+    Some(format!(
+        "SELECT {}, left({sent}, 100), left({typed}::text, 100)
+        FROM (SELECT (n.sent).c{index}, (n.typed).c{index}) whole(sent, typed), LATERAL ({parts}) part(sent, typed) WHERE {differs}",
+        escape_literal(name)
+    ))
 }
 
 /// For the types that no wider one reads text as they do: whether the value `typed` lacks something of the text `sent`.
@@ -311,12 +323,17 @@ fn loss(ty: &str) -> Option<String> {
 /// type alone, unless it is the sink's own; the sink's only says how to compare, if the two are alike. Each column has
 /// its name; a type in which both values can be compared, or else one that has a [`loss`]; one through which to cast
 /// the receiver's, as a float is cast to fewer digits than it prints, and money prints its currency; and `[]` for an array.
+/// A composite or a range counts as its parts: the last two values are the `query` and the `widths` of `parts.sql`.
 pub fn conversions(table: &str, sink: &Relation) -> String {
     let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(&compared_type(it)));
     format!(
-        "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END, t.brackets
-        FROM (VALUES {}) ours(name, type) JOIN pg_attribute ON attrelid = {} AND attname = ours.name::name,
-        LATERAL {} t, LATERAL {} o,
+        "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END, t.brackets,
+            part.query, part.widths
+        FROM (VALUES {}) whole(name, type) JOIN pg_attribute ON attrelid = {} AND attname = whole.name::name,
+        LATERAL ({}) part, LATERAL {} t,
+        LATERAL (SELECT CASE WHEN part.widths = '' THEN whole.type WHEN t.typname = 'bpchar' THEN 'bpchar' || t.brackets
+            ELSE 'text' || t.brackets END) ours(type),
+        LATERAL {} o,
         LATERAL (SELECT t.typcategory = o.typcategory AND t.brackets = o.brackets) a(are_alike),
         LATERAL (SELECT t.typname = 'char' OR t.typname = 'money' AND NOT are_alike
             OR t.typname = 'jsonb' AND (o.typcategory = 'S' OR o.typname = 'json')) e(is_compared_as_text),
@@ -324,11 +341,12 @@ pub fn conversions(table: &str, sink: &Relation) -> String {
             WHEN are_alike THEN ours.type WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets
             WHEN t.typname = 'time' THEN 'timetz' || t.brackets WHEN t.typname = 'name' THEN 'text' || t.brackets
             ELSE t.typname || t.brackets END) wide(common)
-        WHERE format_type(atttypid, atttypmod) <> ours.type AND (is_compared_as_text OR are_alike AND t.typcategory IN ('N', 'S')
+        WHERE format_type(part.oid, part.modifier) <> ours.type AND (is_compared_as_text OR are_alike AND t.typcategory IN ('N', 'S')
             OR t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8', 'name'))",
         Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
         oid(table),
-        scalar_type("atttypid"),
+        include_str!("parts.sql").replace("$SCALAR_TYPE", &scalar_type("part.oid")),
+        scalar_type("part.oid"),
         scalar_type("to_regtype(ours.type)::oid")
     )
 }
