@@ -473,11 +473,11 @@ OF_BYTES = ["md5(@)", "octet_length(@)", "bit_length(@)", "ascii(@)", "@::bytea"
 OF_CHARACTERS = [
     *["length(@)", "substr(@, 3)", "left(@, 2)", "right(@, 1)", "strpos(@, 'b')", "lpad(@, 5)", "rpad('a', 4, @)", "reverse(@)"],
     *["overlay(@ PLACING 'x' FROM 1)", "btrim('a', @)", "translate('b', @, 'xyz')", "@::varchar(2)", "string_to_array(@, NULL)::text"],
-    *["@ LIKE '_b'", "@ ~ '^.b'", "regexp_count(@, '')"],
+    *["@ LIKE '_b'", "@ ~ '^.b'", "regexp_count(@, '')", "format('%3s', @)", "format('%1$-4s', @)"],
 ]
 OF_NEITHER = [
     *["md5(convert_to(@, 'UTF8'))", "@ LIKE 'é%'", "@ ~ '[a-c]$'", "btrim(@)", "replace(@, 'é', 'e')", "split_part(@, 'b', 1)"],
-    *["json_object_agg(@, 1)::text", "string_agg(@, 'é')", "concat(@, '.')"],
+    *["json_object_agg(@, 1)::text", "string_agg(@, 'é')", "concat(@, '.')", "format('%s %%3 %1$L', @)"],
 ]
 
 
@@ -505,15 +505,55 @@ def test_the_option_for_c_counts_the_characters_of_utf8_in_sql_ascii(cluster, up
     assert cluster.value("SELECT length(k) FROM in_c") == 2
 
 
-@known_issue("a few results still go by the bytes or the characters of UTF-8, though upstream's encoding is another")
-@pytest.mark.parametrize(
-    "encoding, value", [("LATIN1", "jsonb_build_object(k, 1, 'ab', 2)::text"), ("SQL_ASCII", "format('%3s', k)")]
-)
-def test_keys_and_widths_go_by_upstreams_encoding(cluster, upstream, encoding, value):
-    follow_in_encoding(cluster, upstream, encoding, "('é')")
-    query = f"SELECT {value} FROM t"
+OF_KEY_ORDER = [
+    *["@::text", "@::json::text", "concat(@)", "ARRAY[@]::text", "to_json(@)::text", "json_agg(@)::text", "json_object_agg(1, @)::text"],
+    *["jsonb_build_array(@) ->> 0", "jsonb_build_object('a', @) #>> '{a}'", "jsonb_array_elements_text(jsonb_build_array(@))"],
+    *["jsonb_object_keys(@)", "(SELECT key FROM jsonb_each(@) WITH ORDINALITY WHERE ordinality = 1)"],
+]
+OF_MEMBERS = ["@ ->> 'ab'", "@ ->> 'no'", "to_jsonb(@) ? 'ab'", "jsonb_agg(@) #>> '{0,ab}'", "jsonb_object_agg(1, @) #>> '{1,ab}'"]
+
+
+@pytest.mark.parametrize("encoding", ["UTF8", "LATIN1", "SQL_ASCII"])
+def test_the_keys_of_jsonb_come_in_upstreams_order_or_not_at_all(cluster, upstream, encoding):
+    follow_in_encoding(cluster, upstream, encoding, "('a'), ('é'), ('größe')")
+    for call in OF_KEY_ORDER + OF_MEMBERS:
+        query = f"""SELECT {call.replace("@", "jsonb_build_object(k, 1, 'ab', k)")} FROM t WHERE k """
+        agree(cluster, upstream, query + "= 'a'", query + "= 'größe'")
+        if encoding == "LATIN1" and call in OF_KEY_ORDER:
+            with refused("0A000", "in the encoding of a followed table"):
+                cluster.sql(query + "= 'é'")
+        else:
+            agree(cluster, upstream, query + "= 'é'")
+
+
+@known_issue("a jsonb that a client gets whole has its keys in the order of UTF-8, though upstream's encoding is another")
+def test_a_whole_jsonb_has_its_keys_in_upstreams_order(cluster, upstream):
+    follow_in_encoding(cluster, upstream, "LATIN1", "('é')")
+    query = "SELECT jsonb_build_object(k, 1, 'ab', 2) FROM t"
     with contextlib.suppress(psycopg.errors.FeatureNotSupported):
-        assert [(cluster.value(query),)] == upstream.sql(query)
+        assert list(cluster.value(query)) == list(upstream.sql(query)[0][0])
+
+
+@pytest.mark.parametrize("encoding", ["UTF8", "LATIN1"])
+def test_a_cast_goes_by_upstreams_bytes_or_fails(cluster, upstream, encoding):
+    follow_in_encoding(cluster, upstream, encoding, "('é')")
+    query = "SELECT {}::text FROM t".format
+    agree(cluster, upstream, *map(query, ["k::name", "repeat('a', 70)::name", "'a'::bytea", "ARRAY[k]::name[]", """'a'::"char" """]))
+    for value in ["repeat(k, 40)::name", "ARRAY[repeat(k, 40)]::name[]", 'k::"char"', "'é'::bytea", "ARRAY[k]::bytea[]"]:
+        if encoding == "UTF8":
+            agree(cluster, upstream, query(value))
+        else:
+            with refused("0A000", "in the encoding of a followed table"):
+                cluster.sql(query(value))
+
+
+def test_a_char_of_sql_ascii_is_padded_by_its_bytes(cluster, upstream):
+    source = upstream.source("padded")
+    follow_in_encoding(cluster, upstream, "SQL_ASCII", "('a')")
+    upstream.sql("CREATE TABLE padded (c char(4) PRIMARY KEY); INSERT INTO padded VALUES ('é'), ('a')")
+    cluster.sql(f"CREATE TABLE padded {source}")
+    upstream.sql("INSERT INTO padded VALUES ('éé'), ('ü'); DELETE FROM padded WHERE c = 'ü'")
+    agree(cluster, upstream, "SELECT c, c::text AS trimmed FROM padded", "SELECT c FROM padded WHERE c = 'é' OR c = 'éé '")
 
 
 def test_a_name_does_not_sort_text_by_the_bytes_of_another_encoding(cluster, upstream):

@@ -42,6 +42,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
 - [A sink let a range or a composite round or cut its parts](rounded-in-a-part.md)
+- [Keys, widths and casts went by UTF-8 in a database of another encoding](keys-and-casts-in-another-encoding.md)
 - [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)

@@ -97,6 +97,8 @@ pub struct Column {
     pub base_oid: u32,
     pub base_name: String,
     pub collation: Collation,
+    /// Whether the length of a `character(n)` is in bytes, as it is in `SQL_ASCII`.
+    counts_bytes: bool,
     /// An enum's labels, each with a version that changes if it is renamed.
     pub labels: Option<BTreeMap<String, String>>,
     /// How many fields it has, if its type is composite.
@@ -221,7 +223,11 @@ impl Column {
             // Its value would print like that of one field that is NULL.
             _ if self.field_count == Some(0) => return unfit(", which has no fields"),
             _ if self.field_count.is_some() => Type::Foreign(Foreign::Composite(self.base_oid)),
-            (BPCHAR, _) if let Some(length) = length => Type::Foreign(Foreign::Char(length)),
+            (BPCHAR, _) if let Some(length) = length => Type::Foreign(if self.counts_bytes && !in_c {
+                Foreign::ByteChar(length)
+            } else {
+                Foreign::Char(length)
+            }),
             (BPCHAR, _) => return unfit(" without a length"),
             (INET, _) => Type::Foreign(Foreign::Inet),
             (BPCHAR_ARRAY, _) => Type::Foreign(Foreign::Other(self.base_oid)),

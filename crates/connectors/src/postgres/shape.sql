@@ -72,6 +72,7 @@ SELECT json_build_object(
                 WHEN locale.name IN ('C', 'POSIX') AND locale.ctype IN ('C', 'POSIX') THEN 'c'
                 WHEN locale.name ~* '^(C|POSIX|C\.utf-?8)$' THEN 'code_points'
                 ELSE 'linguistic' END,
+            'counts_bytes', getdatabaseencoding() = 'SQL_ASCII',
             'labels', CASE WHEN base.typtype = 'e' THEN (
                 SELECT coalesce(json_object_agg(enumlabel, concat(oid, ':', xmin)), '{}')
                 FROM pg_enum WHERE enumtypid = base.oid) END,

@@ -27,7 +27,7 @@ fn log_at(positions: &[WitnessedLsn]) -> Log {
     let column = |name, number, oid, base_name| {
         json!({"name": name, "number": number, "version": "1", "is_generated": false, "has_stored_default": false,
             "unsent_defaults": {}, "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
-            "part_types": [], "part_relations": [], "prints_names": false, "parts_version": ""})
+            "part_types": [], "part_relations": [], "prints_names": false, "counts_bytes": false, "parts_version": ""})
     };
     let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "was_truncated": false,
         "has_unlogged_identity": false, "attachment": "", "was_born_attached": true});

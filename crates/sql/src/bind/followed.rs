@@ -10,7 +10,8 @@ use seamline_core::catalog::Relation;
 use seamline_core::source::{EnumLabel, OddCase, UpstreamTypes};
 
 use super::Binder;
-use crate::scalar::{Arrays, Function, Patterns, Scalar, Strings};
+use super::expr::Value;
+use crate::scalar::{Arrays, Documents, Function, Patterns, Scalar, Strings, Templates};
 use crate::value::{Foreign, Type};
 
 impl<'a> Binder<'a> {
@@ -59,6 +60,53 @@ impl<'a> Binder<'a> {
         self.require_single_bytes(text, |types| types.counts_bytes)
     }
 
+    /// A value that is about to be converted, made to fail if the result would depend on a followed table's encoding.
+    pub(super) fn guard_conversion(&mut self, value: Value, to: Type) -> Value {
+        let (from, into) = (value.ty().map(|ty| ty.element().unwrap_or(ty)), to.element().unwrap_or(to));
+        let guard = match into {
+            _ if from == Some(into) => return value,
+            _ if from == Some(Type::Jsonb) && (into.is_text() || into == Type::Json) => {
+                return self.guard_key_order(value.settle()).into();
+            }
+            Type::Bytea | Type::Char => Strings::RequireSingleBytes,
+            Type::Name => Strings::RequireWholeName,
+            _ => return value,
+        };
+        let is_text = match &value {
+            Value::Quoted(text, _) => !text.is_ascii(),
+            _ => from.is_some_and(|from| from.is_text() && from != Type::Char),
+        };
+        self.in_c.has_guardable_call |= is_text;
+        match is_text && self.followed.iter().any(|types| types.has_other_encoding) {
+            true => Scalar::call(Function::Strings(guard), vec![value.settle().cast(Type::Text)], Type::Text).into(),
+            false => value,
+        }
+    }
+
+    /// Whether `jsonb` may have its keys in another order upstream. `SQL_ASCII` has the bytes of UTF-8.
+    fn has_other_key_order(&mut self) -> bool {
+        self.in_c.has_guardable_call = true;
+        self.followed.iter().any(|types| types.has_other_encoding && !types.counts_bytes)
+    }
+
+    /// A value that is about to be printed or listed, made to fail if it has `jsonb` whose keys may be in another order upstream.
+    pub(super) fn guard_key_order(&mut self, value: Scalar) -> Scalar {
+        let ty = value.ty;
+        match ty.element().unwrap_or(ty) == Type::Jsonb && self.has_other_key_order() {
+            true => Scalar::call(Function::Documents(Documents::RequireKeyOrder), vec![value], ty),
+            false => value,
+        }
+    }
+
+    /// In place of a call that prints a part of a `jsonb`, one that guards the keys of that part, if they need it.
+    pub(super) fn guard_part(&mut self, function: Function, arguments: &[Scalar], gives: Type) -> Option<Scalar> {
+        let finds = matches!(function, Function::Documents(Documents::Member | Documents::Element | Documents::Path));
+        (finds && gives == Type::Text && arguments[0].ty == Type::Jsonb && self.has_other_key_order()).then(|| {
+            let part = self.guard_key_order(Scalar::call(function, arguments.to_vec(), Type::Jsonb));
+            Scalar::call(Function::Documents(Documents::Path), vec![part, Scalar::literal(Type::TEXTS, "{}")], gives)
+        })
+    }
+
     fn require_single_bytes(&mut self, text: Scalar, is_needed: fn(&UpstreamTypes) -> bool) -> Scalar {
         self.in_c.has_guardable_call = true;
         let is_ascii = text.as_literal().is_some_and(|literal| literal.is_none_or(str::is_ascii));
@@ -81,6 +129,9 @@ impl<'a> Binder<'a> {
             Function::Arrays(Arrays::Split) if arguments[1].as_literal().flatten().is_none() => &[0],
             Function::Patterns(Patterns::IsMatch) if matches_only_ascii(&arguments[1]) => &[],
             Function::Patterns(_) => &[0, 1],
+            Function::Templates(Templates::Format) if may_have_width(&arguments[0]) => {
+                &Vec::from_iter(1..arguments.len())
+            }
             _ => &[],
         };
         if matches!(function, Function::Patterns(_)) && may_go_by_codes(&arguments[1]) {
@@ -113,6 +164,15 @@ impl<'a> Binder<'a> {
         };
         call(function, self.guard_collation(Function::Strings(function), vec![text]))
     }
+}
+
+/// Whether a template of `format` may pad an argument.
+fn may_have_width(template: &Scalar) -> bool {
+    let Some(Some(template)) = template.as_literal() else { return true };
+    template.replace("%%", "").split('%').skip(1).any(|rest| {
+        let after_position = rest.trim_start_matches(|c: char| c.is_ascii_digit()).strip_prefix('$');
+        !after_position.unwrap_or(rest).starts_with(['s', 'I', 'L'])
+    })
 }
 
 /// Whether a regular expression is known to match no character outside ASCII, nor a part of one.

@@ -2,10 +2,11 @@
 
 use arrow::array::ArrayRef;
 use recursive::recursive;
-use seamline_core::Result;
+use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::jsonb::{self, change, place_of, wrong};
+use super::strings::most_bytes;
 use crate::value::array::{self, Item};
 use crate::value::json::{self, Document, Json, Jsonb, Kind};
 use crate::value::rows::{Input, Output, Rows, reader};
@@ -53,6 +54,8 @@ pub enum Documents {
     Array,
     /// `-` with one key.
     WithoutKey,
+    /// Its argument, a `jsonb` or an array of those, or an error if its keys may have another order in another encoding.
+    RequireKeyOrder,
 }
 
 impl Documents {
@@ -83,6 +86,14 @@ impl Documents {
                 false => change(value, &array::split(path)?, Some(new), create),
             }),
             Self::StripNulls => rows.map(jsonb::strip_nulls),
+            Self::RequireKeyOrder => {
+                for row in 0..rows.0[0].len() {
+                    if let Some(text) = first.to_text(&rows.0[0], row).filter(|text| !text.is_ascii()) {
+                        check_key_order(Json(&from(first, &text)?))?;
+                    }
+                }
+                Ok(rows.0[0].clone())
+            }
             Self::From => rows.each(|row| first.to_text(&rows.0[0], row).map(|text| from(first, &text)).transpose()),
             Self::Object | Self::Array => {
                 let parts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
@@ -179,6 +190,23 @@ fn follow<'a, D: Document<'a>>(value: D, path: &[Item]) -> Result<Option<D>> {
         _ => value.member(step)?,
     };
     next.map_or(Ok(None), |next| follow(next, rest))
+}
+
+/// Fails unless each key is shorter than the next in every encoding, or both are in ASCII. `jsonb` sorts them by length first.
+#[recursive]
+fn check_key_order(value: Json) -> Result<()> {
+    if value.kind() == Kind::Object {
+        let keys = value.parts().step_by(2).map(Json::unquoted).collect::<Result<Vec<_>>>()?;
+        for (key, next) in keys.iter().zip(keys.iter().skip(1)) {
+            if !(key.is_ascii() && next.is_ascii()) && most_bytes(key) >= next.chars().count() {
+                return Err(SqlState::NOT_SUPPORTED.error(format!(
+                    "the order of the keys \"{key}\" and \"{next}\" in the encoding of a followed table's database is \
+                     not supported; select the members by their keys"
+                )));
+            }
+        }
+    }
+    if value.kind().is_scalar() { Ok(()) } else { value.parts().try_for_each(check_key_order) }
 }
 
 /// A value as the key of an object.

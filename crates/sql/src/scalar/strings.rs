@@ -53,6 +53,8 @@ pub enum Strings {
     RequireNoneOf,
     /// As `RequireAscii`, with an error that blames the encoding.
     RequireSingleBytes,
+    /// As `RequireSingleBytes`, but only for text that a `name` may cut in some encoding.
+    RequireWholeName,
 }
 
 /// Where the character after the first `count` starts.
@@ -67,6 +69,11 @@ fn offset(text: &str, count: i64) -> usize {
 
 fn length(text: &str) -> i64 {
     text.chars().count() as i64
+}
+
+/// The most bytes that a text takes in any of PostgreSQL's encodings.
+pub(super) fn most_bytes(text: &str) -> usize {
+    text.chars().map(|c| if c.is_ascii() { 1 } else { 4 }).sum()
 }
 
 fn unknown_case(c: char) -> Error {
@@ -98,9 +105,10 @@ impl Strings {
                 let present = |row| parts[1..].iter().filter_map(|part| part(row)).collect::<Vec<_>>();
                 rows.each(|row| parts[0](row).map(|separator| join(&present(row), separator)).transpose())
             }
-            Self::RequireAscii | Self::RequireSingleBytes => {
+            Self::RequireAscii | Self::RequireSingleBytes | Self::RequireWholeName => {
                 rows.map(|text: &'a str| match text.chars().find(|c| !c.is_ascii()) {
                     None => Ok(text),
+                    Some(_) if self == Self::RequireWholeName && most_bytes(text) <= 63 => Ok(text),
                     Some(c) if self == Self::RequireAscii => Err(unknown_case(c)),
                     Some(c) => Err(unknown_bytes(c)),
                 })

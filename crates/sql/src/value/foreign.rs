@@ -28,6 +28,8 @@ pub enum Foreign {
     Other(u32),
     /// The composite type with this OID, whose `IS NULL` goes by its fields. It has at least one.
     Composite(u32),
+    /// As `Char`, from a database in `SQL_ASCII`, where the length is in bytes.
+    ByteChar(u32),
 }
 
 impl Foreign {
@@ -35,6 +37,7 @@ impl Foreign {
     pub(super) fn named(name: &str, modifiers: &[u32]) -> Option<Self> {
         match (name, modifiers) {
             ("upstream_char", &[length @ 1..=10_485_760]) => Some(Self::Char(length)),
+            ("upstream_byte_char", &[length @ 1..=10_485_760]) => Some(Self::ByteChar(length)),
             ("upstream_enum", &[oid]) => Some(Self::Enum(oid)),
             ("upstream_composite", &[oid]) => Some(Self::Composite(oid)),
             ("upstream_other", &[oid]) => Some(Self::Other(oid)),
@@ -47,7 +50,7 @@ impl Foreign {
 
     /// Whether two values are equal in PostgreSQL just when their stored texts are.
     pub fn has_equality(self) -> bool {
-        matches!(self, Self::Enum(_) | Self::Char(_) | Self::Collated)
+        matches!(self, Self::Enum(_) | Self::Char(_) | Self::ByteChar(_) | Self::Collated)
     }
 
     /// Whether a cast to text would keep a collation that Seamline lacks.
@@ -57,10 +60,11 @@ impl Foreign {
 
     /// The stored form of a value or of a literal. A `character(n)` that is too long stays so, and equals no value.
     pub(super) fn stored(self, text: &str) -> Cow<'_, str> {
+        let width = |text: &str| if matches!(self, Self::ByteChar(_)) { text.len() } else { text.chars().count() };
         match self {
-            Self::Char(length) if text.chars().count() != length as usize => {
+            Self::Char(length) | Self::ByteChar(length) if width(text) != length as usize => {
                 let text = text.trim_end_matches(' ');
-                (text.to_owned() + &" ".repeat((length as usize).saturating_sub(text.chars().count()))).into()
+                (text.to_owned() + &" ".repeat((length as usize).saturating_sub(width(text)))).into()
             }
             _ => text.into(),
         }
@@ -70,7 +74,9 @@ impl Foreign {
     pub fn advice(self) -> &'static str {
         match self {
             Self::Enum(_) => "it can be shown, grouped and tested for equality; cast it to text to use its labels",
-            Self::Char(_) => "it can be shown, grouped and tested for equality; cast it to text for anything else",
+            Self::Char(_) | Self::ByteChar(_) => {
+                "it can be shown, grouped and tested for equality; cast it to text for anything else"
+            }
             Self::Collated | Self::Nondeterministic => {
                 "add COLLATE \"C\" to use it as text, or create its table with the option collation = 'C'"
             }
@@ -89,6 +95,7 @@ impl fmt::Display for Foreign {
         match self {
             Self::Enum(oid) => write!(f, "upstream_enum({oid})"),
             Self::Char(length) => write!(f, "upstream_char({length})"),
+            Self::ByteChar(length) => write!(f, "upstream_byte_char({length})"),
             Self::Collated => f.write_str("upstream_collated"),
             Self::Nondeterministic => f.write_str("upstream_nondeterministic"),
             Self::Inet => f.write_str("upstream_inet"),

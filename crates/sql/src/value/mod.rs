@@ -368,7 +368,9 @@ impl Type {
     /// Whether `COLLATE` applies to it.
     pub(crate) fn is_collatable(self) -> bool {
         match self.element().unwrap_or(self) {
-            Self::Foreign(foreign) => foreign.is_collated() || matches!(foreign, Foreign::Char(_)),
+            Self::Foreign(foreign) => {
+                foreign.is_collated() || matches!(foreign, Foreign::Char(_) | Foreign::ByteChar(_))
+            }
             ty => ty.is_text() && ty != Self::Char,
         }
     }

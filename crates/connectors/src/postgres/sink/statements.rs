@@ -354,7 +354,7 @@ pub fn conversions(table: &str, sink: &Relation) -> String {
 /// The type in which a column's values are the same or not. The padding of a `char(n)` is no part of its value.
 fn compared_type(column: &Column) -> String {
     match Type::of(column) {
-        Type::Foreign(Foreign::Char(length)) => format!("character({length})"),
+        Type::Foreign(Foreign::Char(length) | Foreign::ByteChar(length)) => format!("character({length})"),
         _ => created_type(column).into(),
     }
 }

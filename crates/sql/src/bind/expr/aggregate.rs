@@ -10,7 +10,7 @@ use super::signature::undefined;
 use crate::bind::{Binder, Clause};
 use crate::error::{GROUPING_ERROR, INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::rel::{Aggregate, Sort};
-use crate::scalar::{Arrays, Documents, Fold, Function, Scalar, Strings};
+use crate::scalar::{Arrays, Fold, Function, Scalar, Strings};
 use crate::value::Type;
 
 pub const ARGUMENTS: Clause = Clause::Row("the arguments of an aggregate");
@@ -108,8 +108,7 @@ impl Binder<'_> {
             *value = Scalar::call(Function::Arrays(Arrays::Quote), vec![value.clone()], Type::Text);
         } else if let (Some(ty @ ("json" | "jsonb")), [value]) = (call.name.strip_suffix("_agg"), &mut values[..]) {
             list = Some(Type::named(ty)?);
-            let document =
-                Scalar::call(Function::Documents(Documents::From), vec![self.printed(value.clone(), true)], Type::Json);
+            let document = self.as_json(value.clone(), Type::named(ty)?);
             // PostgreSQL starts a new line for each array but the first.
             breaks_lines = value.ty.element().is_some();
             let start = if breaks_lines { "\n " } else { "" };
@@ -117,7 +116,11 @@ impl Binder<'_> {
                 .or_else(Scalar::literal(Type::Text, "null"));
         } else if let (Some(ty), [key, value]) = (call.name.strip_suffix("_object_agg"), &values[..]) {
             list = Some(Type::named(ty)?);
-            let object = self.plain_function("json_build_object", vec![key.clone().into(), value.clone().into()])?;
+            let value = match value.ty {
+                Type::Jsonb => self.as_json(value.clone(), Type::named(ty)?),
+                _ => value.clone(),
+            };
+            let object = self.plain_function("json_build_object", vec![key.clone().into(), value.into()])?;
             let cut = |function, text, count| {
                 Scalar::call(Function::Strings(function), vec![text, Scalar::literal(Type::Int, count)], Type::Text)
             };

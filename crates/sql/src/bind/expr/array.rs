@@ -229,6 +229,12 @@ impl Binder<'_> {
         Ok(Some(exists.choose(value, Scalar::null(Type::Int))))
     }
 
+    /// A value as `json`, to become a part of a `whole` of either type. Only `json` keeps the order of its keys.
+    pub(super) fn as_json(&mut self, value: Scalar, whole: Type) -> Scalar {
+        let value = if whole == Type::Json { self.guard_key_order(value) } else { value };
+        Scalar::call(Function::Documents(Documents::From), vec![self.printed(value, true)], Type::Json)
+    }
+
     /// The function that makes or walks JSON with this name, if it takes these arguments.
     pub(in crate::bind) fn json_function(&mut self, name: &str, arguments: &[Value]) -> Result<Option<Scalar>> {
         let (ty, name) = if name.contains("jsonb") {
@@ -237,7 +243,7 @@ impl Binder<'_> {
             (Type::Json, name.into())
         };
         let documents = |function, arguments| Scalar::call(Function::Documents(function), arguments, Type::Json);
-        let json = |value: &Value| documents(Documents::From, vec![self.printed(value.clone().settle(), true)]);
+        let mut json = |value: &Value| self.as_json(value.clone().settle(), ty);
         let made = match (name.as_str(), arguments) {
             ("to_json", [value @ Value::Typed(_)]) => json(value),
             ("json_build_array", []) => Scalar::literal(Type::Json, "[]"),
@@ -249,11 +255,10 @@ impl Binder<'_> {
                     return Err(seamline_core::SqlState::INVALID_ARGUMENT.error(message));
                 };
                 // A key that is JSON itself is an error, as NULL is.
-                let key = |key: &Value| match key.ty() {
-                    Some(Type::Json | Type::Jsonb) => Scalar::null(Type::Json),
-                    _ => json(key),
-                };
-                let parts = members.iter().flat_map(|[own, value]| [key(own), json(value)]);
+                let parts = members.iter().flat_map(|[key, value]| match key.ty() {
+                    Some(Type::Json | Type::Jsonb) => [Scalar::null(Type::Json), json(value)],
+                    _ => [json(key), json(value)],
+                });
                 documents(Documents::Object, parts.collect())
             }
             ("json_extract_path" | "json_extract_path_text", [value, steps @ ..]) if !steps.is_empty() => {

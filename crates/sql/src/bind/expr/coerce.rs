@@ -189,6 +189,7 @@ impl Binder<'_> {
             (Some(from), _) if from != to => from.refuse_foreign("an implicit conversion")?,
             _ => {}
         }
+        let value = self.guard_conversion(value, to);
         let value = if let Value::Typed(scalar) = value { self.toward(scalar, to).into() } else { value };
         Ok(match value {
             Value::Null => Scalar::null(to),
@@ -251,9 +252,6 @@ impl Binder<'_> {
             )
             .cast(to));
         }
-        if to.element().unwrap_or(to) == Type::Bytea && value.ty().is_some_and(is_string) {
-            value = self.guard_bytes(value.settle().cast(Type::Text)).into();
-        }
         if (value.ty(), to) == (Some(Type::Int), Type::Char) {
             return Ok(value.settle().cast(to));
         } else if value.ty().is_some_and(|from| !is_castable(from, to)) {
@@ -266,7 +264,7 @@ impl Binder<'_> {
     fn foreign_as_text(&mut self, foreign: Foreign, value: Scalar, to: Type) -> Result<Scalar> {
         let definition = match foreign {
             Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
-            Foreign::Char(_) => "rtrim(a, ' ')",
+            Foreign::Char(_) | Foreign::ByteChar(_) => "rtrim(a, ' ')",
             Foreign::Inet if to == Type::Name => "a",
             Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",
             Foreign::Enum(_) | Foreign::Other(_) | Foreign::Composite(_) => "a",

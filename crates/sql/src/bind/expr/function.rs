@@ -169,7 +169,7 @@ impl Binder<'_> {
                 } else {
                     Function::Strings(Strings::Join)
                 };
-                Ok(Scalar::call(function, parts, Type::Text))
+                Ok(Scalar::call(function, self.guard_encoding(function, parts), Type::Text))
             }
             ("width_bucket", [_, _]) => Err(unsupported("width_bucket with an array")),
             ("quote_literal" | "quote_nullable", [value]) => {

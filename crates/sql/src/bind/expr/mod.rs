@@ -24,7 +24,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Result, SqlState};
 
-use self::coerce::Value;
+pub(super) use self::coerce::Value;
 pub use self::coerce::sql_type;
 use self::operator::as_comparison;
 use super::{Binder, Parameter, bounded_value};

@@ -165,6 +165,9 @@ impl Binder<'_> {
         if function == Function::Strings(Strings::Chr) {
             return Ok(self.guard_bytes(Scalar::call(function, arguments, gives)));
         }
+        if let Some(guarded) = self.guard_part(function, &arguments, gives) {
+            return Ok(guarded);
+        }
         let arguments = self.guard_collation(function, arguments);
         let arguments = self.guard_encoding(function, arguments);
         self.call_in_zone(function, arguments, gives)

@@ -27,7 +27,11 @@ impl Binder<'_> {
         let part = if name.ends_with("_text") { Type::Text } else { json };
         let parts = |binder: &mut Self, function, ty: Type| match arguments {
             [value] if value.ty().is_none_or(|own| own == json) => {
-                Ok(Scalar::call(Function::Documents(function), vec![binder.convert(value.clone(), json)?], ty.array()?))
+                let mut value = binder.convert(value.clone(), json)?;
+                if function != Documents::Elements || ty == Type::Text {
+                    value = binder.guard_key_order(value);
+                }
+                Ok(Scalar::call(Function::Documents(function), vec![value], ty.array()?))
             }
             _ => Err(undefined(name, arguments)),
         };
