@@ -452,24 +452,24 @@ def test_rows_of_an_unlogged_partition_arrive_though_it_moves_to_another_tablesp
     agree(cluster, upstream, "SELECT * FROM t")
 
 
+TRACELESS = known_issue("a move of a partition that gives its indexes new files too is taken for a truncation once its tablespace has left no trace")
+
+
 @pytest.mark.parametrize(
     "between, is_counted",
     [
         (["ALTER TABLE low SET TABLESPACE pg_default"], False),
         (["ALTER TABLE low SET TABLESPACE pg_default", "ALTER INDEX low_pkey SET TABLESPACE pg_default"], False),
         (["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"], True),
-        pytest.param(
-            ["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"],
-            False,
-            marks=known_issue("a move of a partition with its indexes is taken for a truncation once its tablespace has left no trace"),
-        ),
+        pytest.param(["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"], False, marks=TRACELESS),
+        pytest.param(["ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"], False, marks=TRACELESS),
     ],
-    ids=["alone", "before its index", "with its index", "with its index and no statistics"],
+    ids=["alone", "before its index", "with its index", "with its index and no statistics", "reindexed with no statistics"],
 )
 def test_rows_of_an_unlogged_partition_arrive_though_it_has_been_in_a_tablespace_that_is_gone(cluster, upstream, between, is_counted):
     upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t DEFAULT")
-    if "INDEX" in between[-1]:
+    if "ALTER INDEX" in between[-1]:
         upstream.sql("ALTER INDEX low_pkey SET TABLESPACE cold")
     follow(cluster, upstream, "t")
     cluster.kill()
