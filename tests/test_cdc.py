@@ -498,6 +498,12 @@ def test_text_is_measured_and_hashed_as_in_its_own_encoding_or_not_at_all(cluste
             cluster.sql("WITH first AS (SELECT md5('é') AS hash) SELECT hash FROM first, t")
 
 
+@known_issue("Functions of bytes are refused in SQL_ASCII, although its text has the same bytes here.")
+def test_text_in_sql_ascii_has_the_same_bytes_here(cluster, upstream):
+    follow_in_encoding(cluster, upstream, "SQL_ASCII", "('éb')")
+    agree(cluster, upstream, "SELECT md5(k) AS a, octet_length(k) AS b, encode(k::bytea, 'hex') AS c FROM t")
+
+
 def test_the_option_for_c_counts_the_characters_of_utf8_in_sql_ascii(cluster, upstream):
     source = upstream.source("t")
     follow_in_encoding(cluster, upstream, "SQL_ASCII", "('éb')")

@@ -899,6 +899,16 @@ def test_an_extensions_type_rounds_and_cuts_nothing(small, receiver, extension, 
     assert not receiver.sql("SELECT 1 FROM report")
 
 
+def test_a_receiver_rounds_no_nanoseconds(small, receiver):
+    columns = [
+        ("jsonb", "timestamptz", '"2020-01-01T10:00:00.123456000Z"', '"2020-01-01T10:00:00.123456789Z"'),
+        ("text", "timestamp", "2020-01-01 10:00:00.123456", "2020-01-01 23:59:59.999999999"),
+        ("text", "time", "10:00:00.123456", "10:00:00.123456789"),
+        ("text", "interval", "0.123456 seconds", "0.123456789 seconds"),
+    ]
+    check_misfits(small, receiver, columns)
+
+
 def check_misfits(small, receiver, columns):
     """Each column has our type, the receiver's, a value that arrives, and one that holds the sink."""
     ours, theirs = (", ".join(f"c{index} {column[side]}" for index, column in enumerate(columns)) for side in (0, 1))

@@ -33,6 +33,9 @@ const PLUS: &str = "OPERATOR(pg_catalog.+)";
 const MINUS: &str = "OPERATOR(pg_catalog.-)";
 const TEXT: &str = "pg_catalog.text";
 
+/// Matches a time or an interval whose seconds have over six decimals.
+const NANOSECONDS: &str = ":[0-9]+[.][0-9]{6}0*[1-9]|[.][0-9]{6}0*[1-9][0-9]* *[sS]";
+
 /// The first key of a table's advisory lock, "seam" in ASCII. The second is the table's OID.
 const LOCK_CLASS: i32 = 0x7365_616d;
 
@@ -295,6 +298,11 @@ fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
             format!("EXISTS (SELECT FROM unnest({sent}, {typed}) e(sent, typed) WHERE {loss})")
         }
         None => format!("{typed}::{through}::{common} <> {sent}::{common}"),
+    };
+    // No type holds less than a microsecond, so only the text shows that.
+    let differs = match common.trim_end_matches("[]") {
+        "timestamptz" | "timetz" | "interval" => format!("({differs} OR {sent} ~ '{NANOSECONDS}')"),
+        _ => differs,
     };
     Some(format!(
         "SELECT {}, left({sent}, 100), left({typed}::text, 100)
