@@ -223,3 +223,14 @@ def test_a_restored_cluster_leaves_the_originals_slot_alone(launch, cluster, tmp
             copy.sql("SELECT * FROM t")
         upstream.sql("INSERT INTO t VALUES (2)")
         agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_backup_succeeds_after_the_entry_of_the_latest_one_was_zeroed(launch, tmp_path):
+    """Its first bytes then name no format."""
+    cluster = launch(workers=1)
+    back_up = ["backup", "--dir", cluster.folder, "--to", tmp_path / "backups"]
+    damaged, _, _ = seamline(*back_up)
+    entry = tmp_path / f"backups/backups/{damaged}"
+    entry.write_bytes(bytes(entry.stat().st_size))
+    cluster.sql("CREATE TABLE t (n int)")
+    assert seamline(*back_up)[0] == seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")[0]

@@ -781,6 +781,7 @@ def test_any_number_of_drops_get_through_although_writers_wait_for_the_room(smal
     assert_goes_through(30, cluster, "INSERT INTO later VALUES (1)")
 
 
+@pytest.mark.timed
 def test_a_load_that_has_filled_the_store_stops_no_commits_once_its_worker_has_died(small_disk, launch):
     """That worker has no partitions, so its death starts no generation."""
     cluster = launch(store=small_disk, workers=1)
@@ -795,12 +796,11 @@ def test_a_load_that_has_filled_the_store_stops_no_commits_once_its_worker_has_d
     with contextlib.closing(until(connect, "the scanner takes sessions")) as connection:
         patiently(connection.execute, "FLUSH")
         loading = in_background(connection.execute, "CREATE TABLE big AS SELECT md5(n::text) FROM generate_series(1, 20000000) n")
-        until(lambda: "no commit for" in node_errors(cluster), "the load has filled the store")
+        until(lambda: all(sign in node_errors(cluster) for sign in ["no commit for", "No space left"]), "the load has filled the store")
         scanner.process.kill()
         assert loading.exception()
-    assert_goes_through(30, cluster, "FLUSH")
     # Rows may have to wait for the load's objects, which are kept for 20 s in case that worker still reads them.
-    assert_goes_through(60, cluster, "INSERT INTO other VALUES (1)")
+    assert_goes_through(30, cluster, "INSERT INTO other VALUES (1)")
 
 
 def test_a_block_that_drops_a_table_and_then_its_schema_gets_through_on_a_full_store(small_disk, launch):

@@ -112,7 +112,8 @@ def test_up_restarts_a_node_that_it_could_not_start_at_first(launch):
     patiently(cluster.sql, "FLUSH")
 
 
-def test_up_restarts_a_node_that_died_while_the_binary_was_empty(launch, tmp_path, monkeypatch):
+@pytest.mark.parametrize("zeros", [0, 4096])
+def test_up_restarts_a_node_that_died_while_the_binary_was_empty(launch, tmp_path, monkeypatch, zeros):
     """As a copy to a full disk leaves it."""
     binary = tmp_path / "seamline"
     shutil.copy(BINARY, binary)
@@ -120,7 +121,8 @@ def test_up_restarts_a_node_that_died_while_the_binary_was_empty(launch, tmp_pat
     cluster = launch(workers=1, restart=True)
     victim = cluster.leader()
     binary.unlink()
-    binary.touch(0o755)
+    binary.write_bytes(bytes(zeros))
+    binary.chmod(0o755)
     os.kill(victim.pid, signal.SIGKILL)
     until(lambda: (cluster.folder / "up.log").read_text().count(victim.name) >= 2, "a start has failed")
     shutil.copy(BINARY, tmp_path / "new")

@@ -691,3 +691,15 @@ def test_options_that_are_refused(cluster):
         with refused(state, saying) as caught:
             cluster.sql(create.format(options))
         assert "hunter2" not in str(caught.value)
+
+
+@known_issue("An omitted value is taken from the stored row, which a reject has left stale.")
+def test_an_omitted_value_is_not_taken_from_a_row_whose_last_update_was_rejected(cluster, mock):
+    """With REPLICA IDENTITY FULL, `before` is true. Some releases of Debezium omit a large array from `after` even so."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, list text[], n int) {mock.source('t', format='debezium-json')}")
+    first, unfit = {"id": 1, "list": ["old"], "n": 1}, {"id": 1, "list": ["new"], "n": 2**40}
+    mock.send("t", [{"op": "c", "after": first}, {"op": "u", "before": first, "after": unfit}])
+    mock.send("t", [{"op": "u", "before": unfit, "after": {"id": 1, "list": [UNAVAILABLE], "n": 3}}])
+    await_offsets(cluster, {"t/0": 2})
+    rejected = [offset for [offset] in cluster.sql("SELECT source_offset FROM t_rejected ORDER BY 1")]
+    assert (cluster.sql("SELECT * FROM t"), rejected) in [([(1, ["new"], 3)], [1]), ([(1, ["old"], 1)], [1, 2])]

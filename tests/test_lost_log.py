@@ -328,3 +328,40 @@ def test_chaos_takes_etcd_back_under_load():
         run = subprocess.run(argv, env=os.environ | flags["environment"], capture_output=True, text=True, timeout=900)
     # So short a run may leave promises untested, which the exit code would count.
     assert "commit logs that lost entries and were rebuilt" in run.stdout and "violations=0" in run.stdout, run
+
+
+@known_issue("A copy that lacks only the log's latest entry is taken for the store that has lost it.", strict=False)
+def test_a_copy_of_a_store_does_not_take_over_the_log_of_a_running_cluster(launch, tmp_path):
+    """As `rsync` makes it: `commits/` is copied before `objects/`, and one commit comes in between."""
+    cluster = launch(workers=1, meta=tmp_path / "log")
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "ALTER SYSTEM SET hold_commits = on")
+    with cluster.paused(*cluster.nodes):
+        copy = shutil.copytree(cluster.folder / "store", tmp_path / "copy")
+    max((copy / "commits").iterdir()).unlink()
+    rebuild = rebuild_log(cluster, store=copy)
+    assert "check --store and --meta" in rebuild.stderr, rebuild.stdout
+    patiently(cluster.sql, "ALTER SYSTEM SET hold_commits = off", "INSERT INTO t VALUES (2)")
+
+
+@known_issue("A claim leaves no trace in the store but its copy.", strict=False)
+def test_a_store_that_has_lost_its_copy_of_a_coordinators_claim_is_mended(launch):
+    """That coordinator has died before its first commit, and before its first pulse."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "ALTER SYSTEM SET hold_commits = on")
+    leader, store = cluster.leader(), cluster.folder / "store"
+    cluster.kill()
+    cluster.nodes = []
+
+    def latest():
+        return max(int(folder.name) for folder in (store / "meta/log").iterdir() if folder.name.isdigit())
+
+    before, process = latest(), cluster.spawn_node(leader.argv, leader.name)
+    until(lambda: latest() > before, "it has claimed the log")
+    process.kill()
+    process.wait()
+    [copy] = (store / "commits").glob(f"{latest():020}-*")
+    copy.unlink()
+    rebuild = rebuild_log(cluster)
+    assert rebuild.returncode == 0, rebuild.stderr
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]

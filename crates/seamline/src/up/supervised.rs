@@ -2,6 +2,7 @@
 //! that `up` started outlives `up` at all.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -68,8 +69,11 @@ impl Supervised {
     }
 
     fn spawn(&mut self) -> Result<Child> {
-        // An empty file would be run as a script and succeed, like a node that has left the cluster.
-        ensure!(!fs::metadata(&self.entry.argv[0]).is_ok_and(|file| file.len() == 0), "the program is an empty file");
+        // A file with nothing in it yet would be run as a script and succeed, like a node that has left the cluster.
+        let mut first = [0];
+        let is_blank =
+            File::open(&self.entry.argv[0]).and_then(|mut file| file.read(&mut first)).is_ok() && first == [0];
+        ensure!(!is_blank, "the program is an empty file");
         let log = File::options().create(true).append(true).open(&self.log)?;
         self.log_start = log.metadata()?.len() as usize;
         let mut command = Command::new(&self.entry.argv[0]);
