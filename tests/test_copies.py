@@ -8,7 +8,7 @@ import subprocess
 import psycopg
 import pytest
 
-from harness import Upstream, known_issue, patiently, refused, seamline, until
+from harness import Upstream, patiently, refused, seamline, until
 from harness.cluster import with_flags
 from harness.kafka import Mock
 from test_cdc import agree, await_error, leftovers, mirror
@@ -305,8 +305,8 @@ def test_a_table_that_is_created_through_a_worker_with_another_key_stops_no_othe
     until(lambda: patiently(cluster.sql, "SELECT * FROM t"), "t has followed")
 
 
-@known_issue("ADOPT SOURCES also takes the sources that a moved copy had from its original", strict=False)
-def test_a_copy_that_is_moved_adopts_its_own_sources_and_spares_its_originals(cluster, copy_of, launch, upstream, tmp_path):
+@pytest.mark.parametrize("moves", [1, 2])
+def test_a_copy_that_is_moved_adopts_its_own_sources_and_spares_its_originals(cluster, copy_of, launch, upstream, tmp_path, moves):
     """The original is down meanwhile."""
     mirror(cluster, upstream, "t", "n int PRIMARY KEY")
     [(slot, _, _)] = upstream.sql(f"{SLOTS} WHERE NOT temporary")
@@ -314,14 +314,41 @@ def test_a_copy_that_is_moved_adopts_its_own_sources_and_spares_its_originals(cl
     staging.start()
     await_error(staging, "t", "stopped")
     mirror(staging, upstream, "own", "n int PRIMARY KEY")
-    staging.kill()
-    staging.nodes = []
+    store = staging.folder / "store"
+    for move in range(moves):
+        staging.kill()
+        staging.nodes = []
+        store = shutil.move(store, tmp_path / f"store-{move}")
+        staging = launch(store=store)
+        await_error(staging, "own", "stopped")
 
-    moved = launch(store=shutil.move(staging.folder / "store", tmp_path / "store"))
-    await_error(moved, "own", "stopped")
-    moved.sql("ALTER SYSTEM ADOPT SOURCES")
-    upstream.sql("INSERT INTO own VALUES (1)")
-    until(lambda: moved.sql("SELECT * FROM own"), "its own table has carried on")
-    moved.pass_commits(20)
+    staging.sql("ALTER SYSTEM ADOPT SOURCES")
+    upstream.sql("INSERT INTO own VALUES (1)", "INSERT INTO t VALUES (1)")
+    until(lambda: patiently(staging.sql, "SELECT * FROM own"), "its own table has carried on")
+    assert "ADOPT SOURCES" in staging.value("SELECT coalesce(error, '') FROM seamline.sources WHERE table_name = 't'")
     cluster.start()
     assert upstream.sql(f"{SLOTS} WHERE slot_name = '{slot}'"), "the original's slot has been dropped"
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_the_sources_of_two_former_owners_are_adopted_in_turn(launch, upstream, tmp_path):
+    """The cluster is moved twice, and gets another table in between."""
+    cluster = launch(workers=1)
+    store = cluster.folder / "store"
+    for table in "older", "newer":
+        mirror(cluster, upstream, table, "n int PRIMARY KEY")
+        cluster.kill()
+        cluster.nodes = []
+        store = shutil.move(store, tmp_path / f"store-{table}")
+        cluster = launch(workers=1, store=store)
+        await_error(cluster, table, "stopped")
+
+    notices = []
+    with cluster.connect() as connection:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute("ALTER SYSTEM ADOPT SOURCES")
+    assert [notice.split(",")[0] for notice in notices] == ['"older" is not adopted']
+    cluster.sql("ALTER SYSTEM ADOPT SOURCES")
+    upstream.sql("INSERT INTO older VALUES (1); INSERT INTO newer VALUES (2)")
+    until(lambda: cluster.value("SELECT count(*) FROM seamline.sources WHERE state = 'running'") == 2, "both are followed")
+    agree(cluster, upstream, "SELECT older.n + newer.n FROM older, newer")

@@ -233,6 +233,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
+- [`ADOPT SOURCES` in a moved copy dropped its original's slot](adopted-an-earlier-originals-sources.md)
 - [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)

@@ -154,7 +154,9 @@ pub enum SourceState {
     Detached {
         /// The fingerprint of this cluster's store, which becomes the owner if the source is adopted.
         store: String,
-        /// The state to resume then.
+        /// The fingerprint of the last store that has owned it.
+        former_owner: String,
+        /// The state to resume if it is adopted.
         was: Box<SourceState>,
     },
     /// It can't follow upstream any more, for this reason. Neither it nor its views can be read.

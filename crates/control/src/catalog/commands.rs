@@ -483,12 +483,22 @@ fn shared_slot<'a>(catalog: &'a Catalog, database: &str, owner: &str) -> Option<
         .map(|(name, _)| name)
 }
 
-/// Resumes the detached sources. One whose database has a newer slot of this cluster's joins that, and is copied again.
+/// Resumes the detached sources of their latest owner, which is that of the newest. That owner had left any others to an
+/// earlier one, which may still exist. One whose database has a newer slot of this cluster's joins that, and is copied again.
 fn adopt_sources(catalog: &Catalog) -> Decision {
     let (mut draft, mut definitions, mut notices) = (catalog.clone(), Vec::new(), Vec::new());
+    let mut latest_owner = None;
     for (id, table) in catalog.iter().rev() {
         let Some(source) = &table.source else { continue };
-        let SourceState::Detached { store, was } = &source.state else { continue };
+        let SourceState::Detached { store, former_owner, was } = &source.state else { continue };
+        if *latest_owner.get_or_insert(former_owner) != former_owner {
+            notices.push(format!(
+                "\"{}\" is not adopted, as it belongs to an earlier original. Only if that is gone for good too, run \
+                 ALTER SYSTEM ADOPT SOURCES again",
+                table.name
+            ));
+            continue;
+        }
         let old = source.slot.as_ref().map(|name| (name, &catalog.slots()[name]));
         let new =
             old.and_then(|(name, slot)| shared_slot(&draft, &slot.database, store).filter(|it| *it != name)).cloned();

@@ -390,16 +390,16 @@ impl Catalog {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").state = state.clone();
             }
             Definition::DetachSource(id, store) => {
-                let source = self.set_owner(*id, "");
-                let was = match source.state.clone() {
-                    SourceState::Detached { was, .. } => was,
-                    state => Box::new(state),
+                let source = self.relations[id].source.as_ref().expect("a table with a source");
+                let (former_owner, was) = match source.state.clone() {
+                    SourceState::Detached { former_owner, was, .. } => (former_owner, was),
+                    state => (source.owner.clone(), Box::new(state)),
                 };
-                source.state = SourceState::Detached { store: store.clone(), was };
+                self.set_owner(*id, "").state = SourceState::Detached { store: store.clone(), former_owner, was };
             }
             Definition::AdoptSource(id, slot) => {
                 let source = self.relation_mut(*id).source.as_mut().expect("a table with a source");
-                let SourceState::Detached { store, was } = source.state.clone() else {
+                let SourceState::Detached { store, was, .. } = source.state.clone() else {
                     panic!("{id:?} isn't detached")
                 };
                 source.slot = slot.clone().or(source.slot.take());

@@ -32,7 +32,7 @@ pub enum Command {
     SetSourceState(RelationId, SourceState),
     /// Stops a source that is another cluster's. The text is this cluster's store's fingerprint. One that is gone is skipped.
     DetachSource(RelationId, String),
-    /// Resumes all detached sources as this cluster's own. For a cluster that has been moved.
+    /// Resumes the detached sources of their latest owner as this cluster's own. For a cluster that has been moved.
     AdoptSources,
     /// Replaces what a table's connector, and queries of it, know of its source. One that is gone is skipped.
     SetSourceSettings(RelationId, Secret, UpstreamTypes),

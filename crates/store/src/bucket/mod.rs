@@ -47,7 +47,7 @@ use crate::budget::Budget;
 use crate::watch::Watch;
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
-pub(crate) const FORMAT: &[u8; 8] = b"SEAM0023";
+pub(crate) const FORMAT: &[u8; 8] = b"SEAM0024";
 
 const OBJECTS: &str = "objects";
 const SPARES: &str = "spares";
