@@ -15,6 +15,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
+- [A Kafka tombstone that compaction removes before it is read leaves its row](tombstone-compacted-away.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
