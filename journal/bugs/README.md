@@ -15,6 +15,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
+- [A Kafka tombstone that compaction removes before it is read leaves its row](tombstone-compacted-away.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
@@ -235,6 +236,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
+- [`ADOPT SOURCES` in a moved copy dropped its original's slot](adopted-an-earlier-originals-sources.md)
 - [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
