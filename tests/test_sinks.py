@@ -586,11 +586,18 @@ def test_a_parents_update_leaves_other_rows_alone_in_a_table_that_refers_to_itse
     assert sorted(receiver.sql("TABLE remarks")) == [(2,), (3,)]
 
 
-def test_a_parent_changes_without_updates_in_a_table_that_refers_to_itself(small, receiver):
-    receiver.sql(
-        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, n int)",
+@pytest.mark.parametrize(
+    "guard",
+    [
+        "CREATE RULE forbid AS ON UPDATE TO report DO INSTEAD NOTHING",
+        "CREATE TABLE log (id int); CREATE RULE note AS ON UPDATE TO report DO ALSO INSERT INTO log VALUES (NEW.id)",
         trigger("forbid", "BEFORE UPDATE ON report", "RAISE 'no updates'"),
-    )
+        trigger("forbid", "BEFORE UPDATE ON report", "RAISE 'no updates' USING ERRCODE = 'feature_not_supported'"),
+    ],
+    ids=["instead", "also", "raise", "errcode"],
+)
+def test_a_parent_changes_however_updates_are_refused_in_a_table_that_refers_to_itself(small, receiver, guard):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, n int)", guard)
     small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0)", sink(receiver, "report", "t"))
     await_epoch(small, receiver)
     small.sql("UPDATE t SET n = 1 WHERE id = 1")
@@ -907,6 +914,22 @@ def test_a_receiver_rounds_no_nanoseconds(small, receiver):
         ("text", "interval", "0.123456 seconds", "0.123456789 seconds"),
     ]
     check_misfits(small, receiver, columns)
+
+
+@known_issue("The comparison of a value's parts fails on a few that fit.")
+@pytest.mark.parametrize(
+    "types, column, value",
+    [
+        ("CREATE DOMAIN amount AS numeric NOT NULL; CREATE TYPE band AS RANGE (subtype = amount)", "band", "[1,)"),
+        ("CREATE DOMAIN days AS date[]; CREATE TYPE plan AS (weeks days[])", "plan", '("{""{2020-01-01}""}")'),
+        ("SELECT", "daterange", "[2020-01-01,5874897-12-31)"),
+    ],
+    ids=["not_null_bound", "array_of_arrays", "late_date"],
+)
+def test_a_value_whose_parts_fit_arrives(small, receiver, types, column, value):
+    receiver.sql(types, f"CREATE TABLE report (c {column})")
+    small.sql("CREATE TABLE t (c text)", f"INSERT INTO t VALUES ('{value}')", sink(receiver, "report", "t"))
+    await_equal(small, receiver, "(SELECT c::text FROM report) r", "t")
 
 
 def check_misfits(small, receiver, columns):

@@ -7,4 +7,5 @@
 - **Open.** An extension's type has no parts in the catalog, and no wider type to compare in. Three comparisons were tried, as queries on nine values of `seg`, `hstore`, `cube` and `isbn13`, and none was built in.
   That of the printed text with the sent one refused all nine, though seven had lost nothing. That of their digits refused five of the seven, such as an `hstore` whose keys change places. Reading the printed text again missed both losses.
 - **Cost.** Such a sink is `down` while it has such a value. Each part that could be rounded or cut costs a comparison for each new row, and each number of fields a temporary table.
+  The comparison itself fails on a few values that fit, which is a known issue, and a lesser one than the wrong values were.
 - **Tests.** `test_a_type_with_parts_rounds_and_cuts_none_of_them`, and `test_an_extensions_type_rounds_and_cuts_nothing`, which is expected to fail.

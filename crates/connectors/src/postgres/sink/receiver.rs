@@ -62,9 +62,9 @@ pub struct Refusal {
     until: Instant,
 }
 
-/// Whether a constraint, a lack of rights or a trigger has refused a statement, so that its connection is still sound.
+/// Whether the receiver has refused a statement, and not the connection or the server has failed. A trigger may raise any code.
 fn is_verdict(error: &Error) -> bool {
-    ["23", "42", "P0"].iter().any(|class| error.state.as_str().starts_with(class))
+    !["08", "40", "53", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
 }
 
 /// Says why the sink is down.
