@@ -929,7 +929,8 @@ def test_a_receiver_rounds_no_nanoseconds(small, receiver):
 def test_a_value_whose_parts_fit_arrives(small, receiver, types, column, value):
     receiver.sql(types, f"CREATE TABLE report (c {column})")
     small.sql("CREATE TABLE t (c text)", f"INSERT INTO t VALUES ('{value}')", sink(receiver, "report", "t"))
-    await_equal(small, receiver, "(SELECT c::text FROM report) r", "t")
+    until(lambda: receiver.sql("TABLE report") or small.sql("SELECT error FROM seamline.sinks WHERE state = 'down'"), "the sink has tried")
+    assert receiver.sql("SELECT c::text FROM report") == [(value,)]
 
 
 def check_misfits(small, receiver, columns):
