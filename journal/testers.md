@@ -13,7 +13,7 @@ and not of finds, and more bugs must be expected in the same places. Nobody else
 
 Two more rounds went the same way, at `f7367f9` and `1b1b45d`. Their testers reported some 25 and 15 finds, and those who then attacked the fixes about 30 more, a third of them regressions. Again no fault under load lost a row or gave a wrong one
 ([the counts](outside-check.md#at-1b1b45d)). Most finds lay in sinks, in upstreams of other encodings, in Debezium's messages, and in copies and backups of a store. The last testers still found some.
-Nobody else has tried to break the last fixes: `ADOPT SOURCES` by the latest owner, zeros in a backup's entry or in the binary, and which errors a sink's updates may meet.
+Nobody else has tried to break the last two changes, of a line each: which errors of a sink's updates are passing ones, and damage to the version in a backup's entry.
 
 ## Leads that nobody followed
 
@@ -25,7 +25,7 @@ These are from the code, or were seen once, and have no test.
   The status could not be read in an outage of the store that began just after a `CREATE VIEW`.
 - **Sources.** A copy that is adopted by mistake may take the slot while the original isn't reading it. A Kafka user without rights to the group gets no rows, and its table is `down`.
 - **Subscribers.** One that resumes can skip readable commits just after its view has trailed.
-- **From the later rounds.** A lost or garbled `marker` makes a cluster take itself for a copy. `restore --key-file` is ignored. `rebuild-log` refuses if the winning copy is lost and a rival's remains, and checks data objects only by name.
+- **From the later rounds.** A lost or garbled `marker` makes a cluster take itself for a copy. `restore --key-file` is ignored. An `ADOPT SOURCES` that is repeated after an unknown outcome takes an earlier original's sources too. `rebuild-log` refuses if the winning copy is lost and a rival's remains, and checks data objects only by name.
   A sink's trigger that raises an error has all rows sent with each retry. An unlogged load that commits during a check, and is truncated before the next, may be missing from one epoch. A `Cancel` that is sent again might meet a reused id.
   With a sink into the followed database, a source's offset stayed a few bytes behind for 20 s. A portal that was never run is gone after `ROLLBACK TO`, and a blank `char(n)` is cast to an empty `"char"`.
 - **Differences from PostgreSQL.** `lead(100 / x, 600, 0)` raises errors of rows that PostgreSQL doesn't evaluate, and a `RANGE` whose end overflows a float gives `22003`. `ON CONFLICT DO UPDATE ... WHERE false` gives `21000` for repeated keys.

@@ -234,3 +234,16 @@ def test_a_backup_succeeds_after_the_entry_of_the_latest_one_was_zeroed(launch, 
     entry.write_bytes(bytes(entry.stat().st_size))
     cluster.sql("CREATE TABLE t (n int)")
     assert seamline(*back_up)[0] == seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")[0]
+
+
+def test_a_backup_succeeds_after_damage_to_the_version_in_the_entry_of_the_latest_one(launch, tmp_path):
+    """It is no number any more."""
+    cluster = launch(workers=1)
+    back_up = ["backup", "--dir", cluster.folder, "--to", tmp_path / "backups"]
+    damaged, _, _ = seamline(*back_up)
+    entry = tmp_path / f"backups/backups/{damaged}"
+    content = bytearray(entry.read_bytes())
+    content[5] ^= 0x80
+    entry.write_bytes(content)
+    cluster.sql("CREATE TABLE t (n int)")
+    assert seamline(*back_up)[0] == seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")[0]

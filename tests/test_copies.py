@@ -325,6 +325,7 @@ def test_a_copy_that_is_moved_adopts_its_own_sources_and_spares_its_originals(cl
     staging.sql("ALTER SYSTEM ADOPT SOURCES")
     upstream.sql("INSERT INTO own VALUES (1)", "INSERT INTO t VALUES (1)")
     until(lambda: patiently(staging.sql, "SELECT * FROM own"), "its own table has carried on")
+    staging.pass_commits(20)
     assert "ADOPT SOURCES" in staging.value("SELECT coalesce(error, '') FROM seamline.sources WHERE table_name = 't'")
     cluster.start()
     assert upstream.sql(f"{SLOTS} WHERE slot_name = '{slot}'"), "the original's slot has been dropped"

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 
+import psycopg
 import pytest
 
 from harness import Upstream, in_background, known_issue, patiently, refused, until
@@ -602,6 +603,25 @@ def test_a_parent_changes_however_updates_are_refused_in_a_table_that_refers_to_
     await_epoch(small, receiver)
     small.sql("UPDATE t SET n = 1 WHERE id = 1")
     await_equal(small, receiver, "report", "t")
+
+
+def test_a_passing_lock_on_an_update_leaves_other_rows_alone_in_a_table_that_refers_to_itself(small, receiver):
+    """An update's trigger doesn't wait for a lock. Another removes the remarks on a row that goes. Rows 2 and 3 never change."""
+    receiver.sql(
+        "CREATE TABLE report (id int PRIMARY KEY, parent int REFERENCES report, n int); CREATE TABLE remarks (id int)",
+        "CREATE TABLE totals AS SELECT 0 AS n; CREATE SEQUENCE tries",
+        trigger("tidy", "AFTER DELETE ON report", "DELETE FROM remarks WHERE id = OLD.id; RETURN NULL"),
+        trigger("tally", "AFTER UPDATE ON report", "PERFORM nextval('tries'); PERFORM FROM totals FOR UPDATE NOWAIT; RETURN NULL"),
+    )
+    small.sql("CREATE TABLE t (id int, parent int, n int)", "INSERT INTO t VALUES (1, NULL, 0), (2, 1, 0), (3, NULL, 0)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("INSERT INTO remarks VALUES (2), (3)")
+    with psycopg.connect(receiver.url) as other:
+        other.execute("UPDATE totals SET n = 1")
+        small.sql("UPDATE t SET n = 1 WHERE id = 1")
+        until(lambda: receiver.sql("SELECT is_called FROM tries") == [(True,)], "the update has been tried")
+    await_equal(small, receiver, "report", "t")
+    assert sorted(receiver.sql("TABLE remarks")) == [(2,), (3,)]
 
 
 def test_a_parent_is_updated_as_it_gets_a_grandchild_under_cascade_in_a_table_that_refers_to_itself(small, receiver):

@@ -6,7 +6,7 @@
 - **Fix.** Each object that the backup needs is read back. A damaged one is copied again if the latest backup names the same checksums, which also
   mends the earlier backups. Otherwise the backup is refused, [as before](backup-of-other-data.md).
 - **Also fixed, later.** A manifest or a catalog passed if either it or its spare was sound, so the other was never mended. Now each is read, and mends the other.
-  And a damaged `backups/<epoch>` failed all later backups, blaming the commit log. They now go by the latest entry that is sound, and name the other. First bytes that name no version's format count as damage.
+  And a damaged `backups/<epoch>` failed all later backups, blaming the commit log. They now go by the latest entry that is sound, and name the other. First bytes that name no version's format count as damage; damage that makes them name another's can't be told from it.
 - **Options that lost.** Comparing lengths misses flipped bits. Reading a share each time still reports backups that can't be restored.
 - **Cost.** Each backup reads all of its objects that the destination has, so it reads as much as a first one, and only writes less. A vital object is read three times. Not measured.
 - **Tests.** `test_backup.py`: `test_a_backup_that_succeeds_after_damage_to_an_earlier_one_can_be_restored`,

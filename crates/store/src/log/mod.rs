@@ -171,7 +171,7 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Entry> {
     let damaged = || SqlState::CORRUPT.error("an entry of the commit log is damaged");
     let (format, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(damaged)?;
-    if format != FORMAT && format.starts_with(&FORMAT[..4]) {
+    if format != FORMAT && format.starts_with(&FORMAT[..4]) && format[4..].iter().all(u8::is_ascii_digit) {
         return Err(SqlState::NOT_SUPPORTED.error("the commit log is in another version's format"));
     }
     if format != FORMAT || u32::from_le_bytes(*checksum) != crc32fast::hash(body) {

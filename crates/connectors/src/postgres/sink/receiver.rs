@@ -62,9 +62,9 @@ pub struct Refusal {
     until: Instant,
 }
 
-/// Whether the receiver has refused a statement, and not the connection or the server has failed. A trigger may raise any code.
+/// Whether the receiver has refused a statement for good: no lock, connection or server was at fault. A trigger may raise any code.
 fn is_verdict(error: &Error) -> bool {
-    !["08", "40", "53", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
+    !["08", "40", "53", "55006", "55P03", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
 }
 
 /// Says why the sink is down.
