@@ -40,6 +40,21 @@ What no promise rules out is not held against the cluster:
 - A call may take 16 s: 10 until the fault is noticed, and 6 of waiting.
 - Beside a large request, another statement may get `53200`, and a new view may be refused. So may one on a full disk, or while a tower's view is replaced.
 
+## At 8056878
+
+A release build, after which only two lines changed: which errors of a sink's updates are passing ones, and damage to the version in a backup's entry. No answer was wrong, nothing was lost, and no time was missed.
+
+| seed | clients, workers, store | cores | faults | calls | rows broken |
+| --- | --- | --- | --- | --- | --- |
+| 3501 | towers, 8 workers, a bucket, brief | crowded | 18 | 120,743 | none |
+| 3502 | towers, 2 workers, a small disk, 4 partitions, brief | crowded | 30 | 116,284 | 55, 61 |
+| 3503 | stories, 3 workers, a bucket, brief | crowded | 31 | 110,368 | none |
+| 3502 | as above | eight of its own | 42 | 156,824 | none |
+| 3502 | as above | eight of its own | 38 | 151,126 | none |
+
+In the run that broke two rows, a costly view trailed for the last 210 s, a minute of calm included, so its sink and three readers waited. That fits [the starving of such views on crowded cores](../README.md#known-issues), but was not traced.
+The last two runs were made to tell the two apart, as was one of `1b1b45d`, which broke nothing either. Seed 3504 ran out of its time after 49 faults, and has no verdict. A thousand fresh seeds of the simulation passed.
+
 ## At 1b1b45d
 
 A tester ran a release build on six cores of a crowded machine. In four runs of this check no row was broken. Row 25 missed 158 of 9,255 times, by a staleness of up to 9.8 s, all in one run that shared its cores with others.
