@@ -1,6 +1,6 @@
 # Fuzzing the decoders
 
-**Problem.** libFuzzer needs a second, instrumented build of everything, which `./test` can't afford. So `crates/fuzz` mutates valid
+**Problem.** libFuzzer needs a second, instrumented build of everything, which `./test` can't afford. So `tools/fuzz` mutates valid
 inputs, puts them to a real cluster in one process, and keeps those that get an answer not seen before. That guides it well where errors
 say much, as in SQL and `COPY`, and hardly at all in the binary formats. Any panic counts, even one that a session would survive.
 

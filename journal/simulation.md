@@ -30,7 +30,7 @@ workers the two must agree. That uses the engine's own operators, so commits are
 
 ## Mistakes, planted
 
-`crates/simulation/mistakes/plant` applies each patch there to a copy of the source, so production code has no switches.
+`tools/simulation/mistakes/plant` applies each patch there to a copy of the source, so production code has no switches.
 It takes about 25 s for each on 8 cores, nearly all of it compiling, and is not part of `./test`, which checks that the patches still apply.
 
 | mistake | caught by |

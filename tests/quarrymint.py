@@ -7,7 +7,7 @@ from pathlib import Path
 from harness import Table
 from shop import or_null
 
-[SCHEMA] = Path(__file__).parents[1].glob("crates/**/quarrymint.sql")
+[SCHEMA] = Path(__file__).parents[1].glob("tools/**/quarrymint.sql")
 
 #: The query of each of the eight views, in their order.
 VIEWS = dict(re.findall(r"CREATE MATERIALIZED VIEW (\w+) AS\s(.*?);", SCHEMA.read_text(), re.DOTALL))

@@ -142,7 +142,7 @@ pub struct Options {
     #[arg(long)]
     check_progress: bool,
     /// Write staleness and the backfills' progress over time to this file, as CSV
-    // Shows when staleness rose, and feeds crates/bench/plot.py; the gain was not measured. Off because it writes a
+    // Shows when staleness rose, and feeds tools/bench/plot.py; the gain was not measured. Off because it writes a
     // file. Turn it on for a chart, or for a run with faults, as in journal/failover.md.
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
