@@ -97,3 +97,20 @@ One file for each decision: the problem, the options with their numbers, and the
 | [long-runs](long-runs.md) | the last long runs of the fuzzers and the simulation, with each failure and its cause |
 | [bugs](bugs/README.md) | one file for each bug that has been fixed, with what its fix cost |
 | [older bugs](bugs.md) | those that were found before, in one file |
+
+## Older words
+
+Older entries keep the words of their time. The code and the other documents now use the field's.
+
+| then | now | then | now |
+| --- | --- | --- | --- |
+| intake | data epoch | want | index candidate |
+| shipment | bulk shuffle | persevere | retry |
+| turnstile | credit gate; in the gateway, read throttle | patience | timeout |
+| inlet | source writer | seat | assignment (`WorkerAssignment`) |
+| chapter | changelog segment | heir | new owner; of an arrangement, successor |
+| news | change feed | doubt | suspicion |
+| spare | metadata replica (still stored in `spares/`) | unfit | quarantined |
+| witness, of a source's offset | history token | room | capacity |
+| sweep, in a backfill | chunked catch-up | overwhelmed | backpressured |
+| lens | filter and projection (`FilterProject`) | edit | DML statement (`Dml`) |

@@ -11,7 +11,8 @@ from pathlib import Path
 
 import pytest
 
-CRATES = Path(__file__).parent.parent / "crates"
+ROOT = Path(__file__).parent.parent
+CRATES = {folder.name: folder for folder in [*ROOT.glob("crates/*"), *ROOT.glob("tools/*")]}
 USE = re.compile(r"^(pub(?:\(\w+\))? )?use ([^;]+);", re.MULTILINE)
 BRACES = re.compile(r"([\w:]+::)\{([^{}]*)\}")
 
@@ -46,9 +47,9 @@ def circle(sources):
         return " -> ".join(reversed(error.args[1]))
 
 
-@pytest.mark.parametrize("crate", sorted(folder.name for folder in CRATES.iterdir()))
+@pytest.mark.parametrize("crate", sorted(CRATES))
 def test_imports_run_one_way(crate):
-    source = CRATES / crate / "src"
+    source = CRATES[crate] / "src"
     paths = {file: file.relative_to(source).with_suffix("").parts for file in source.rglob("*.rs")}
     sources = {path[:-1] if path[-1] in ("lib", "main", "mod") else path: file.read_text() for file, path in paths.items()}
     assert not circle({module: text for module, text in sources.items() if "tests" not in module})

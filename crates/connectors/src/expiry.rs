@@ -12,7 +12,7 @@ use arrow::compute::concat_batches;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cluster::{Cluster, Read};
-use seamline_core::write::{Action, Edit, Write};
+use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
@@ -74,7 +74,7 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
         for start in (0..keys.num_rows()).step_by(rows_at_once) {
             let keys = keys.slice(start, rows_at_once.min(keys.num_rows() - start));
             let action = Action::DeleteAmong { keys, selection: selection.clone() };
-            cluster.write(Write::Edit(Edit::new(id, binding.clone(), action))).await?;
+            cluster.write(Write::Dml(Dml::new(id, binding.clone(), action))).await?;
         }
     }
 }

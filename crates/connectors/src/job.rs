@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cluster::{Acknowledgement, Command, Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
-use seamline_core::inlet::{Batch, Inlet, Offset};
 use seamline_core::ipc::batch_of;
 use seamline_core::source::{Secret, SourceState, UpstreamTypes};
+use seamline_core::source_writer::{Batch, Offset, SourceWriter};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 use crate::vault::Vault;
@@ -27,7 +27,7 @@ pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// One source's work on one worker, in one generation.
 pub struct Job {
-    pub inlet: Arc<dyn Inlet>,
+    pub source_writer: Arc<dyn SourceWriter>,
     pub vault: Vault,
     /// The catalog that its present session has its tables' settings from, if those can change.
     bound_to: Mutex<Arc<Catalog>>,
@@ -36,12 +36,12 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(inlet: Arc<dyn Inlet>, vault: Vault) -> Self {
-        Self { inlet, vault, bound_to: Mutex::default(), last: Mutex::default(), troubles: Mutex::default() }
+    pub fn new(source_writer: Arc<dyn SourceWriter>, vault: Vault) -> Self {
+        Self { source_writer, vault, bound_to: Mutex::default(), last: Mutex::default(), troubles: Mutex::default() }
     }
 
     pub async fn admit(&self, batch: Batch) -> Result<Shared<Acknowledgement>> {
-        let acknowledgement = self.inlet.admit(batch).await?.shared();
+        let acknowledgement = self.source_writer.admit(batch).await?.shared();
         *self.last.lock() = Some(acknowledgement.clone());
         Ok(acknowledgement)
     }
@@ -51,11 +51,11 @@ impl Job {
         let last = self.last.lock().clone();
         if let Some(last) = last {
             if last.clone().now_or_never().is_none() {
-                self.inlet.hasten();
+                self.source_writer.hasten();
             }
             last.await?;
         }
-        self.inlet.snapshot().await
+        self.source_writer.snapshot().await
     }
 
     /// Says why a table's source is down, or that it is up. The cluster's own recoveries are no news about upstream.
@@ -76,7 +76,7 @@ impl Job {
             (None, _) => tracing::info!(table = table.0, "a source is up again"),
             (Some(_), Some(_)) => {}
         }
-        self.inlet.report(table, trouble);
+        self.source_writer.report(table, trouble);
     }
 
     /// Stops a table.
@@ -104,7 +104,7 @@ impl Job {
     /// Has a command about a table carried out, unless `REFRESH TABLE` has replaced the settings that it rests on.
     pub async fn amend(&self, table: RelationId, command: Command) -> Result<()> {
         let binding = Binding::from_iter(self.bound_to.lock().get(table).map(|it| Premise::refreshes(table, it)));
-        self.inlet.amend(command.bound(binding)).await
+        self.source_writer.amend(command.bound(binding)).await
     }
 
     /// Begins a session that takes its tables' settings from `catalog`.
@@ -132,8 +132,8 @@ pub async fn offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTree
     for batch in batches {
         let [tables, lasts] = [0, 2].map(|column| batch.column(column).as_primitive::<Int64Type>());
         for row in (0..batch.num_rows()).filter(|&row| tables.value(row) == i64::from(table.0)) {
-            let witness = batch.column(3).as_binary::<i32>().value(row).to_vec();
-            let offset = Offset { last: lasts.value(row) as u64, witness };
+            let history_token = batch.column(3).as_binary::<i32>().value(row).to_vec();
+            let offset = Offset { last: lasts.value(row) as u64, history_token };
             offsets.insert(batch.column(1).as_string::<i32>().value(row).to_owned(), offset);
         }
     }

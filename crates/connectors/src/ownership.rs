@@ -6,8 +6,8 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use seamline_core::inlet::Inlet;
 use seamline_core::source::{Source, SourceState};
+use seamline_core::source_writer::SourceWriter;
 use seamline_core::{Catalog, Result};
 
 use crate::Vault;
@@ -32,7 +32,7 @@ fn last_store(source: &Source) -> &str {
 }
 
 /// Detaches the tables that aren't this `owner`'s, and forgets others' slots once no table could be adopted with them.
-pub async fn disown_others(inlet: &dyn Inlet, catalog: &Catalog, owner: &str) -> Result<()> {
+pub async fn disown_others(source_writer: &dyn SourceWriter, catalog: &Catalog, owner: &str) -> Result<()> {
     let mut others = Vec::new();
     for (id, source) in catalog.iter().filter_map(|(id, table)| Some((id, table.source.as_deref()?))) {
         let is_settled = match &source.state {
@@ -46,12 +46,12 @@ pub async fn disown_others(inlet: &dyn Inlet, catalog: &Catalog, owner: &str) ->
     }
     // In one commit, so that nobody can adopt only some of them.
     if !others.is_empty() {
-        inlet.detach(&others, owner).await?;
+        source_writer.detach(&others, owner).await?;
     }
     for (name, slot) in catalog.slots() {
         if slot.owner != owner && !catalog.is_named(name) {
             tracing::warn!(slot = name, "a slot belongs to another cluster, and is left in its database");
-            inlet.forget_slot(name).await?;
+            source_writer.forget_slot(name).await?;
         }
     }
     Ok(())

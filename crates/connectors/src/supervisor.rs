@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use seamline_core::cluster::Cluster;
-use seamline_core::inlet::Inlet;
+use seamline_core::source_writer::SourceWriter;
 use seamline_core::{Epoch, RelationId, Result};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -37,56 +37,56 @@ enum Work {
 
 /// Runs a worker's connectors, in one generation after another. Large transactions wait in files under `scratch`.
 pub async fn run(
-    inlets: impl Stream<Item = Arc<dyn Inlet>>,
+    source_writers: impl Stream<Item = Arc<dyn SourceWriter>>,
     cluster: Arc<dyn Cluster>,
     vault: Vault,
     scratch: PathBuf,
 ) {
-    let mut inlets = pin!(inlets);
-    while let Some(inlet) = inlets.next().await {
+    let mut source_writers = pin!(source_writers);
+    while let Some(source_writer) = source_writers.next().await {
         tokio::select! {
-            () = inlet.ended() => {}
-            () = supervise(&inlet, &cluster, &vault, &scratch) => {}
+            () = source_writer.ended() => {}
+            () = supervise(&source_writer, &cluster, &vault, &scratch) => {}
         }
     }
 }
 
-async fn supervise(inlet: &Arc<dyn Inlet>, cluster: &Arc<dyn Cluster>, vault: &Vault, scratch: &Path) {
+async fn supervise(source_writer: &Arc<dyn SourceWriter>, cluster: &Arc<dyn Cluster>, vault: &Vault, scratch: &Path) {
     let mut jobs = BTreeMap::new();
     loop {
-        let Ok((epoch, wanted)) = assigned_work(&**inlet, vault).await else {
+        let Ok((epoch, wanted)) = assigned_work(&**source_writer, vault).await else {
             sleep(LOOK_AGAIN_AFTER).await;
             continue;
         };
         for (work, _) in jobs.extract_if(.., |work, _| !wanted.contains(work)) {
             if let Work::Foreign(table) = work {
-                inlet.report(table, None);
+                source_writer.report(table, None);
             }
         }
         for work in wanted {
             jobs.entry(work.clone()).or_insert_with(|| {
-                let job = Job::new(inlet.clone(), vault.clone());
+                let job = Job::new(source_writer.clone(), vault.clone());
                 AbortOnDropHandle::new(match work {
                     Work::Topic(table) => tokio::spawn(kafka::run(job, table)),
                     Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
                     Work::Sink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),
                     Work::Foreign(table) => {
-                        inlet.report(table, Some(FOREIGN.into()));
+                        source_writer.report(table, Some(FOREIGN.into()));
                         tokio::spawn(async {})
                     }
                 })
             });
         }
-        inlet.catalog_changed(epoch).await;
+        source_writer.catalog_changed(epoch).await;
     }
 }
 
 /// This worker's work as of the latest commit, whose epoch is returned too. The first worker also disowns others' sources.
-async fn assigned_work(inlet: &dyn Inlet, vault: &Vault) -> Result<(Epoch, Vec<Work>)> {
-    let (epoch, catalog) = inlet.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
+async fn assigned_work(source_writer: &dyn SourceWriter, vault: &Vault) -> Result<(Epoch, Vec<Work>)> {
+    let (epoch, catalog) = source_writer.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
     let mut work = Vec::new();
-    for (id, relation) in catalog.iter().filter(|(id, _)| inlet.is_mine(id.0.into())) {
+    for (id, relation) in catalog.iter().filter(|(id, _)| source_writer.is_mine(id.0.into())) {
         work.extend(relation.expiry.iter().map(|_| Work::Expiry(id)));
         work.extend(relation.sink.iter().map(|_| Work::Sink(id)));
     }
@@ -94,14 +94,16 @@ async fn assigned_work(inlet: &dyn Inlet, vault: &Vault) -> Result<(Epoch, Vec<W
         return Ok((epoch, work));
     }
     let owner = vault.owner().await?;
-    if inlet.is_mine(0) {
-        disown_others(inlet, &catalog, &owner).await?;
+    if source_writer.is_mine(0) {
+        disown_others(source_writer, &catalog, &owner).await?;
     }
     for (id, table) in catalog.iter().filter(|(_, table)| table.is_ready()) {
         let topic = table.source.as_deref().filter(|source| source.connector == kafka::CONNECTOR);
         work.extend(topic.map(|source| if source.owner == owner { Work::Topic(id) } else { Work::Foreign(id) }));
     }
-    for (name, slot) in catalog.slots().iter().filter(|(name, _)| inlet.is_mine(name.bytes().map(u64::from).sum())) {
+    for (name, slot) in
+        catalog.slots().iter().filter(|(name, _)| source_writer.is_mine(name.bytes().map(u64::from).sum()))
+    {
         if slot.owner == owner {
             work.push(Work::Slot(name.clone()));
         } else {

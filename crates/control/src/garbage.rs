@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 pub struct Holdings(pub(crate) Vec<Upload>);
 
 impl Holdings {
-    /// See [`Upload::chapters`].
-    pub fn chapters(&self) -> BTreeSet<Extent> {
-        self.0.iter().flat_map(|upload| &upload.chapters).copied().collect()
+    /// See [`Upload::changelog_segments`].
+    pub fn changelog_segments(&self) -> BTreeSet<Extent> {
+        self.0.iter().flat_map(|upload| &upload.changelog_segments).copied().collect()
     }
 }
 
@@ -69,7 +69,7 @@ impl Reads {
 pub struct Garbage(BTreeMap<ObjectName, Epoch>);
 
 impl Garbage {
-    /// Condemns those of `objects` that are of no use from `commit` on. Those of its chapters must have been left out.
+    /// Condemns those of `objects` that are of no use from `commit` on. Those of its changelog segments must have been left out.
     /// All that is within the horizons of its `earlier` commits, for the views that trail, is still of use.
     pub fn condemn(&mut self, commit: &Commit, earlier: &[Horizon], holdings: &Holdings, objects: Vec<ObjectName>) {
         let records = Vec::from_iter(commit.trailing.records());
@@ -139,7 +139,7 @@ mod tests {
             manifest: extent("2-0-4"),
             failing: vec![],
             held: names("1-1-0 2-0-1"),
-            chapters: vec![],
+            changelog_segments: vec![],
             stored: vec![],
             next_sequence: 5,
         };

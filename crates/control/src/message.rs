@@ -50,7 +50,7 @@ pub enum ToLeader {
     /// What has lately gone wrong in its use of the store, if anything.
     Trouble(Option<String>),
     /// All that is amiss in its real requests at present.
-    Doubts(Vec<Doubt>),
+    Suspicions(Vec<Suspicion>),
     /// The answer to a [`FromLeader::Probe`]: how long that took to pass, or why it has failed.
     Probed(Probe, Result<Duration, String>),
     /// A link between it and this process has fallen silent.
@@ -115,7 +115,7 @@ impl Probe {
         matches!(self, Self::Read(_))
     }
 
-    /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that doubts are shared.
+    /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that suspicions are shared.
     pub fn object(bytes: u64) -> Self {
         Self::Object((bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two())
     }
@@ -123,7 +123,7 @@ impl Probe {
 
 /// A real request that has failed or is overdue.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Doubt {
+pub struct Suspicion {
     /// The probe that is most like it.
     pub probe: Probe,
     /// What has happened, for operators.
@@ -167,7 +167,7 @@ pub enum Need {
     /// Any barrier, which would move a backfill on or carry a definition.
     Barrier,
     /// One that empties the inboxes, as one of them is full.
-    Intake,
+    DataEpoch,
     /// One that commits, as a statement waits for that.
     Commit,
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::Definition;
 use crate::clock::Uptime;
-use crate::index::Want;
+use crate::index::IndexCandidate;
 use crate::{Epoch, Error, PeerAddress, RelationId};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
@@ -21,7 +21,7 @@ pub struct Barrier {
     /// Whether this epoch is to be committed. There is one such epoch in flight at most.
     pub commit: bool,
     /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
-    pub intake: bool,
+    pub data_epoch: bool,
     /// Whether any worker holds too much that the store doesn't have yet. All streams then wait, as each feeds all workers.
     pub congested: bool,
     /// Whether no merge may take effect until a later barrier, as other workers are about to take these runs over.
@@ -100,8 +100,8 @@ pub struct Outgrown {
     pub view: RelationId,
     /// The key of its stored rows.
     pub key: Vec<usize>,
-    /// The wants that it would have [without them](crate::catalog::View::without_broadcasts).
-    pub wants: Vec<Want>,
+    /// The index candidates that it would have [without them](crate::catalog::View::without_broadcasts).
+    pub index_candidates: Vec<IndexCandidate>,
 }
 
 /// Why a view's part of an epoch was discarded.
@@ -160,7 +160,7 @@ pub struct BuildProgress {
     pub stage_rows: (u64, u64),
     /// An estimate of the rows that later stages are to scan.
     pub later_rows: u64,
-    /// For each of its wants, the rows of its own copy, and those of the relation.
+    /// For each of its index candidates, the rows of its own copy, and those of the relation.
     pub wanted_rows: Vec<(u64, u64)>,
     /// What it takes up in the store.
     pub stored_bytes: u64,

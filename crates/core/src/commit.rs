@@ -87,10 +87,10 @@ pub struct Upload {
     pub manifest: Extent,
     /// The views for which the worker holds rows that may be errors.
     pub failing: Vec<RelationId>,
-    /// Every object that the manifest names, or that the worker is still using or writing; but for those of `chapters`.
+    /// Every object that the manifest names, or that the worker is still using or writing; but for those of `changelog_segments`.
     pub held: Vec<ObjectName>,
     /// The older parts of what it keeps for subscribers. Each lists objects, that would be too many to name here.
-    pub chapters: Vec<Extent>,
+    pub changelog_segments: Vec<Extent>,
     /// The objects that it has stored since its last upload, and still needs. The leader must find them in its own store.
     pub stored: Vec<ObjectName>,
     /// The worker's objects from this sequence number on are newer than `held`.

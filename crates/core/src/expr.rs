@@ -61,7 +61,7 @@ pub trait Function: Send + Sync {
     /// One value for each row of `arguments`, or the error of any row that fails.
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef>;
 
-    /// Whether it breaks that rule, as `random()` does. Only reads and edits may, which evaluate each row once.
+    /// Whether it breaks that rule, as `random()` does. Only reads and DML statements may, which evaluate each row once.
     fn is_volatile(&self) -> bool {
         false
     }
@@ -93,7 +93,7 @@ pub trait Compiler: Send + Sync {
     }
 }
 
-/// Which rows of a relation a read or an edit is about.
+/// Which rows of a relation a read or a DML statement is about.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Selection {
     /// The rows for which this is true, or all of them.

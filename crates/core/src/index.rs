@@ -1,10 +1,10 @@
 //! Indexes: a relation's rows in another order, kept once for all who need them so.
 //!
-//! An index is a view of some columns of a relation, with no filter, and with a key and an order of its own. It comes to
-//! be in one of two ways. `CREATE INDEX` backfills it like any view. Or else a view that [`Want`]s one builds it as a part
-//! of its own state, under its own rate limit, and gives it up to the catalog once it is ready. So whatever is shared is
-//! complete. A view that wants the same meanwhile waits for it, but only while its builder goes at full speed: if that is
-//! limited, paused, refused or dropped, the other builds its own.
+//! An index is a view of some columns of a relation, with no filter, and with a key and an order of its own. It comes
+//! to be in one of two ways. `CREATE INDEX` backfills it like any view. Or else a view with an [`IndexCandidate`]
+//! builds it as a part of its own state, under its own rate limit, and gives it up to the catalog once it is ready. So
+//! whatever is shared is complete. A view that wants the same meanwhile waits for it, but only while its builder goes
+//! at full speed: if that is limited, paused, refused or dropped, the other builds its own.
 
 use std::collections::BTreeSet;
 
@@ -28,7 +28,7 @@ pub struct Index {
 
 /// An input of one of a view's operators that is just some rows and columns of a relation, by a key that it lacks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Want {
+pub struct IndexCandidate {
     /// The least index that would do.
     pub index: Index,
     /// Whether the view needs only some of the rows.
@@ -41,7 +41,7 @@ pub struct Want {
     pub hot_keys: Vec<u16>,
 }
 
-/// How a [`Want`] is met.
+/// How an [`IndexCandidate`] is met.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Supply {
     /// That is decided when the view starts.

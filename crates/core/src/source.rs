@@ -1,4 +1,4 @@
-//! Sources and sinks, as the catalog has them. A source's connector writes through an [`inlet`](crate::inlet).
+//! Sources and sinks, as the catalog has them. A source's connector writes through a [`source_writer`](crate::source_writer).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -48,7 +48,7 @@ impl Retention {
 
 /// A part of what a subscriber is told.
 #[derive(Clone, Debug)]
-pub enum News {
+pub enum ChangeFeedEvent {
     /// Some of the changes that lead to this committed epoch, in no order.
     Changes(Epoch, Changes),
     /// The changes so far add up to the relation at this committed epoch.

@@ -21,7 +21,7 @@ pub enum Write {
     /// One that doesn't look at what is there.
     Put(Put),
     /// One that does.
-    Edit(Edit),
+    Dml(Dml),
     /// A stretch of another database's log.
     Replay(Replay),
 }
@@ -31,7 +31,7 @@ impl Write {
     pub fn table(&self) -> RelationId {
         match self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => put.table,
-            Self::Edit(edit) => edit.table,
+            Self::Dml(dml) => dml.table,
         }
     }
 
@@ -39,7 +39,7 @@ impl Write {
     pub fn binding(&self) -> &Binding {
         match self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => &put.binding,
-            Self::Edit(edit) => &edit.binding,
+            Self::Dml(dml) => &dml.binding,
         }
     }
 
@@ -47,7 +47,7 @@ impl Write {
     pub fn bound(mut self, binding: Binding) -> Self {
         match &mut self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => put.binding.merge(binding),
-            Self::Edit(edit) => edit.binding.merge(binding),
+            Self::Dml(dml) => dml.binding.merge(binding),
         }
         self
     }
@@ -117,7 +117,7 @@ impl From<Put> for Replay {
 
 /// A statement that is evaluated against the latest rows, by their owners.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Edit {
+pub struct Dml {
     /// The table.
     pub table: RelationId,
     /// It must include the table's [columns](crate::binding::Premise::columns), for which its expressions were made.
@@ -126,18 +126,18 @@ pub struct Edit {
     pub action: Action,
     /// How many rows its client has been told that it writes, if it has. With any other count, it does nothing.
     pub promised: Option<u64>,
-    /// How often it has been postponed. That decides its place among an epoch's edits.
+    /// How often it has been postponed. That decides its place among an epoch's DML statements.
     pub postponements: u32,
 }
 
-impl Edit {
+impl Dml {
     /// One with no promise, that has yet to be tried.
     pub fn new(table: RelationId, binding: Binding, action: Action) -> Self {
         Self { table, binding, action, promised: None, postponements: 0 }
     }
 }
 
-/// The kinds of [`Edit`]. A new row is given as one expression for each column of the table.
+/// The kinds of [`Dml`]. A new row is given as one expression for each column of the table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
     /// `DELETE`.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use seamline_core::write::Edit;
+use seamline_core::write::Dml;
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
 use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
@@ -174,19 +174,19 @@ pub struct Frame {
     /// The answer: the tickets of those of the puts that must fail.
     pub(crate) refused: Vec<i64>,
     /// Statements for all workers to evaluate.
-    pub(crate) edits: Vec<Edit>,
-    /// The rows that the sender's part of an edit would write, or why it fails.
+    pub(crate) dmls: Vec<Dml>,
+    /// The rows that the sender's part of a DML statement would write, or why it fails.
     pub(crate) vote: Option<Result<u64>>,
     /// Whether the sender knows of work for a later round.
     goes_on: bool,
     /// The views that the sender has stopped since its last frame.
     overruns: Vec<(RelationId, Overrun)>,
-    shipment: ShipmentStatus,
+    bulk_shuffle: BulkShuffleStatus,
 }
 
-/// What a worker tells all others of the shipments at the end of an epoch. Added up, each is true if it is for any worker.
+/// What a worker tells all others of the bulk shuffles at the end of an epoch. Added up, each is true if it is for any worker.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ShipmentStatus {
+pub(crate) struct BulkShuffleStatus {
     /// Whether the last one has yet to arrive.
     pub is_under_way: bool,
     /// Whether it has output that is worth another.
@@ -238,11 +238,11 @@ impl Exchange {
     }
 
     /// Adds up all workers' statuses, in a round of its own.
-    pub async fn agree(&self, own: ShipmentStatus) -> Result<ShipmentStatus> {
-        let frames = self.frames().into_iter().map(|frame| Frame { shipment: own, ..frame }).collect();
+    pub async fn agree(&self, own: BulkShuffleStatus) -> Result<BulkShuffleStatus> {
+        let frames = self.frames().into_iter().map(|frame| Frame { bulk_shuffle: own, ..frame }).collect();
         let frames = self.peers.exchange(frames).await?;
-        let any = |is_so: fn(ShipmentStatus) -> bool| frames.iter().any(|frame| is_so(frame.shipment));
-        Ok(ShipmentStatus { is_under_way: any(|it| it.is_under_way), is_wanted: any(|it| it.is_wanted) })
+        let any = |is_so: fn(BulkShuffleStatus) -> bool| frames.iter().any(|frame| is_so(frame.bulk_shuffle));
+        Ok(BulkShuffleStatus { is_under_way: any(|it| it.is_under_way), is_wanted: any(|it| it.is_wanted) })
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.

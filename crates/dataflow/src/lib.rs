@@ -30,13 +30,13 @@ mod write;
 
 pub use broadcast::Broadcasts;
 pub use exchange::{Frame, Peers};
-pub use graph::{find_hot_keys, inherit_key, list_seeds, list_wants};
+pub use graph::{find_hot_keys, inherit_key, list_index_candidates, list_seeds};
 pub use host::pages::Pages;
 pub use host::panics::is_panic_contained;
 pub use host::quota::{Quota, TableCosts};
 pub use host::spending::Spending;
 pub use host::{Host, Tuning};
-pub use read::news::news;
+pub use read::change_feed::change_feed;
 pub use read::{read, read_unchecked, sample, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
 pub use runtime::scans::Scans;

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use seamline_core::cluster::Sample;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
-use seamline_store::{History, persevere};
+use seamline_store::{History, retry};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -95,7 +95,7 @@ async fn step_at(host: &Host, step: Step, scanner: Option<(Arc<dyn Caller>, Scan
             Err(error) => tracing::warn!(%address, %error, "a scan failed there, and is run here instead"),
         }
     }
-    contain(persevere(|| step.run(host))).await
+    contain(retry(|| step.run(host))).await
 }
 
 impl fmt::Debug for Request {

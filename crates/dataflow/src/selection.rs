@@ -1,4 +1,4 @@
-//! Finding the rows that a read or an edit is about. Unlike a flow, these see only rows that really are there.
+//! Finding the rows that a read or a DML statement is about. Unlike a flow, these see only rows that really are there.
 
 use std::ops::Range;
 use std::sync::Arc;

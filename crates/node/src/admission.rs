@@ -26,7 +26,7 @@ use crate::network::{Link, Purpose, unavailable};
 /// The pause before a node that has been refused tries again.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// After waiting this long for its store, a node tells the leader so, and goes on waiting.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a node says first on its link to a leader.
 #[derive(Serialize, Deserialize)]
@@ -84,7 +84,7 @@ impl Environment {
         // The second fails if its log is an old copy of the one that the store mirrors.
         let mut storing = Box::pin(futures::future::try_join(bucket.drawing_on_reserve(proof), mirror.check_log()));
         loop {
-            match timeout(PATIENCE, &mut storing).await {
+            match timeout(TIMEOUT, &mut storing).await {
                 Ok(stored) => break stored.map(drop)?,
                 Err(_) => link.sender.post(&Plea::Trouble("the store failed: it doesn't answer".into())),
             }

@@ -21,7 +21,7 @@ const MAX_ATTEMPTS: usize = 100;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long one worker has to pin a commit, and how long all of them together.
 const PIN_TIMEOUT: Duration = Duration::from_secs(10);
-const PIN_PATIENCE: Duration = Duration::from_secs(30);
+const PIN_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct BackupOptions {
@@ -95,7 +95,7 @@ async fn pin_at_any(workers: &[String]) -> Result<(Client, Epoch, SystemTime)> {
     let began = Instant::now();
     for worker in workers.iter().cycle() {
         match timeout(PIN_TIMEOUT, pin(worker)).await.unwrap_or_else(|_| Err(anyhow!("a worker doesn't answer"))) {
-            Err(_) if began.elapsed() < PIN_PATIENCE => sleep(RETRY_AFTER).await,
+            Err(_) if began.elapsed() < PIN_RETRY_TIMEOUT => sleep(RETRY_AFTER).await,
             pinned => return pinned,
         }
     }

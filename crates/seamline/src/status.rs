@@ -12,9 +12,9 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 use crate::up::listing::Listing;
 
 /// For one worker. It is longer than the worker waits for the log or the leader, so that its reason is heard.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// For each section after the nodes. Those need the store, and must not hide why that stalls commits.
-const SECTION_PATIENCE: Duration = Duration::from_secs(2);
+const SECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 const SECTIONS: [(&str, &str); 4] = [
     (
@@ -58,7 +58,7 @@ pub async fn run(Options { dir, connect }: Options) -> Result<()> {
     let mut failure = anyhow!("the cluster has no workers");
     for url in urls {
         let worker = Target::parse(&url)?;
-        match tokio::time::timeout(PATIENCE, report(&worker)).await.unwrap_or_else(|_| Err(anyhow!("it took too long")))
+        match tokio::time::timeout(TIMEOUT, report(&worker)).await.unwrap_or_else(|_| Err(anyhow!("it took too long")))
         {
             Ok(report) => return Ok(std::io::stdout().write_all(report.as_bytes())?),
             Err(error) => failure = error.context(format!("no worker answers, the last being {worker}")),
@@ -73,7 +73,7 @@ async fn report(worker: &Target) -> Result<String> {
         let rows = if out.is_empty() {
             query(&client, sql).await?
         } else {
-            let answer = tokio::time::timeout(SECTION_PATIENCE, query(&client, sql)).await;
+            let answer = tokio::time::timeout(SECTION_TIMEOUT, query(&client, sql)).await;
             let rows = answer.unwrap_or_else(|_| Err(anyhow!("it takes too long")));
             rows.unwrap_or_else(|error| vec![vec![format!("not available: {error:#}")]])
         };

@@ -12,7 +12,7 @@
 //! Objects are immutable, so a backup copies only those that the earlier ones lack, and one that is interrupted loses nothing.
 //! But a store that was put back to a snapshot uses their names again. And the destination can be damaged. So an object counts as
 //! present only once it has been read back. One that fails is copied again if the latest backup names the same checksums, which
-//! shows that it is the same object; otherwise the backup is refused. An object and its spare mend each other.
+//! shows that it is the same object; otherwise the backup is refused. An object and its metadata replica mend each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{ClusterId, Commit, Epoch, Error, Extent, Generation, ObjectName, Result, SqlState};
 
 use crate::log::{CommitLog, Entry, Mirror, decode, encode};
-use crate::task::persevere_for;
+use crate::task::retry_for;
 use crate::{Bucket, Catalogs, Manifest};
 
 const ENTRIES: &str = "backups";
@@ -31,7 +31,7 @@ const RESTORING: &str = "restoring";
 /// How many objects, of up to 16 MiB each, are in memory at once.
 const COPIES_AT_ONCE: usize = 16;
 /// How long one step, such as the copying of one object, may go on failing. Somebody waits for the answer, and can repeat the command.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 /// A half-written file that is this old was left by a backup that was killed, and not by one that runs beside this one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
@@ -53,17 +53,17 @@ pub struct Copied {
 /// being collected.
 pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) -> Result<Copied> {
     // No pin keeps this copy, so it is read first, and not again when a later step is repeated.
-    let entry = persevere_for(PATIENCE, || Mirror::copy_of(store, epoch, time)).await?;
+    let entry = retry_for(TIMEOUT, || Mirror::copy_of(store, epoch, time)).await?;
     let commit = entry.commit.as_ref().expect("found by its commit");
     // The first fingerprint writes a small file, and a store that is full may need a backup most.
     let origin = match store.fingerprint().await {
         Ok(origin) => origin,
-        Err(_) => store.drawing_on_reserve(persevere_for(PATIENCE, || store.fingerprint())).await?,
+        Err(_) => store.drawing_on_reserve(retry_for(TIMEOUT, || store.fingerprint())).await?,
     };
-    let known = persevere_for(PATIENCE, || prepare(&origin, commit, to)).await?;
+    let known = retry_for(TIMEOUT, || prepare(&origin, commit, to)).await?;
     let copied = copy(store, commit, to, &known).await?;
     let name = epoch.0.to_string();
-    persevere_for(PATIENCE, || to.put_file(ENTRIES, &name, encode(&entry).into())).await.map(|()| copied)
+    retry_for(TIMEOUT, || to.put_file(ENTRIES, &name, encode(&entry).into())).await.map(|()| copied)
 }
 
 /// Checks that `to` can take a `commit` of the store with the fingerprint `origin`. Returns the extents of its latest backup.
@@ -165,31 +165,31 @@ fn of_another_history() -> Error {
 /// Copies the objects of `commit` that `to` lacks. It also lacks those that it is `known` to have had, and that are damaged.
 async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> Result<Copied> {
     let survey = || async { futures::try_join!(extents_of(from, commit), from.list_vital(), to.list()) };
-    let (needed, vital, present) = persevere_for(PATIENCE, survey).await?;
+    let (needed, vital, present) = retry_for(TIMEOUT, survey).await?;
     let (vital, present) = (&vital, &BTreeSet::from_iter(present));
     let copied = Copied { needed: needed.len(), ..Copied::default() };
     let copy_one = |(object, extents): (ObjectName, BTreeSet<Extent>)| async move {
         let is_known = known.get(&object).is_some_and(|it| it.is_superset(&extents));
         let extents = Vec::from_iter(extents);
         if present.contains(&object) {
-            match persevere_for(PATIENCE, || to.get_whole(object, &extents)).await {
+            match retry_for(TIMEOUT, || to.get_whole(object, &extents)).await {
                 Err(error) if error.state == SqlState::CORRUPT && is_known => {
                     tracing::warn!("at the destination, {}; it is copied again", error.message);
                 }
                 Err(error) if error.state == SqlState::CORRUPT => return Err(of_another_history()),
                 Ok(sound) if vital.contains(&object) => {
-                    let has_mended = persevere_for(PATIENCE, || to.mend_twins(object, &extents, &sound)).await?;
+                    let has_mended = retry_for(TIMEOUT, || to.mend_twins(object, &extents, &sound)).await?;
                     return Ok(has_mended.then_some(sound.len() as u64));
                 }
                 found => return found.map(|_| None),
             }
         }
-        let bytes = persevere_for(PATIENCE, || from.get_whole(object, &extents)).await?;
+        let bytes = retry_for(TIMEOUT, || from.get_whole(object, &extents)).await?;
         let put = || async {
             let bytes = bytes.clone();
             if vital.contains(&object) { to.put_vital(object, bytes).await } else { to.put(object, bytes).await }
         };
-        persevere_for(PATIENCE, put).await.map(|()| Some(bytes.len() as u64))
+        retry_for(TIMEOUT, put).await.map(|()| Some(bytes.len() as u64))
     };
     // Only copying needs the commit to be pinned, so it comes first, and reading back may take any time.
     let (to_read_back, to_copy): (Extents, Extents) = needed.into_iter().partition(|(it, _)| present.contains(it));
@@ -218,8 +218,11 @@ async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<Extents> {
         let Manifest { traces, backlogs, histories, base, .. } = Manifest::read(bucket, extent).await?;
         let traces = traces.values().map(AsRef::as_ref).chain(backlogs.values().flatten().map(|(_, trace)| trace));
         extents.extend(traces.flat_map(|trace| trace.extents()).chain(base).chain([extent]));
-        let chapters = histories.values().flat_map(|history| &history.chapters).map(|chapter| chapter.manifest);
-        manifests.extend(chapters.filter(|chapter| !extents.contains(chapter)));
+        let changelog_segments = histories
+            .values()
+            .flat_map(|history| &history.changelog_segments)
+            .map(|changelog_segment| changelog_segment.manifest);
+        manifests.extend(changelog_segments.filter(|changelog_segment| !extents.contains(changelog_segment)));
     }
     let mut by_object = BTreeMap::<_, BTreeSet<_>>::new();
     extents.into_iter().for_each(|extent: Extent| _ = by_object.entry(extent.object).or_default().insert(extent));

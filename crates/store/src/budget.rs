@@ -11,12 +11,12 @@ use crate::joined;
 
 /// A number of bytes that requests reserve parts of, first come, first served.
 #[derive(Debug)]
-pub(crate) struct Budget {
+pub(crate) struct ByteBudget {
     permits: Semaphore,
     capacity_bytes: u64,
 }
 
-impl Budget {
+impl ByteBudget {
     pub fn new(capacity_bytes: u64) -> Self {
         let capacity_bytes = capacity_bytes.clamp(1, u32::MAX.into());
         Self { permits: Semaphore::new(capacity_bytes as usize), capacity_bytes }

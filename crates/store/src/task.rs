@@ -7,17 +7,17 @@ use tokio::task::JoinError;
 use tokio::time::Instant;
 
 /// Tries until the store answers, as an outage is to cost only time. Other errors are for good.
-pub async fn persevere<T, F: Future<Output = Result<T>>>(attempt: impl FnMut() -> F) -> Result<T> {
-    persevere_for(Duration::MAX, attempt).await
+pub async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl FnMut() -> F) -> Result<T> {
+    retry_for(Duration::MAX, attempt).await
 }
 
-/// The same, but it returns the last failure once `patience` has passed since the first.
-pub(crate) async fn persevere_for<T, F: Future<Output = Result<T>>>(
-    patience: Duration,
+/// The same, but it returns the last failure once `timeout` has passed since the first.
+pub(crate) async fn retry_for<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
     mut attempt: impl FnMut() -> F,
 ) -> Result<T> {
     let (mut pause, mut failing_since) = (Duration::from_millis(20), None);
-    let mut is_patient = || failing_since.get_or_insert_with(Instant::now).elapsed() < patience;
+    let mut is_patient = || failing_since.get_or_insert_with(Instant::now).elapsed() < timeout;
     loop {
         match attempt().await {
             Err(error) if error.state == SqlState::UNAVAILABLE && is_patient() => {

@@ -101,12 +101,12 @@ impl<T: Clone> Watch<T> {
     }
 }
 
-/// Makes attempts, spread over `patience`, until one succeeds. So a service that is merely flaky passes, as does
+/// Makes attempts, spread over `timeout`, until one succeeds. So a service that is merely flaky passes, as does
 /// one to which some connections are dead. A new attempt waits for those before it only if they `are_large`.
 ///
-/// It fails only after all its `patience`, with the last error, if any attempt has ended.
+/// It fails only after all its `timeout`, with the last error, if any attempt has ended.
 pub(crate) async fn any_attempt<E, F: Future<Output = Result<(), E>>>(
-    patience: Duration,
+    timeout: Duration,
     are_large: bool,
     attempt: impl Fn(u32) -> F,
 ) -> Result<(), Option<E>> {
@@ -114,19 +114,19 @@ pub(crate) async fn any_attempt<E, F: Future<Output = Result<(), E>>>(
     let timed = |number| {
         let attempt = attempt(number);
         async move {
-            tokio::time::sleep_until(began + patience * number / ATTEMPTS).await;
+            tokio::time::sleep_until(began + timeout * number / ATTEMPTS).await;
             attempt.await
         }
     };
     let at_once = if are_large { 1 } else { ATTEMPTS as usize };
     let mut outcomes = futures::stream::iter(Vec::from_iter((0..ATTEMPTS).map(timed))).buffer_unordered(at_once);
-    while let Ok(Some(outcome)) = tokio::time::timeout_at(began + patience, outcomes.next()).await {
+    while let Ok(Some(outcome)) = tokio::time::timeout_at(began + timeout, outcomes.next()).await {
         match outcome {
             Ok(()) => return Ok(()),
             Err(error) => last_error = Some(error),
         }
     }
-    tokio::time::sleep_until(began + patience).await;
+    tokio::time::sleep_until(began + timeout).await;
     Err(last_error)
 }
 

@@ -39,7 +39,7 @@ fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
         flush_bytes: 5_000,
         small_merge_rows: 500,
         slice_bytes: 30_000,
-        chapter_commits: 3,
+        changelog_segment_commits: 3,
     };
     let mut state = State::new(store.clone(), (generation, worker), sizes, &Handle::current(), &Handle::current());
     state.create(ID, Arc::new(layout()));
@@ -494,7 +494,7 @@ async fn a_manifest_repeats_nothing_of_the_many_arrangements_that_have_not_chang
 
 /// Partitions move at random, some flows trail, and a commit is kept for 60 of the 200.
 #[tokio::test]
-async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapters() {
+async fn each_retained_change_is_in_the_history_once_however_it_falls_into_changelog_segments() {
     let (store, rng) =
         (Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap(), &mut StdRng::seed_from_u64(0));
     let (mut before, mut added) = (Vec::<(BTreeSet<Partition>, Upload)>::new(), BTreeMap::<Epoch, Model>::new());
@@ -531,8 +531,8 @@ async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapt
         before = after;
     }
 
-    let (mut told, mut chapters) = (BTreeMap::<Epoch, Model>::new(), 0);
-    for (_, Upload { manifest, chapters: own, .. }) in before {
+    let (mut told, mut changelog_segments) = (BTreeMap::<Epoch, Model>::new(), 0);
+    for (_, Upload { manifest, changelog_segments: own, .. }) in before {
         let history = store.history(manifest, ID, Epoch(139)).await.unwrap().unwrap();
         assert!((100..140).contains(&history.floor.0), "{}", history.floor);
         for &epoch in history.commits.keys() {
@@ -541,13 +541,13 @@ async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapt
                 *told.entry(epoch).or_default().entry(row).or_default() += weight;
             }
         }
-        for chapter in own {
-            assert!(Manifest::objects_of_chapter(store.bucket(), chapter).await.unwrap().len() > 1);
-            chapters += 1;
+        for changelog_segment in own {
+            assert!(Manifest::objects_of_changelog_segment(store.bucket(), changelog_segment).await.unwrap().len() > 1);
+            changelog_segments += 1;
         }
     }
     assert_eq!(told, added.split_off(&Epoch(140)));
-    assert!(chapters > 10);
+    assert!(changelog_segments > 10);
 }
 
 #[tokio::test(start_paused = true)]
@@ -648,7 +648,7 @@ async fn no_row_is_lost_or_doubled_as_partitions_move_amid_merges_truncations_an
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
+async fn a_new_owner_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
     let bucket = Bucket::new(Arc::new(InMemory::new())).slowed();
     let ids = Vec::from_iter((1..200).map(|index| ArrangementId { index, ..ID }));
     let open = |generation| {
@@ -660,15 +660,15 @@ async fn an_heir_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
         ids.iter().for_each(|&id| state.append(id, Epoch::default(), Block::pack(&sorted(&[((0, 0), 1)]))));
         checkpoint(state).await
     };
-    let (mut first, mut heir, all) = (open(1), open(2), (0..PARTITIONS as Partition).collect());
+    let (mut first, mut new_owner, all) = (open(1), open(2), (0..PARTITIONS as Partition).collect());
     add_runs(&mut first).await;
     add_runs(&mut first).await;
     let manifest = add_runs(&mut first).await.manifest;
-    heir.adopt(&Store::new(bucket.clone(), None).unwrap().manifest(manifest).await.unwrap(), &all, &all);
-    add_runs(&mut heir).await;
-    assert_eq!(heir.most_runs(), 4);
+    new_owner.adopt(&Store::new(bucket.clone(), None).unwrap().manifest(manifest).await.unwrap(), &all, &all);
+    add_runs(&mut new_owner).await;
+    assert_eq!(new_owner.most_runs(), 4);
     tokio::time::sleep(Duration::from_secs(5)).await;
-    assert_eq!(heir.most_runs(), 1);
+    assert_eq!(new_owner.most_runs(), 1);
 }
 
 /// For a minute, as renewed `at`.

@@ -29,7 +29,7 @@ const CUSTOMERS: u64 = 100_000;
 const MESSAGES_A_PARTITION: u64 = 50_000;
 const WRITERS: u64 = 4;
 const ROWS_A_TRANSACTION: usize = 100;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Changes in lanes that own disjoint keys. Each is a pure function of the seed.
 struct Orders {
@@ -142,7 +142,7 @@ pub(crate) async fn kafka(cluster: &Cluster, seed: u64, messages: u64, cores: us
         .into_par_iter()
         .map(|lane| orders.lane(lane).map(|order| produce(&producer, lane, &order.json())).sum::<Result<usize>>());
     let bytes = bytes.sum::<Result<usize>>()?;
-    producer.flush(PATIENCE)?;
+    producer.flush(TIMEOUT)?;
     println!("messages of {} bytes wait in {} partitions, with LZ4", bytes as u64 / orders.count(), orders.lanes);
 
     let watch = Stopwatch::start(cluster)?;

@@ -24,7 +24,8 @@ use crate::{clock, dice};
 const DAMAGE_EVERY: Duration = Duration::from_millis(300);
 /// The memory cache of a worker that has a disk cache: so small that most reads go to the disk.
 const SMALL_CACHE_BYTES: u64 = 4 << 10;
-/// Long keys make rows up to this many times as large. Each page of a sweep would take seconds in a cache that held two of them.
+/// Long keys make rows up to this many times as large. Each page of a chunked catch-up would take seconds in a cache
+/// that held two of them.
 const LONG_ROW_GROWTH: u64 = 64;
 
 /// All is so small that a few rows take every path.
@@ -68,8 +69,8 @@ impl Shape {
             batch_bytes,
             sort_rows,
             search_rows,
-            patience: Duration::ZERO,
-            // With so few pairs for a step, the changes to joins are swept.
+            timeout: Duration::ZERO,
+            // With so few pairs for a step, the changes to joins are caught up in chunks.
             max_pairs: dice::pick(&[16, 1 << 30, 1 << 30]),
             // With so little time for a rescan, broadcast joins over ten rows or so are outgrown.
             max_rescan: if step_rows == 10 { Duration::from_nanos(10) } else { Duration::MAX },

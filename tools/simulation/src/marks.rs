@@ -43,11 +43,11 @@ marks! {
 
     LargePacketDropped ObjectRefused Crawled HalfSoundWorkerLeftOut
 
-    WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionSwept RowSwept ViewRejoined
+    WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 
-    RecoveredMidCommit RecoveredMidShipment RecoveredAfterIngest RecoveredAtOverrun RecoveredMidSweep RecoveredAtRejoin
-    MovedMidCommit MovedMidShipment MovedAfterIngest MovedAtOverrun MovedMidSweep MovedAtRejoin
+    RecoveredMidCommit RecoveredMidBulkShuffle RecoveredAfterIngest RecoveredAtOverrun RecoveredMidChunkedCatchUp RecoveredAtRejoin
+    MovedMidCommit MovedMidBulkShuffle MovedAfterIngest MovedAtOverrun MovedMidChunkedCatchUp MovedAtRejoin
     AimedFault MirrorTrimmed
 
     ScannerScanned WorkStalled ViewFailed
@@ -57,35 +57,35 @@ marks! {
     SwappedUnderUnfinishedReader SwappedUnderTrailingReader SwappedUnderSeededReader
 }
 
-/// A step of the protocols for commits, shipments and trailing views, as seen at the end of an epoch.
+/// A step of the protocols for commits, bulk shuffles and trailing views, as seen at the end of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
     /// The epoch is to be committed.
     Committing,
-    /// A shipment is under way.
+    /// A bulk shuffle is under way.
     Shipping,
     /// The epoch has ingested one.
     Ingested,
     /// A view has begun to trail in it.
     Overrun,
-    /// A partition is being swept.
-    Sweeping,
+    /// A partition is in a chunked catch-up.
+    InChunkedCatchUp,
     /// A trailing view has tried it.
     Rejoining,
 }
 
 impl Phase {
     pub const ALL: [Self; 6] =
-        [Self::Committing, Self::Shipping, Self::Ingested, Self::Overrun, Self::Sweeping, Self::Rejoining];
+        [Self::Committing, Self::Shipping, Self::Ingested, Self::Overrun, Self::InChunkedCatchUp, Self::Rejoining];
 
     /// Counts a generation that has ended in this phase, and whose successor may have moved partitions.
     pub fn interrupted(self, have_partitions_moved: bool) {
         let (recovered, moved) = match self {
             Self::Committing => (Mark::RecoveredMidCommit, Mark::MovedMidCommit),
-            Self::Shipping => (Mark::RecoveredMidShipment, Mark::MovedMidShipment),
+            Self::Shipping => (Mark::RecoveredMidBulkShuffle, Mark::MovedMidBulkShuffle),
             Self::Ingested => (Mark::RecoveredAfterIngest, Mark::MovedAfterIngest),
             Self::Overrun => (Mark::RecoveredAtOverrun, Mark::MovedAtOverrun),
-            Self::Sweeping => (Mark::RecoveredMidSweep, Mark::MovedMidSweep),
+            Self::InChunkedCatchUp => (Mark::RecoveredMidChunkedCatchUp, Mark::MovedMidChunkedCatchUp),
             Self::Rejoining => (Mark::RecoveredAtRejoin, Mark::MovedAtRejoin),
         };
         if have_partitions_moved { moved } else { recovered }.hit();

@@ -17,7 +17,7 @@ use crate::world::{Ailment, Service, Trouble};
 use crate::{clock, dice};
 
 /// How long the cluster gets for each thing that it owes, once faults have stopped.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long it gets to commit again.
 const RECOVERY: Duration = Duration::from_secs(15);
 /// How long it gets to commit without a node that it has lost.
@@ -156,14 +156,14 @@ impl Scenario {
             }
             epoch(&audit) > last
         });
-        self.release_until("all sessions end", PATIENCE, |this| {
+        self.release_until("all sessions end", TIMEOUT, |this| {
             this.sessions.iter().all(|(task, _)| *task == Task::Release)
         });
-        self.release_until("all workers serve", PATIENCE, |this| this.cluster.is_whole());
+        self.release_until("all workers serve", TIMEOUT, |this| this.cluster.is_whole());
         self.finish_backfills();
 
         let mut strays = self.cluster.world.audit().objects().clone();
-        self.run_until("garbage is collected", PATIENCE, |this| {
+        self.run_until("garbage is collected", TIMEOUT, |this| {
             let audit = this.cluster.world.audit();
             strays.retain(|object| audit.objects().contains(object));
             audit.latest().is_some_and(|latest| strays.is_subset(&latest.objects))
@@ -275,7 +275,7 @@ impl Scenario {
     }
 
     fn finish_backfills(&mut self) {
-        self.release_until("all backfills finish, and no view trails", PATIENCE, |this| {
+        self.release_until("all backfills finish, and no view trails", TIMEOUT, |this| {
             let audit = this.cluster.world.audit();
             audit.latest().is_some_and(|latest| {
                 let awaits_swap = latest.catalog.iter().any(|(_, it)| it.is_ready() && it.is_replacement());
@@ -297,15 +297,15 @@ impl Scenario {
 
     fn gets_through(&mut self, worker: Name, task: Task) -> bool {
         let session = self.cluster.begin(worker, task);
-        self.run_until("a last session ends", PATIENCE, |_| session.is_finished());
+        self.run_until("a last session ends", TIMEOUT, |_| session.is_finished());
         at_once(session).is_ok_and(|got_through| got_through)
     }
 
     /// Like [`Self::run_until`], but meanwhile lifts what clients have put in the way. That is done again and again, as
     /// a command whose outcome was unknown may yet take effect.
-    fn release_until(&mut self, goal: &str, patience: Duration, is_reached: impl Fn(&Self) -> bool) {
+    fn release_until(&mut self, goal: &str, timeout: Duration, is_reached: impl Fn(&Self) -> bool) {
         let mut next = clock::now();
-        self.run_until(goal, patience, |this| {
+        self.run_until(goal, timeout, |this| {
             if clock::now() >= next {
                 next = clock::now() + Duration::from_secs(2);
                 this.begin(Task::Release);
@@ -314,11 +314,11 @@ impl Scenario {
         });
     }
 
-    fn run_until(&mut self, goal: &str, patience: Duration, mut is_reached: impl FnMut(&mut Self) -> bool) {
-        let deadline = clock::now() + patience;
+    fn run_until(&mut self, goal: &str, timeout: Duration, mut is_reached: impl FnMut(&mut Self) -> bool) {
+        let deadline = clock::now() + timeout;
         while !is_reached(self) {
             let waiting = Vec::from_iter(self.sessions.iter().map(|(task, _)| task));
-            assert!(clock::now() < deadline, "after {patience:?} it isn't so that {goal}; waiting: {waiting:?}");
+            assert!(clock::now() < deadline, "after {timeout:?} it isn't so that {goal}; waiting: {waiting:?}");
             (0..20).for_each(|_| self.step());
         }
         tracing::info!("{goal}");

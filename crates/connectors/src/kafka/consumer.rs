@@ -3,7 +3,7 @@
 //!
 //! If a topic is deleted and made anew, librdkafka goes on in the new one from the old one's offsets, without a word. So
 //! a consumer is for one topic id, and what it has read is passed on only once the brokers have named that id again.
-//! Where there are no ids, the witnesses of the offsets before it are checked instead. They are always checked before a
+//! Where there are no ids, the history tokens of the offsets before it are checked instead. They are always checked before a
 //! partition is read, and a consumer ends when it loses a connection, behind which the broker may have been restored.
 //!
 //! librdkafka starts no partition while the group's coordinator owes it an answer. So a consumer starts all its partitions
@@ -20,28 +20,28 @@ use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer as _, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::{ClientConfig, ClientContext, Message as _, Offset, TopicPartitionList};
-use seamline_core::inlet::Batch;
+use seamline_core::source_writer::Batch;
 use seamline_core::{Error, Result};
 use tokio::sync::mpsc;
 
 use super::decode::Decoder;
+use super::history_token::{self, LastRead, LastReads};
 use super::message::{Message, digest};
 use super::native::topic_id;
 use super::omitted::Incomplete;
 use super::packed::{Packed, Unpacked};
 use super::settings::Settings;
 use super::share::{self, Share};
-use super::witness::{self, LastRead, LastReads};
 use crate::job::{DOWN, panicked};
 
 const BATCH_TIME: Duration = Duration::from_millis(50);
 /// Those that come while the brokers are asked for the id share the next question.
 const UNCONFIRMED_BATCHES: usize = 4;
 const WATCH_EVERY: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the threads have to say.
-pub enum News {
+pub enum ConsumerEvent {
     /// The topic's id, if it has one. It comes before any batch.
     Found(Option<String>),
     Batch(Batch, LastReads, Incomplete),
@@ -128,7 +128,7 @@ impl Consumer {
 
     fn survey(&self) -> Result<Survey> {
         let topic = &self.settings.topic;
-        let metadata = self.client.fetch_metadata(Some(topic), PATIENCE).map_err(|error| self.down(error))?;
+        let metadata = self.client.fetch_metadata(Some(topic), TIMEOUT).map_err(|error| self.down(error))?;
         let trouble = |code| self.trouble(code);
         let found = metadata.topics().first().ok_or_else(|| trouble(Code::UnknownTopic))?;
         found.error().map_or(Ok(()), |code| Err(trouble(code.into())))?;
@@ -145,7 +145,7 @@ impl Consumer {
     }
 
     fn id(&self, broker: i32) -> Result<Option<String>> {
-        topic_id(self.client.client(), &self.settings.topic, broker, PATIENCE).map_err(|code| self.trouble(code))
+        topic_id(self.client.client(), &self.settings.topic, broker, TIMEOUT).map_err(|code| self.trouble(code))
     }
 
     /// Fails if one of these partitions' leaders doesn't answer, for which librdkafka would wait in silence. Those that have been
@@ -180,12 +180,12 @@ impl Consumer {
 
     /// A partition's first offset, and the one behind its last.
     fn watermarks(&self, partition: i32) -> Result<(u64, u64)> {
-        let watermarks = self.client.fetch_watermarks(&self.settings.topic, partition, PATIENCE);
+        let watermarks = self.client.fetch_watermarks(&self.settings.topic, partition, TIMEOUT);
         watermarks.map(|(low, high)| (low as u64, high as u64)).map_err(|error| self.down(error))
     }
 
-    /// See [`witness::check`]. It makes the client for that if there is none, and says why a partition has another history.
-    fn check_witnesses(&self, client: &mut Option<Client>, doubted: &mut LastReads) -> Result<Option<String>> {
+    /// See [`history_token::check`]. It makes the client for that if there is none, and says why a partition has another history.
+    fn check_history_tokens(&self, client: &mut Option<Client>, doubted: &mut LastReads) -> Result<Option<String>> {
         if doubted.is_empty() {
             return Ok(None);
         }
@@ -196,7 +196,7 @@ impl Consumer {
             }
         };
         let other =
-            witness::check(client, &self.settings.topic, doubted, PATIENCE).map_err(|error| self.down(error))?;
+            history_token::check(client, &self.settings.topic, doubted, TIMEOUT).map_err(|error| self.down(error))?;
         Ok(other.map(|(partition, LastRead { last, .. })| {
             let producer = self.settings.producer(partition);
             format!(
@@ -219,7 +219,7 @@ impl Consumer {
         offsets: LastReads,
         decoder: Decoder,
         share: Share,
-        news: mpsc::Sender<News>,
+        news: mpsc::Sender<ConsumerEvent>,
         committed: Receiver<LastReads>,
     ) -> Result<()> {
         let ((surveyed, rounds), (read, unconfirmed)) = (channel(), sync_channel(UNCONFIRMED_BATCHES));
@@ -237,14 +237,14 @@ impl Consumer {
         mut to_tell: LastReads,
         committed: Receiver<LastReads>,
         surveyed: Sender<Round>,
-        unconfirmed: Receiver<News>,
-        news: mpsc::Sender<News>,
+        unconfirmed: Receiver<ConsumerEvent>,
+        news: mpsc::Sender<ConsumerEvent>,
     ) -> Result<()> {
         let (mut known, mut broker, mut has_id, mut checker) = (None, 0, true, None);
         let (mut passed_on, mut doubted, mut reached) = (to_tell.clone(), to_tell.clone(), BTreeSet::new());
-        let replaced = |reason| news.blocking_send(News::Replaced(reason)).or(Ok(()));
+        let replaced = |reason| news.blocking_send(ConsumerEvent::Replaced(reason)).or(Ok(()));
         let mut confirm = |id: Option<String>| match known.replace(id.clone()) {
-            None => news.blocking_send(News::Found(id)).or(Ok(())),
+            None => news.blocking_send(ConsumerEvent::Found(id)).or(Ok(())),
             Some(before) if before == id => Ok(()),
             Some(_) => Err(DOWN.error(format!("topic \"{}\" has another id now", self.settings.topic))),
         };
@@ -256,7 +256,7 @@ impl Consumer {
                     confirm(id)?;
                     leaders.retain(|&partition, _| own(partition));
                     let mut due = doubted.extract_if(.., |partition, _| leaders.contains_key(partition)).collect();
-                    if let Some(reason) = self.check_witnesses(&mut checker, &mut due)? {
+                    if let Some(reason) = self.check_history_tokens(&mut checker, &mut due)? {
                         return replaced(reason);
                     }
                     doubted.extend(due);
@@ -274,7 +274,7 @@ impl Consumer {
             if trouble.is_none() {
                 *self.client.context().last.lock() = None;
             }
-            let _ = news.blocking_send(News::Trouble(trouble));
+            let _ = news.blocking_send(ConsumerEvent::Trouble(trouble));
             let next = Instant::now() + WATCH_EVERY;
             while let Some(left) = next.checked_duration_since(Instant::now()) {
                 let read = match unconfirmed.recv_timeout(left) {
@@ -284,13 +284,14 @@ impl Consumer {
                 };
                 confirm(self.id(broker)?)?;
                 if !has_id {
-                    let reached =
-                        read.iter().filter_map(|it| if let News::Batch(_, at, _) = it { Some(at) } else { None });
+                    let reached = read
+                        .iter()
+                        .filter_map(|it| if let ConsumerEvent::Batch(_, at, _) = it { Some(at) } else { None });
                     let mut before = LastReads::new();
                     for (&partition, &position) in reached.flatten() {
                         before.entry(partition).or_insert(passed_on.insert(partition, position).unwrap_or(position));
                     }
-                    match self.check_witnesses(&mut checker, &mut before)? {
+                    match self.check_history_tokens(&mut checker, &mut before)? {
                         Some(reason) => return replaced(reason),
                         None if before.is_empty() => {}
                         None => return Err(self.trouble(Code::OperationTimedOut)),
@@ -307,7 +308,7 @@ impl Consumer {
         mut offsets: LastReads,
         mut decoder: Decoder,
         share: Share,
-        news: SyncSender<News>,
+        news: SyncSender<ConsumerEvent>,
         rounds: Receiver<Round>,
     ) -> Result<()> {
         let (mut assigned, mut has_told, mut packed) = (BTreeSet::new(), false, None);
@@ -340,10 +341,10 @@ impl Consumer {
             let is_out_of_range =
                 matches!(polled, Err(Halt::Kafka(KafkaError::MessageConsumption(Code::AutoOffsetReset))));
             if is_out_of_range && let Some(reason) = self.find_gaps(&assigned, &mut offsets, &mut decoder)? {
-                let _ = news.send(News::Replaced(reason));
+                let _ = news.send(ConsumerEvent::Replaced(reason));
             }
             if let Some((batch, offsets, incomplete)) = decoder.finish()? {
-                let _ = news.send(News::Batch(batch, offsets, incomplete));
+                let _ = news.send(ConsumerEvent::Batch(batch, offsets, incomplete));
             }
             // After an error, librdkafka may go on behind messages that it never delivered.
             polled.map_err(|halt| match halt {

@@ -11,15 +11,15 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use chrono::{DateTime, NaiveDate};
 use seamline_core::Result;
-use seamline_core::inlet::Batch;
+use seamline_core::source_writer::Batch;
 use seamline_core::write::{RowSizes, Write};
 use seamline_sql::{Target, Type};
 
+use super::history_token::{LastRead, LastReads};
 use super::json::{self, Reason};
 use super::message::Message;
 use super::omitted::Incomplete;
 use super::settings::{Format, Settings};
-use super::witness::{LastRead, LastReads};
 use crate::rows::{Reject, Rows, write_rejects};
 
 /// What Debezium sends in place of a large value that an update left alone, and so is not in PostgreSQL's log.

@@ -4,10 +4,11 @@
 //! generations. Each partition is a producer in the table's offsets. The group only hears what has been committed.
 //!
 //! Offsets mean nothing in another topic of the same name. So before its first message a table is bound to the topic's
-//! id, and it stops if it finds another. It also stops if a partition no longer has the [`witness`] of its offset.
+//! id, and it stops if it finds another. It also stops if a partition no longer has the [`history_token`] of its offset.
 
 mod consumer;
 mod decode;
+mod history_token;
 mod json;
 mod message;
 mod native;
@@ -17,7 +18,6 @@ mod settings;
 mod share;
 #[cfg(test)]
 mod tests;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
@@ -33,7 +33,7 @@ use seamline_sql::{Target, Type};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use self::consumer::{Consumer, News};
+use self::consumer::{Consumer, ConsumerEvent};
 use self::decode::Decoder;
 use self::settings::{Format, Settings};
 use self::share::Share;
@@ -91,9 +91,9 @@ async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Re
     let Some(relation) = snapshot.catalog().get(table).cloned() else { return Ok(()) };
     let settings: Settings = job.vault.open(&relation.source.as_ref().expect("a table with a source").settings)?;
     let (mut bound, mut found, topic) = (bound_id(&*snapshot, table), None, settings.topic.clone());
-    let inlet = job.inlet.clone();
+    let source_writer = job.source_writer.clone();
     // Tables take two ids each, with their rejects.
-    let own = move |partition: i32| inlet.is_mine(u64::from(table.0 / 2) + partition as u64);
+    let own = move |partition: i32| source_writer.is_mine(u64::from(table.0 / 2) + partition as u64);
     let offsets = offsets(&*snapshot, table).await?.into_iter();
     let offsets =
         offsets.filter_map(|(producer, last)| Some((producer.rsplit_once('/')?.1.parse().ok()?, last.into())));
@@ -102,8 +102,8 @@ async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Re
 
     let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
     let key = relation.key().to_vec();
-    let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
-    let share = Share::take(job.inlet.largest_workers());
+    let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.source_writer.row_sizes());
+    let share = Share::take(job.source_writer.largest_workers());
     let read = move |consumer: &Consumer| consumer.run(own, offsets, decoder, share, sender, to_tell);
     let reading = with_consumer(settings, read)?;
 
@@ -113,7 +113,7 @@ async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Re
             biased;
             Some(offsets) = unacknowledged.next() => drop(committed.send(offsets?)),
             news = news.recv() => match news {
-                Some(News::Found(id)) => {
+                Some(ConsumerEvent::Found(id)) => {
                     if let Some(bound) = bound.as_ref().filter(|_| id != bound) {
                         let now = id.as_deref().unwrap_or("none");
                         let reason = format!("topic \"{topic}\" was deleted and made anew: its id was {bound}, and is {now}");
@@ -121,11 +121,11 @@ async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Re
                     }
                     found = id;
                 }
-                Some(News::Batch(mut batch, offsets, incomplete)) => {
+                Some(ConsumerEvent::Batch(mut batch, offsets, incomplete)) => {
                     if let (None, Some(id)) = (&bound, &found) {
                         job.set_state(table, SourceState::Bound(id.clone())).await?;
                         // Another worker may have come first, with another id. Then the next session will say so.
-                        bound = bound_id(&*job.inlet.snapshot().await?, table);
+                        bound = bound_id(&*job.source_writer.snapshot().await?, table);
                         if bound != found {
                             return Ok(());
                         }
@@ -136,8 +136,8 @@ async fn session(job: &Job, table: RelationId, damage: &mut Option<Error>) -> Re
                     let acknowledgement = admitted?;
                     unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
                 }
-                Some(News::Trouble(trouble)) => job.report(table, trouble.as_ref().or(damage.as_ref())),
-                Some(News::Replaced(reason)) => return job.stop(table, reason).await,
+                Some(ConsumerEvent::Trouble(trouble)) => job.report(table, trouble.as_ref().or(damage.as_ref())),
+                Some(ConsumerEvent::Replaced(reason)) => return job.stop(table, reason).await,
                 None => return reading.await.map_err(|_| panicked())?,
             },
         }

@@ -130,7 +130,7 @@ pub fn topic_id(
     client: &Client<impl ClientContext>,
     topic: &str,
     broker: i32,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Option<String>, Code> {
     let name = CString::new(topic).map_err(|_| Code::InvalidTopic)?;
     // SAFETY: the request copies the name and the options. The answer belongs to us once it is polled, and is only read before it is
@@ -145,7 +145,7 @@ pub fn topic_id(
         rd_kafka_DescribeTopics(client.native_ptr(), topics, options, queue);
         rd_kafka_AdminOptions_destroy(options);
         rd_kafka_TopicCollection_destroy(topics);
-        let answer = rd_kafka_queue_poll(queue, patience.as_millis() as c_int);
+        let answer = rd_kafka_queue_poll(queue, timeout.as_millis() as c_int);
         rd_kafka_queue_destroy(queue);
         if answer.is_null() {
             return Err(Code::OperationTimedOut);

@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::Result;
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
-use seamline_core::inlet::Batch;
 use seamline_core::ipc::batch_of;
+use seamline_core::source_writer::Batch;
 use seamline_core::write::{Put, Write};
 
 use crate::job::Job;

@@ -15,7 +15,6 @@ use seamline_core::{Error, Result, SqlState};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
 
 use super::path::SAFE_PATH;
 use super::settings::{Database, Tls};
@@ -26,7 +25,7 @@ use crate::job::DOWN;
 const READ_BYTES: usize = 256 << 10;
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 const MICROS_BEFORE_2000: i64 = 946_684_800_000_000;
-const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A copy may wait for hours, so no timeout tells it that its connection is lost. These probes do, in under a minute.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5)).with_retries(6);
@@ -82,7 +81,7 @@ impl Connection {
             connection.log_in(database, purpose).await?;
             connection.query(&format!("SET {SAFE_PATH}")).await.map(|_| connection)
         };
-        within(LOGIN_PATIENCE, opening).await
+        within(LOGIN_TIMEOUT, opening).await
     }
 
     async fn dial(database: &Database) -> Result<Self> {
@@ -261,8 +260,10 @@ impl Writer {
     }
 }
 
-pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(patience, work).await.map_err(|_| DOWN.error(format!("the server hasn't answered in {patience:?}")))?
+pub async fn within<T>(timeout: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(timeout, work)
+        .await
+        .map_err(|_| DOWN.error(format!("the server hasn't answered in {timeout:?}")))?
 }
 
 /// From a server that is starting, this code would pass for the cluster's own.

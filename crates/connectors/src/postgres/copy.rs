@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::cluster::Command;
-use seamline_core::inlet::Batch;
 use seamline_core::source::SourceState;
+use seamline_core::source_writer::Batch;
 use seamline_core::write::Write;
 use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_sql::Target;
@@ -30,7 +30,7 @@ use super::encoding::{Encoding, SEND_AS_STORED};
 use super::link::Link;
 use super::mirror::Mirror;
 use super::path::on_trusted_path;
-use super::position::{Witness, WitnessedLsn};
+use super::position::{HistoryToken, LsnWithToken};
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::shape::{Reason, Shape};
@@ -105,8 +105,8 @@ impl TableCopy<'_> {
 
         let (exporter, snapshot) = self.export_snapshot().await?;
         let (progress, truncated_by) = self.read_table(&snapshot, &mut catalog, difference).await?;
-        let witness = Witness::Copy { server_start: snapshot.server_start, truncated_by };
-        let position = WitnessedLsn { offset: snapshot.offset, witness };
+        let history_token = HistoryToken::Copy { server_start: snapshot.server_start, truncated_by };
+        let position = LsnWithToken { offset: snapshot.offset, history_token };
         drop((exporter, catalog));
         if let Some(difference) = progress.difference.filter(|_| truncated_by.is_none()) {
             let changes = difference.apply(job).await?;
@@ -219,7 +219,7 @@ impl TableCopy<'_> {
         let (job, table) = (self.job, self.target.table);
         job.set_settings(table, plain(link), link.types()).await?;
         // An earlier attempt may have retyped columns too.
-        let latest = job.inlet.snapshot().await?.catalog().get(table).cloned();
+        let latest = job.source_writer.snapshot().await?.catalog().get(table).cloned();
         for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
             job.amend(table, Command::Retype(table, column, sql_type)).await?;
         }

@@ -12,7 +12,7 @@ use std::path::Path;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::Selection;
-use seamline_core::inlet::Batch;
+use seamline_core::source_writer::Batch;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Changes, Partition, RelationId, Result};
 use seamline_sql::Target;

@@ -36,7 +36,7 @@ const BATCH_TIME: Duration = Duration::from_millis(50);
 const CONFIRM_EVERY: Duration = Duration::from_millis(250);
 /// How long the stream may be silent before the server is asked whether it is busy.
 const SILENCE: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// For each major version up to 17, the first `server_version_num` whose sender doesn't keep outdated catalog entries.
 const FIRST_WITHOUT_STALE_CACHES: [u32; 5] = [130021, 140018, 150013, 160009, 170005];
 
@@ -118,7 +118,7 @@ impl Follow<'_, '_> {
         level: &Notify,
     ) -> Result<Vec<Misfit>> {
         let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
-        let row_sizes = self.job.inlet.row_sizes();
+        let row_sizes = self.job.source_writer.row_sizes();
         let (mut silence, mut has_heard, mut was_idle) = (pin!(sleep(SILENCE)), false, false);
         // The log up to just this place is admitted at once, like one transaction. The message that passes it is put off.
         let (mut held_until, mut put_off) = (None, None);
@@ -188,7 +188,7 @@ impl Follow<'_, '_> {
             if let (None, Some(from)) = (held_until.take(), log.whole_from()) {
                 let mut validator = self.validator.lock().await;
                 was_seen = validator.has_seen();
-                held_until = Some(from.min(within(PATIENCE, validator.keeper().flush()).await?));
+                held_until = Some(from.min(within(TIMEOUT, validator.keeper().flush()).await?));
                 continue;
             }
             let last = log.cut()?;
@@ -196,28 +196,28 @@ impl Follow<'_, '_> {
                 return Ok(vec![harmed]);
             }
             let _busy = self.busy.lock().await;
-            // Until the tables are level, what has been read is still needed to check their witnesses.
+            // Until the tables are level, what has been read is still needed to check their history tokens.
             let _ = admitted.send((spool.apply(last).await?, log.is_level().then(|| log.position())));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
         }
     }
 
     async fn has_stale_caches(&self) -> Result<bool> {
-        let version = within(PATIENCE, self.validator.lock().await.keeper().server_version()).await?;
+        let version = within(TIMEOUT, self.validator.lock().await.keeper().server_version()).await?;
         let fixed = FIRST_WITHOUT_STALE_CACHES.into_iter().find(|fixed| fixed / 10_000 >= version / 10_000);
         Ok(fixed.is_some_and(|fixed| version < fixed))
     }
 
     /// Replaces the stream by that of a new sender, which begins at `from`.
     async fn restart(&self, from: Lsn, writer: &Mutex<Writer>) -> Result<Reader> {
-        within(PATIENCE, self.validator.lock().await.keeper().end_sender()).await?;
-        let (connection, _) = within(PATIENCE, Self::connect(self.job, self.database, self.slot, from)).await?;
+        within(TIMEOUT, self.validator.lock().await.keeper().end_sender()).await?;
+        let (connection, _) = within(TIMEOUT, Self::connect(self.job, self.database, self.slot, from)).await?;
         *writer.lock().await = connection.writer;
         Ok(connection.reader)
     }
 
     async fn is_server_idle(&self) -> Result<bool> {
-        within(PATIENCE, self.validator.lock().await.keeper().is_sender_idle()).await
+        within(TIMEOUT, self.validator.lock().await.keeper().is_sender_idle()).await
     }
 
     /// Checks all that the log has brought so far against upstream's catalog.

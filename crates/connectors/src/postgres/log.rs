@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use seamline_core::inlet::Batch;
 use seamline_core::source::SourceState;
+use seamline_core::source_writer::Batch;
 use seamline_core::write::RowSizes;
 use seamline_core::{RelationId, Result};
 
@@ -18,7 +18,7 @@ use super::defaults::Defaults;
 use super::link::Link;
 use super::mirror::Mirror;
 use super::names::Use;
-use super::position::{DIVERGED, Witness, WitnessedLsn};
+use super::position::{DIVERGED, HistoryToken, LsnWithToken};
 use super::shape::Reason;
 use super::wire::{Event, Lsn, Value, violation};
 
@@ -26,10 +26,10 @@ struct Follower {
     link: Link,
     mirror: Mirror,
     defaults: Defaults,
-    position: WitnessedLsn,
-    /// Whether the log has been read up to its offset, and agrees with its witness.
+    position: LsnWithToken,
+    /// Whether the log has been read up to its offset, and agrees with its history token.
     is_reached: bool,
-    /// See [`Witness::Copy`]. Until that truncation it takes nothing, and keeps its offset.
+    /// See [`HistoryToken::Copy`]. Until that truncation it takes nothing, and keeps its offset.
     truncated_by: Option<Lsn>,
     /// The members whose places are in the evidence.
     noted: BTreeSet<u32>,
@@ -52,10 +52,10 @@ pub struct Log {
     position: Lsn,
     /// The same, of those that have been cut into batches.
     cut_at: Lsn,
-    /// The witness for that position.
-    last: Witness,
+    /// The history token for that position.
+    last: HistoryToken,
     /// The transaction that is under way.
-    transaction: Option<Witness>,
+    transaction: Option<HistoryToken>,
     bytes: usize,
     evidence: Evidence,
 }
@@ -94,18 +94,22 @@ impl Misfit {
 
 impl Log {
     /// The log from a slot's `start`, for tables whose offsets are no earlier, and whose links are all from one check.
-    pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Defaults, Link, WitnessedLsn)>) -> Self {
+    pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Defaults, Link, LsnWithToken)>) -> Self {
         let followers = Vec::from_iter(tables.map(|(mirror, defaults, link, position)| Follower {
             link,
             mirror,
             defaults,
             position,
             is_reached: position.offset == start,
-            truncated_by: if let Witness::Copy { truncated_by, .. } = position.witness { truncated_by } else { None },
+            truncated_by: if let HistoryToken::Copy { truncated_by, .. } = position.history_token {
+                truncated_by
+            } else {
+                None
+            },
             noted: BTreeSet::new(),
             places: BTreeMap::new(),
         }));
-        let last = Witness::before(start, followers.iter().map(|follower| follower.position.witness));
+        let last = HistoryToken::before(start, followers.iter().map(|follower| follower.position.history_token));
         let (routes, evidence) = (routes(&followers), Evidence::default());
         Self { followers, routes, position: start, cut_at: start, last, transaction: None, bytes: 0, evidence }
     }
@@ -137,8 +141,8 @@ impl Log {
         !self.in_transaction() && matches!(*event, Event::Begin(at, ..) | Event::Passed(at) if at >= offset)
     }
 
-    fn reached(&self) -> WitnessedLsn {
-        WitnessedLsn { offset: self.position, witness: self.last }
+    fn reached(&self) -> LsnWithToken {
+        LsnWithToken { offset: self.position, history_token: self.last }
     }
 
     pub fn is_level(&self) -> bool {
@@ -169,7 +173,7 @@ impl Log {
     fn reach(&mut self, end: Lsn) -> Vec<Misfit> {
         let mut misfits = Vec::new();
         for follower in self.followers.iter_mut().filter(|follower| follower.position.offset <= end) {
-            follower.is_reached |= follower.position.witness.agrees_with(self.last);
+            follower.is_reached |= follower.position.history_token.agrees_with(self.last);
             if !follower.is_reached {
                 misfits.push(Misfit::recopy(follower.mirror.table(), DIVERGED.into()));
             } else if follower.truncated_by.is_some_and(|by| by <= end) {
@@ -184,7 +188,7 @@ impl Log {
     pub fn take(&mut self, event: Event, sizes: &RowSizes) -> Result<Vec<Misfit>> {
         match (event, self.transaction) {
             (Event::Begin(at, time, id), None) => {
-                self.transaction = Some(Witness::Commit { at, time });
+                self.transaction = Some(HistoryToken::Commit { at, time });
                 self.evidence.transactions.push(id);
                 return Ok(self.reach(at));
             }

@@ -51,7 +51,7 @@ use crate::vault::{Vault, plain};
 
 pub const CONNECTOR: &str = "postgres";
 
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
     let (database, name) = (Database::new(&mut options)?, options.required("table")?);
@@ -101,6 +101,6 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
         slot::shapes(&mut connection, &oid.to_string()).await
     };
     // Upstream's own SQLSTATE would seem to the client to be about its session here.
-    let shape = within(PATIENCE, look).await.map_err(|error| invalid(error.message))?.pop();
+    let shape = within(TIMEOUT, look).await.map_err(|error| invalid(error.message))?.pop();
     shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))
 }

@@ -4,9 +4,9 @@
 //!
 //! A database that is restored from a snapshot of its disk has the same slot, system identifier and timeline, and writes
 //! other transactions at the same places. But a slot is only told of what the tables hold, so the log before the slot's
-//! start is beyond doubt. The rest is read again, and its last transaction before the offset must be the [`Witness`].
+//! start is beyond doubt. The rest is read again, and its last transaction before the offset must be the [`HistoryToken`].
 
-use seamline_core::inlet::Offset;
+use seamline_core::source_writer::Offset;
 use seamline_core::{RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -18,16 +18,16 @@ pub const PRODUCER: &str = "lsn";
 /// Why a table whose history upstream no longer has is copied again.
 pub const DIVERGED: &str = "the database's log is no longer the one that was read, as after a restore or a failover";
 
-/// A table's offset, with its witness.
+/// A table's offset, with its history token.
 #[derive(Clone, Copy, PartialEq)]
-pub struct WitnessedLsn {
+pub struct LsnWithToken {
     pub offset: Lsn,
-    pub witness: Witness,
+    pub history_token: HistoryToken,
 }
 
 /// What was seen before an offset. Only transactions with published changes count, as servers differ in sending others.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Witness {
+pub enum HistoryToken {
     /// The last transaction: where it commits, and when by upstream's clock.
     Commit { at: Lsn, time: u64 },
     /// There was no transaction at this place or later.
@@ -41,21 +41,23 @@ pub enum Witness {
     },
 }
 
-impl WitnessedLsn {
-    pub fn read(Offset { last, witness }: &Offset) -> Result<Self> {
-        let witness = postcard::from_bytes(witness).map_err(|_| SqlState::CORRUPT.error("an offset can't be read"))?;
-        Ok(Self { offset: *last, witness })
+impl LsnWithToken {
+    pub fn read(Offset { last, history_token }: &Offset) -> Result<Self> {
+        let history_token =
+            postcard::from_bytes(history_token).map_err(|_| SqlState::CORRUPT.error("an offset can't be read"))?;
+        Ok(Self { offset: *last, history_token })
     }
 
     /// As a batch has it.
     pub fn of_table(self, table: RelationId) -> (RelationId, String, Offset) {
-        let witness = postcard::to_stdvec(&self.witness).expect("writing to memory");
-        (table, PRODUCER.into(), Offset { last: self.offset, witness })
+        let history_token = postcard::to_stdvec(&self.history_token).expect("writing to memory");
+        (table, PRODUCER.into(), Offset { last: self.offset, history_token })
     }
 
     /// Whether it may be a place in this server's log, as far as that can be told without reading it.
     pub fn may_be_in(self, server: Server) -> bool {
-        let has_restarted = matches!(self.witness, Witness::Copy { server_start, .. } if server_start != server.start);
+        let has_restarted =
+            matches!(self.history_token, HistoryToken::Copy { server_start, .. } if server_start != server.start);
         self.offset <= server.log_end && !has_restarted
     }
 }
@@ -68,18 +70,18 @@ pub struct Server {
     pub log_end: Lsn,
 }
 
-impl Witness {
-    /// What came before a slot's `start`, going by the witnesses of its tables.
-    pub fn before(start: Lsn, witnesses: impl Iterator<Item = Self>) -> Self {
-        witnesses.fold(Self::Quiet { since: start }, |best, witness| match (best, witness) {
+impl HistoryToken {
+    /// What came before a slot's `start`, going by the history tokens of its tables.
+    pub fn before(start: Lsn, history_tokens: impl Iterator<Item = Self>) -> Self {
+        history_tokens.fold(Self::Quiet { since: start }, |best, history_token| match (best, history_token) {
             (Self::Quiet { since }, Self::Quiet { since: other }) => Self::Quiet { since: since.min(other) },
             (Self::Commit { at, .. }, Self::Commit { at: other, .. }) if other < at => best,
-            (_, Self::Commit { at, .. }) if at < start => witness,
+            (_, Self::Commit { at, .. }) if at < start => history_token,
             _ => best,
         })
     }
 
-    /// Whether a log that has `last` before an offset may be the one in which that offset had this witness.
+    /// Whether a log that has `last` before an offset may be the one in which that offset had this history token.
     pub fn agrees_with(self, last: Self) -> bool {
         match (self, last) {
             (Self::Commit { .. }, _) => self == last,

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_core::inlet::Inlet;
+use seamline_core::source_writer::SourceWriter;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use seamline_store::Bucket;
 use serde::Serialize;
@@ -41,7 +41,7 @@ enum Chunk {
 
 /// Values are appended, and read in any order.
 pub struct Scratch {
-    inlet: Arc<dyn Inlet>,
+    source_writer: Arc<dyn SourceWriter>,
     bucket: Bucket,
     /// The file and its length, for as long as it can be written.
     file: Option<(Arc<File>, u64)>,
@@ -54,7 +54,7 @@ impl Scratch {
     pub fn new(job: &Job, folder: &Path) -> Self {
         let file = tempfile::tempfile_in(folder).ok().map(|file| (Arc::new(file), 0));
         Self {
-            inlet: job.inlet.clone(),
+            source_writer: job.source_writer.clone(),
             bucket: job.vault.store().clone(),
             file,
             chunks: Vec::new(),
@@ -83,7 +83,7 @@ impl Scratch {
                 return Ok(());
             }
         }
-        let object = self.inlet.scratch_object();
+        let object = self.source_writer.scratch_object();
         self.chunks.push(Chunk::Object(object));
         self.bucket.put(object, bytes).await
     }

@@ -23,7 +23,7 @@ use super::follow::Follow;
 use super::link::Link;
 use super::log::{Evidence, Log, Misfit};
 use super::mirror::Mirror;
-use super::position::{DIVERGED, PRODUCER, WitnessedLsn};
+use super::position::{DIVERGED, LsnWithToken, PRODUCER};
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::slot::{self, Keeper, Reader};
@@ -32,9 +32,9 @@ use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-const CHECK_PATIENCE: Duration = Duration::from_secs(10);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A new slot waits for the transactions that are open.
-const SETUP_PATIENCE: Duration = Duration::from_secs(60);
+const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// The class of PostgreSQL's errors for a missing privilege, table or column.
 const ACCESS_RULE_VIOLATION: &str = "42";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
@@ -45,7 +45,7 @@ struct Table {
     rejects: Rejects,
     defaults: Defaults,
     /// None while it needs a copy.
-    position: Option<WitnessedLsn>,
+    position: Option<LsnWithToken>,
 }
 
 struct Session<'a> {
@@ -82,15 +82,15 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
     if is_in_others_use(job, slot, own, &database).await? {
         return give_up(job, slot, owner).await;
     }
-    let mut keeper = within(CHECK_PATIENCE, Keeper::take_over(&database, slot)).await?;
+    let mut keeper = within(CHECK_TIMEOUT, Keeper::take_over(&database, slot)).await?;
 
-    let session = Session::new(job, slot, database, &*job.inlet.snapshot().await?).await?;
+    let session = Session::new(job, slot, database, &*job.source_writer.snapshot().await?).await?;
     if session.tables.iter().any(|table| !concerned.contains(&table.target.table)) {
         // The newcomer may ask more of the connections.
         return Ok(());
     }
-    let misfits = match within(SETUP_PATIENCE, session.set_up(&mut keeper)).await? {
-        _ if !session.is_named => return job.inlet.forget_slot(slot).await,
+    let misfits = match within(SETUP_TIMEOUT, session.set_up(&mut keeper)).await? {
+        _ if !session.is_named => return job.source_writer.forget_slot(slot).await,
         _ if session.tables.is_empty() => {
             // All its tables have stopped. It stays in the catalog, as they need its settings to be copied again.
             drop(keeper);
@@ -117,8 +117,8 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
 /// catches the copies that a fingerprint doesn't: a clone of a whole machine, or one that was adopted by mistake.
 /// The reader's name decides only if no table has an offset, as that of a moved cluster may outlast its machine.
 async fn is_in_others_use(job: &Job, slot: &str, own: &Slot, database: &Database) -> Result<bool> {
-    let Some(reader) = within(CHECK_PATIENCE, Reader::of(database, slot)).await? else { return Ok(false) };
-    let session = Session::new(job, slot, database.clone(), &*job.inlet.snapshot().await?).await?;
+    let Some(reader) = within(CHECK_TIMEOUT, Reader::of(database, slot)).await? else { return Ok(false) };
+    let session = Session::new(job, slot, database.clone(), &*job.source_writer.snapshot().await?).await?;
     Ok(match session.copied().map(|(_, position)| position.offset).min() {
         Some(committed) => reader.confirmed > committed,
         None => own.is_superseded || reader.is_of_another_than(&own.owner),
@@ -127,13 +127,13 @@ async fn is_in_others_use(job: &Job, slot: &str, own: &Slot, database: &Database
 
 /// Leaves a slot to the cluster that reads it. Detaching one of its tables detaches all.
 async fn give_up(job: &Job, slot: &str, owner: String) -> Result<()> {
-    let catalog = job.inlet.snapshot().await?.catalog().clone();
+    let catalog = job.source_writer.snapshot().await?.catalog().clone();
     let names_it = |source: &Source| source.slot.as_deref() == Some(slot);
     let Some((table, _)) = catalog.iter().find(|(_, table)| table.source.as_deref().is_some_and(names_it)) else {
         tracing::warn!(slot, "a slot is in use by another cluster, and is left in its database");
-        return job.inlet.forget_slot(slot).await;
+        return job.source_writer.forget_slot(slot).await;
     };
-    job.inlet.detach(&[table], &owner).await?;
+    job.source_writer.detach(&[table], &owner).await?;
     Err(SqlState::NOT_READY.error(format!("the slot {slot} is in use by another cluster")))
 }
 
@@ -159,7 +159,7 @@ impl<'a> Session<'a> {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
             let link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
             let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
-            let position = offset.as_ref().map(WitnessedLsn::read).transpose()?;
+            let position = offset.as_ref().map(LsnWithToken::read).transpose()?;
             let target = Target::new(id, relation);
             let defaults = match position {
                 Some(_) => Defaults::read(&target, &link, snapshot).await?,
@@ -170,7 +170,7 @@ impl<'a> Session<'a> {
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
 
-    fn copied(&self) -> impl Iterator<Item = (&Table, WitnessedLsn)> {
+    fn copied(&self) -> impl Iterator<Item = (&Table, LsnWithToken)> {
         self.tables.iter().filter_map(|table| Some((table, table.position?)))
     }
 
@@ -186,7 +186,7 @@ impl<'a> Session<'a> {
         }
         let (start, server) = (keeper.position().await?, slot::server(keeper.connection()).await?);
         let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
-        let misfit = |(table, position): (&Table, WitnessedLsn)| match start {
+        let misfit = |(table, position): (&Table, LsnWithToken)| match start {
             Some(start) if start <= position.offset => {
                 (!position.may_be_in(server)).then(|| Misfit::recopy(table.target.table, DIVERGED.into()))
             }
@@ -198,7 +198,7 @@ impl<'a> Session<'a> {
     /// Returns when it is time for another session, with the tables that must be suspended first.
     async fn work(&self, keeper: &mut Keeper, scratch: &Path) -> Result<Vec<Misfit>> {
         let links = self.copied().map(|(table, _)| (table.target.table, table.link.clone())).collect();
-        let start = within(CHECK_PATIENCE, keeper.position()).await?.unwrap_or_default();
+        let start = within(CHECK_TIMEOUT, keeper.position()).await?.unwrap_or_default();
         let mut validator = Validator::new(self.job, keeper, self.slot, links).await?;
         let misfits = validator.check(&Evidence::default()).await?;
         if !misfits.is_empty() {
@@ -239,7 +239,7 @@ impl<'a> Session<'a> {
             .map(|(it, position)| (mirror(it), it.defaults.clone(), links[&it.target.table].clone(), position));
         let log = Log::new(start, tables);
         let (job, database, slot) = (self.job, &self.database, self.slot);
-        let (connection, encoding) = within(CHECK_PATIENCE, Follow::connect(job, database, slot, start)).await?;
+        let (connection, encoding) = within(CHECK_TIMEOUT, Follow::connect(job, database, slot, start)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
         let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
         let unready = unready.map(|target| target.table).collect();
@@ -277,8 +277,7 @@ impl<'a> Session<'a> {
     async fn watch(&self, validator: &Mutex<Validator<'_>>) -> Result<Vec<Misfit>> {
         let (followed, mut is_tidy) = (self.tables.iter().map(|table| table.link.shape.oid).collect(), false);
         loop {
-            is_tidy =
-                is_tidy || within(CHECK_PATIENCE, validator.lock().await.keeper().publish_only(&followed)).await?;
+            is_tidy = is_tidy || within(CHECK_TIMEOUT, validator.lock().await.keeper().publish_only(&followed)).await?;
             sleep(CHECK_EVERY).await;
             let misfits = validator.lock().await.check(&Evidence::default()).await?;
             if !misfits.is_empty() {
@@ -294,8 +293,8 @@ impl<'a> Session<'a> {
         let own = Vec::from_iter(self.tables.iter().map(|it| standing(it.target.table, &it.target.relation)));
         let mut epoch = self.epoch;
         loop {
-            self.job.inlet.catalog_changed(epoch).await;
-            let snapshot = self.job.inlet.snapshot().await?;
+            self.job.source_writer.catalog_changed(epoch).await;
+            let snapshot = self.job.source_writer.snapshot().await?;
             let now = Vec::from_iter(snapshot.catalog().followers(self.slot).map(|(id, it)| standing(id, it)));
             let is_outdated = match copying {
                 Some(Table { target, .. }) => !now.contains(&standing(target.table, &target.relation)),

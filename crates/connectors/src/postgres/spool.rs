@@ -11,8 +11,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::future::Shared;
 use seamline_core::cluster::Acknowledgement;
-use seamline_core::inlet::{Batch, Inlet};
 use seamline_core::source::rejects_of;
+use seamline_core::source_writer::{Batch, SourceWriter};
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, Overrun, RelationId, Result, SqlState};
 use tokio::time::{Instant, sleep};
@@ -22,15 +22,15 @@ use super::scratch::{Entry, Scratch};
 use crate::job::Job;
 
 /// The longest that a transaction waits for views that trail from an earlier one, and how often it looks.
-const READERS_PATIENCE: Duration = Duration::from_secs(60);
+const READERS_TIMEOUT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Ends the generation if it is dropped with its inlet, so that no later write releases a part of a transaction.
-struct Unfinished<'a>(Option<&'a dyn Inlet>);
+/// Ends the generation if it is dropped with its source writer, so that no later write releases a part of a transaction.
+struct Unfinished<'a>(Option<&'a dyn SourceWriter>);
 
 impl Drop for Unfinished<'_> {
     fn drop(&mut self) {
-        self.0.into_iter().for_each(Inlet::break_off);
+        self.0.into_iter().for_each(SourceWriter::break_off);
     }
 }
 
@@ -50,7 +50,7 @@ impl<'a> Spool<'a> {
 
     /// The most of a transaction that is kept in memory, and the size of its parts.
     pub fn part_bytes(&self) -> usize {
-        self.job.inlet.epoch_bytes()
+        self.job.source_writer.epoch_bytes()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,7 +72,7 @@ impl<'a> Spool<'a> {
             if matches!(write, Write::Replay(replay) if replay.truncates) {
                 self.overtaken.insert(write.table(), self.parts.len());
             }
-            match self.job.inlet.try_write(write).await {
+            match self.job.source_writer.try_write(write).await {
                 // Only a new copy undoes a stop, and the store may yet relent.
                 Err(error) if error.state == SqlState::UNREADABLE => return Err(error),
                 Err(error) if error.is_damage() => return self.blame(write.table(), error).await.map(Some),
@@ -84,7 +84,7 @@ impl<'a> Spool<'a> {
 
     /// Stops the table that `harmed` is, or has the rejects of.
     async fn blame(&self, harmed: RelationId, damage: Error) -> Result<Misfit> {
-        let snapshot = self.job.inlet.snapshot().await?;
+        let snapshot = self.job.source_writer.snapshot().await?;
         let mut followers = snapshot.catalog().iter().filter(|(_, table)| table.follows_database()).map(|(id, _)| id);
         let table = followers.find(|&table| rejects_of(table) == harmed).unwrap_or(harmed);
         Ok(Misfit::stop(table, format!("its stored rows can't be read: {}", damage.message)))
@@ -98,7 +98,7 @@ impl<'a> Spool<'a> {
         self.job.settled().await?;
         let bytes: usize = self.parts.iter().map(|part| part.bytes.len()).sum();
         tracing::info!(bytes, "a large transaction is being staged");
-        let (mut unfinished, mut releases) = (Unfinished(Some(&*self.job.inlet)), BTreeMap::new());
+        let (mut unfinished, mut releases) = (Unfinished(Some(&*self.job.source_writer)), BTreeMap::new());
         for (number, part) in take(&mut self.parts).iter().enumerate() {
             let mut writes: Vec<Write> = file.read(part).await?;
             writes.retain(|write| overtaken.get(&write.table()).is_none_or(|&until| number >= until));
@@ -116,15 +116,15 @@ impl<'a> Spool<'a> {
         last.writes.extend(releases.into_values());
         let acknowledgement = self.job.admit(last).await?;
         unfinished.0 = None;
-        self.job.inlet.hasten();
+        self.job.source_writer.hasten();
         Ok(acknowledgement)
     }
 
     /// Waits until no view trails from a bulk change to these tables. Large transactions in a row would else keep it trailing.
     async fn await_readers(&self, tables: &BTreeSet<RelationId>) -> Result<()> {
-        let deadline = Instant::now() + READERS_PATIENCE;
+        let deadline = Instant::now() + READERS_TIMEOUT;
         loop {
-            let snapshot = self.job.inlet.snapshot().await?;
+            let snapshot = self.job.source_writer.snapshot().await?;
             let trails = |view| snapshot.trailing().and_then(|it| it.cause(view)) == Some(Overrun::BulkChange);
             let is_awaited = (snapshot.catalog().iter().filter(|(view, _)| trails(*view)))
                 .any(|(_, view)| view.upstream().into_iter().any(|table| tables.contains(&table)));

@@ -1,8 +1,8 @@
 use arrow::array::AsArray;
 use arrow::datatypes::Int32Type;
 use seamline_core::RelationId;
-use seamline_core::inlet::Batch;
 use seamline_core::source::Secret;
+use seamline_core::source_writer::Batch;
 use seamline_core::write::Write;
 use seamline_sql::Target;
 use serde_json::json;
@@ -10,7 +10,7 @@ use serde_json::json;
 use super::link::Link;
 use super::log::Log;
 use super::mirror::Mirror;
-use super::position::{Witness, WitnessedLsn};
+use super::position::{HistoryToken, LsnWithToken};
 use super::rejects::Rejects;
 use super::wire::{self, Event, Lsn};
 use crate::options::Options;
@@ -18,12 +18,12 @@ use crate::tests::{mutants, table};
 
 /// A log for tables `(id int PRIMARY KEY, note text)` that all mirror the one with the OID 7, from these offsets.
 fn log(offsets: &[Lsn]) -> Log {
-    let witness = Witness::Copy { server_start: 0, truncated_by: None };
-    log_at(&Vec::from_iter(offsets.iter().map(|&offset| WitnessedLsn { offset, witness })))
+    let history_token = HistoryToken::Copy { server_start: 0, truncated_by: None };
+    log_at(&Vec::from_iter(offsets.iter().map(|&offset| LsnWithToken { offset, history_token })))
 }
 
 /// The same, from a slot that starts at 50.
-fn log_at(positions: &[WitnessedLsn]) -> Log {
+fn log_at(positions: &[LsnWithToken]) -> Log {
     let column = |name, number, oid, base_name| {
         json!({"name": name, "number": number, "version": "1", "is_generated": false, "has_stored_default": false,
             "unsent_defaults": {}, "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
@@ -108,8 +108,8 @@ fn a_table_takes_just_the_transactions_that_commit_at_its_offset_or_later() {
 
 #[test]
 fn a_table_goes_on_only_if_the_log_before_its_offset_ends_as_it_did() {
-    let commit = |at, time| Witness::Commit { at, time };
-    for (witness, commits, goes_on) in [
+    let commit = |at, time| HistoryToken::Commit { at, time };
+    for (history_token, commits, goes_on) in [
         (commit(70, 0), &[60, 70][..], true),
         (commit(70, 1), &[60, 70], false),
         (commit(70, 0), &[60], false),
@@ -117,13 +117,13 @@ fn a_table_goes_on_only_if_the_log_before_its_offset_ends_as_it_did() {
         (commit(70, 0), &[70, 80], false),
         (commit(40, 0), &[], true),
         (commit(40, 0), &[60], false),
-        (Witness::Quiet { since: 70 }, &[60], true),
-        (Witness::Quiet { since: 70 }, &[70], false),
+        (HistoryToken::Quiet { since: 70 }, &[60], true),
+        (HistoryToken::Quiet { since: 70 }, &[70], false),
     ] {
         for end in [vec![passed(100)], transaction(2, 100).into()] {
             let before = commits.iter().flat_map(|&at| transaction(1, at));
             let messages = Vec::from_iter([relation(23)].into_iter().chain(before).chain(end));
-            assert_eq!(feed(&mut log_at(&[WitnessedLsn { offset: 100, witness }]), &messages).is_none(), goes_on);
+            assert_eq!(feed(&mut log_at(&[LsnWithToken { offset: 100, history_token }]), &messages).is_none(), goes_on);
         }
     }
 }

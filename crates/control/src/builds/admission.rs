@@ -2,7 +2,7 @@
 //!
 //! Nothing is predicted. A new view enters once it has caught up in the time that epochs leave idle, if the maintenance
 //! that its workers have measured meanwhile fits beside the [load](super::load). If it overruns an epoch all the same, it
-//! trails. A view that trails had its room already, and needs only to catch up. No view waits without end.
+//! trails. A view that trails had its capacity already, and needs only to catch up. No view waits without end.
 
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ pub(super) enum Obstacle {
     /// It reads a view that trails.
     Upstream,
     /// The cluster is full, or would be with it.
-    NoRoom { load: f64, maintenance: Option<f64> },
+    NoCapacity { load: f64, maintenance: Option<f64> },
     /// It has yet to meet the live changes that will show what it costs.
     Unmeasured,
     /// Staleness is near the promise.
@@ -42,7 +42,7 @@ impl Obstacle {
     /// What `throttled_by` shows.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Behind | Self::NoRoom { .. } | Self::Unmeasured => "live load",
+            Self::Behind | Self::NoCapacity { .. } | Self::Unmeasured => "live load",
             Self::Upstream => "upstream",
             Self::Stale => "staleness",
         }
@@ -52,7 +52,7 @@ impl Obstacle {
     pub fn explain(self) -> String {
         match self {
             Self::Upstream => "a view that it reads has trailed. REFRESH it once that has caught up".into(),
-            Self::NoRoom { load, maintenance } => {
+            Self::NoCapacity { load, maintenance } => {
                 let percent = |share: f64| format!("{:.0}%", share * 100.0);
                 let own = maintenance.map(|it| format!(", it would add {}", percent(it))).unwrap_or_default();
                 format!(
@@ -124,7 +124,7 @@ pub(super) fn hopeless(parts: &[&BuildProgress], store_free_bytes: Option<u64>) 
     if let Some(error) = parts.iter().find_map(|part| part.hopeless.as_ref()) {
         return Some(error.clone());
     }
-    // Merging its runs takes as much room again.
+    // Merging its runs takes as much space again.
     let stored: u64 = parts.iter().map(|part| part.stored_bytes).sum();
     store_free_bytes.filter(|&free| stored > free).map(|free| {
         let (stored, free) = (stored >> 20, free >> 20);

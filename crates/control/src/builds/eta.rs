@@ -13,12 +13,12 @@ use seamline_core::BuildProgress;
 const RECENT: Duration = Duration::from_secs(5);
 /// The most by which the recent speed and the stage's average may differ, as a factor.
 const AGREEMENT: f64 = 1.5;
-/// The shortest estimate, and the shortest time that a speed is measured for, in seconds. Progress is reported a shipment
+/// The shortest estimate, and the shortest time that a speed is measured for, in seconds. Progress is reported a bulk shuffle
 /// at a time, about once a second.
 const SHORTEST_SECONDS: f64 = 3.0;
-/// About how many intakes pass between the end of a stage's scan and the start of the next: one to catch up, and two to
+/// About how many data epochs pass between the end of a stage's scan and the start of the next: one to catch up, and two to
 /// ship and ingest that.
-const INTAKES_PER_STAGE: u32 = 3;
+const DATA_EPOCHS_PER_STAGE: u32 = 3;
 
 /// The progress of one stage under one rate limit.
 #[derive(Default)]
@@ -35,17 +35,17 @@ pub(super) struct Eta {
 }
 
 impl Eta {
-    /// Takes all workers' reports of an epoch that ended `elapsed` after the last. An intake now takes `intake_took`.
+    /// Takes all workers' reports of an epoch that ended `elapsed` after the last. A data epoch now takes `data_epoch_took`.
     pub fn observe(
         &mut self,
-        [elapsed, intake_took]: [Duration; 2],
+        [elapsed, data_epoch_took]: [Duration; 2],
         rate_limit: Option<u64>,
         parts: &[&BuildProgress],
     ) {
         let fraction = |(done, all): (u64, u64)| if all == 0 { 1.0 } else { done as f64 / all as f64 };
         let done = parts.iter().map(|part| fraction(part.stage_rows)).fold(1.0, f64::min);
         let stage_and_limit = Some((parts[0].stage, rate_limit));
-        // A recovery takes progress back. And the first progress comes only after a shipment's delay.
+        // A recovery takes progress back. And the first progress comes only after a bulk shuffle's delay.
         if self.stage_and_limit != stage_and_limit || done < self.done || self.done == 0.0 {
             *self = Self { stage_and_limit, done, ..Self::default() };
             return;
@@ -54,7 +54,8 @@ impl Eta {
         let kept = (-elapsed.div_duration_f64(RECENT)).exp();
         self.recent = (self.recent.0 * kept + gained, self.recent.1 * kept + seconds);
         self.overall = (self.overall.0 + gained, self.overall.1 + seconds);
-        self.waits = (intake_took * INTAKES_PER_STAGE * parts[0].stages.saturating_sub(parts[0].stage)).as_secs_f64();
+        self.waits =
+            (data_epoch_took * DATA_EPOCHS_PER_STAGE * parts[0].stages.saturating_sub(parts[0].stage)).as_secs_f64();
 
         let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
         let left = sum(|part| part.stage_rows.1.saturating_sub(part.stage_rows.0));

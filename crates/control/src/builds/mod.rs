@@ -19,7 +19,7 @@ use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, Resu
 use self::admission::{Admission, Obstacle};
 use self::eta::Eta;
 use self::governor::Stop;
-use self::load::{Intake, Load};
+use self::load::{DataEpoch, Load};
 use crate::catalog::{indexes, seeds};
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
@@ -102,8 +102,8 @@ pub(crate) struct Conditions {
     pub(crate) now: Duration,
     /// The time since the epoch before.
     pub(crate) elapsed: Duration,
-    /// How long the last intake took.
-    pub(crate) intake_took: Duration,
+    /// How long the last data epoch took.
+    pub(crate) data_epoch_took: Duration,
     /// Why the governor has stopped the new views, if it has.
     pub(crate) stop: Option<Stop>,
     /// Whether a new view has to fit beside the load. It needn't without protection.
@@ -119,7 +119,7 @@ pub(crate) struct Steps {
     /// See [`seamline_core::Barrier::rejoining`].
     pub(crate) rejoining: Vec<RelationId>,
     /// Whether a view waits only for changes to be measured on.
-    pub(crate) wants_intake: bool,
+    pub(crate) wants_data_epoch: bool,
 }
 
 /// What is known of the views that are backfilling or trail.
@@ -129,7 +129,7 @@ pub(crate) struct Builds {
     /// The views that damage has failed since they were last ready.
     retries: BTreeMap<RelationId, Retry>,
     load: Load,
-    /// Whether a view has waited for room in vain, and the cluster has been full ever since.
+    /// Whether a view has waited for capacity in vain, and the cluster has been full ever since.
     has_refused: bool,
 }
 
@@ -164,15 +164,15 @@ impl Build {
         self.rows_scanned = sum(|part| part.rows_scanned);
         self.rows_total = sum(|part| part.rows_total).max(self.rows_scanned);
         (self.stage, self.stage_rows, self.is_new) = (stage, stage_rows, true);
-        self.eta.observe([conditions.elapsed, conditions.intake_took], view.rate_limit, parts);
+        self.eta.observe([conditions.elapsed, conditions.data_epoch_took], view.rate_limit, parts);
     }
 }
 
 impl Builds {
-    /// Takes every worker's report of one epoch, which `took` so long, and may have been an `intake`.
-    pub(crate) fn measure_load(&mut self, took: Duration, intake: Option<Intake>, reports: &[EpochReport]) {
-        match intake {
-            Some(intake) => self.load.observe_intake(intake, reports.iter().any(EpochReport::is_congested)),
+    /// Takes every worker's report of one epoch, which `took` so long, and may have been a `data_epoch`.
+    pub(crate) fn measure_load(&mut self, took: Duration, data_epoch: Option<DataEpoch>, reports: &[EpochReport]) {
+        match data_epoch {
+            Some(data_epoch) => self.load.observe_data_epoch(data_epoch, reports.iter().any(EpochReport::is_congested)),
             None if reports.iter().any(|report| report.row_count > 0) => self.load.observe_statements(took),
             None => {}
         }
@@ -185,7 +185,7 @@ impl Builds {
 
     /// Why a new view is refused at once, if it is. It would only wait as the last one has.
     pub(crate) fn standing_refusal(&self) -> Option<Error> {
-        let obstacle = Obstacle::NoRoom { load: self.load.average(), maintenance: None };
+        let obstacle = Obstacle::NoCapacity { load: self.load.average(), maintenance: None };
         self.has_refused.then(|| SqlState::REFUSED.error(obstacle.explain()))
     }
 
@@ -217,7 +217,7 @@ impl Builds {
             let stays_out = |upstream| trailing.contains(&upstream) && !steps.rejoining.contains(&upstream);
             let build = self.builds.entry(id).or_default();
             let hopeless = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
-            let is_new = !is_ready && !view.has_had_room();
+            let is_new = !is_ready && !view.has_had_capacity();
             let (stop, load) = (conditions.stop.filter(|_| is_new), self.load.average());
             let would_enter = is_last && is_done && is_new && hopeless.is_none() && conditions.keeps_reserve;
             let maintenance = build.admission.maintenance(conditions.elapsed, &parts);
@@ -225,20 +225,20 @@ impl Builds {
                 _ if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
                     Some(Obstacle::Upstream)
                 }
-                Some(Stop::Full) => Some(Obstacle::NoRoom { load, maintenance: None }),
+                Some(Stop::Full) => Some(Obstacle::NoCapacity { load, maintenance: None }),
                 Some(Stop::Stale) => Some(Obstacle::Stale),
                 None if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
                 None if !would_enter => None,
                 None => match maintenance {
-                    Some(share) => (!self.load.reserve(share)).then_some(Obstacle::NoRoom { load, maintenance }),
+                    Some(share) => (!self.load.reserve(share)).then_some(Obstacle::NoCapacity { load, maintenance }),
                     None => Some(Obstacle::Unmeasured),
                 },
             };
-            steps.wants_intake |= build.admission.obstacle == Some(Obstacle::Unmeasured);
+            steps.wants_data_epoch |= build.admission.obstacle == Some(Obstacle::Unmeasured);
             if !is_ready {
                 build.advance(conditions, view, stage, &parts);
             }
-            // A paused view needs no room yet, but must keep up with the live changes in the end.
+            // A paused view needs no capacity yet, but must keep up with the live changes in the end.
             let mut elapsed = conditions.elapsed;
             if stop.is_some() && view.rate_limit == Some(0) {
                 let is_behind = parts.iter().any(|part| part.is_behind);
@@ -274,7 +274,7 @@ impl Builds {
     }
 
     /// Queues the views that damage has failed, once their pause is over. An object that was missing may be back.
-    /// The same goes for the refused shadow of an outgrown view, as the cluster may have room by then.
+    /// The same goes for the refused shadow of an outgrown view, as the cluster may have capacity by then.
     fn retry(&mut self, now: Duration, catalog: &Catalog) -> Vec<Definition> {
         let mut due = Vec::new();
         let is_retried = |view: &View| {

@@ -1,14 +1,14 @@
 //! Which views share which indexes.
 //!
-//! Operators keep no state, so between two epochs a ready view can move from one index to any other that covers its want,
-//! at no cost. That lets each view start with whatever is quickest for it, and the copies be merged afterwards. Every
-//! step here follows from the catalog alone, so a recovery has nothing to remember.
+//! Operators keep no state, so between two epochs a ready view can move from one index to any other that covers its
+//! index candidate, at no cost. That lets each view start with whatever is quickest for it, and the copies be merged
+//! afterwards. Every step here follows from the catalog alone, so a recovery has nothing to remember.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use seamline_core::catalog::{Cause, Definition, View, ViewState};
-use seamline_core::index::{Index, Supply, Want};
+use seamline_core::index::{Index, IndexCandidate, Supply};
 use seamline_core::{BuildProgress, Catalog, RelationId};
 
 use super::seeds;
@@ -19,29 +19,33 @@ const WORTH_AN_INDEX: f32 = 0.5;
 /// What a copy counts for while it is being built.
 const USUAL_FRACTION: f32 = 0.25;
 
-/// How a view that starts now is to meet one of its wants.
-pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
-    if want.supply != Supply::Open {
-        return want.supply.clone();
-    } else if !view.shares_indexes || !want.hot_keys.is_empty() {
+/// How a view that starts now is to meet one of its index candidates.
+pub fn choose(catalog: &Catalog, view: &View, index_candidate: &IndexCandidate) -> Supply {
+    if index_candidate.supply != Supply::Open {
+        return index_candidate.supply.clone();
+    } else if !view.shares_indexes || !index_candidate.hot_keys.is_empty() {
         return Supply::Private;
     }
-    match best(&ready(catalog), &want.index) {
+    match best(&ready(catalog), &index_candidate.index) {
         Some(index) if view.rate_limit.is_none() => Supply::Shared(index),
         // A limit can't pace the rows that one key brings with it, so such a view reads upstream, and moves in later.
-        Some(_) => Supply::Own(want.index.clone()),
+        Some(_) => Supply::Own(index_candidate.index.clone()),
         None => {
-            let is_peer = |other: &&Want| other.supply != Supply::Open && other.index.merged(&want.index).is_some();
-            let peers = catalog.views().flat_map(|(_, view)| &view.wants).filter(is_peer);
+            let is_peer = |other: &&IndexCandidate| {
+                other.supply != Supply::Open && other.index.merged(&index_candidate.index).is_some()
+            };
+            let peers = catalog.views().flat_map(|(_, view)| &view.index_candidates).filter(is_peer);
             let (copies, sharers): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.supply == Supply::Private);
             let copied: f32 = copies.iter().map(|copy| copy.fraction.unwrap_or(USUAL_FRACTION)).sum();
-            let is_coming = |peer: &&Want| matches!(&peer.supply, Supply::Own(index) if index.covers(&want.index));
+            let is_coming = |peer: &&IndexCandidate| matches!(&peer.supply, Supply::Own(index) if index.covers(&index_candidate.index));
             // Widening an index costs as much as building it.
-            if want.is_filtered && !sharers.iter().any(is_coming) && copied < WORTH_AN_INDEX {
+            if index_candidate.is_filtered && !sharers.iter().any(is_coming) && copied < WORTH_AN_INDEX {
                 return Supply::Private;
             }
             Supply::Own(
-                sharers.iter().fold(want.index.clone(), |index, peer| index.merged(&peer.index).unwrap_or(index)),
+                sharers
+                    .iter()
+                    .fold(index_candidate.index.clone(), |index, peer| index.merged(&peer.index).unwrap_or(index)),
             )
         }
     }
@@ -49,7 +53,7 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
 
 /// Whether a queued view is to wait for an index that another is building at full speed, and so not build it too.
 pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) -> bool {
-    let is_coming = |want: &Want| {
+    let is_coming = |index_candidate: &IndexCandidate| {
         let is_moving = |other: &View| match other.state {
             ViewState::Backfilling { .. } => other.rate_limit.is_none(),
             ref state => matches!(state, ViewState::Ready { .. }),
@@ -57,11 +61,12 @@ pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &
         let mut theirs = catalog
             .views()
             .filter(|(id, other)| is_moving(other) && may_share(other) && !trailing.contains(id))
-            .flat_map(|(_, other)| &other.wants);
-        theirs.any(|other| matches!(&other.supply, Supply::Own(index) if index.covers(&want.index)))
-            && matches!(choose(catalog, view, want), Supply::Own(_))
+            .flat_map(|(_, other)| &other.index_candidates);
+        theirs.any(|other| matches!(&other.supply, Supply::Own(index) if index.covers(&index_candidate.index)))
+            && matches!(choose(catalog, view, index_candidate), Supply::Own(_))
     };
-    view.rate_limit.is_none() && view.wants.iter().filter(|want| want.supply == Supply::Open).any(is_coming)
+    view.rate_limit.is_none()
+        && view.index_candidates.iter().filter(|index_candidate| index_candidate.supply == Supply::Open).any(is_coming)
 }
 
 /// Whether others may come to read a view's own indexes. Those of a shadow on a replacement are on relations that will go.
@@ -71,20 +76,26 @@ fn may_share(view: &View) -> bool {
 
 /// What starts a queued view.
 pub fn start(catalog: &Catalog, id: RelationId, view: &View) -> Vec<Definition> {
-    let supplies =
-        view.wants.iter().enumerate().map(|(place, want)| Definition::Supply(id, place, choose(catalog, view, want)));
+    let supplies = view
+        .index_candidates
+        .iter()
+        .enumerate()
+        .map(|(place, index_candidate)| Definition::Supply(id, place, choose(catalog, view, index_candidate)));
     let unseed = (!view.seeds.is_empty() && !seeds::are_usable(catalog, view)).then_some(Definition::Unseed(id));
     supplies.chain(unseed).chain([Definition::SetState(id, ViewState::Backfilling { stage: 0 })]).collect()
 }
 
 /// Notes how large the private copies of a view are, from all workers' reports that it is built.
 pub(crate) fn measure(id: RelationId, view: &View, parts: &[&BuildProgress]) -> Vec<Definition> {
-    let measure = |want: usize| {
-        let rows = parts.iter().map(|part| part.wanted_rows[want]);
+    let measure = |index_candidate: usize| {
+        let rows = parts.iter().map(|part| part.wanted_rows[index_candidate]);
         let (copied, all) = rows.fold((0, 0), |sum, part| (sum.0 + part.0, sum.1 + part.1));
-        (all > 0).then(|| Definition::Measure(id, want, copied as f32 / all as f32))
+        (all > 0).then(|| Definition::Measure(id, index_candidate, copied as f32 / all as f32))
     };
-    (0..view.wants.len()).filter(|&want| view.wants[want].supply == Supply::Private).filter_map(measure).collect()
+    (0..view.index_candidates.len())
+        .filter(|&index_candidate| view.index_candidates[index_candidate].supply == Supply::Private)
+        .filter_map(measure)
+        .collect()
 }
 
 /// The next steps toward one index for all ready views that want alike. Only a view that is in the epochs can move, and
@@ -99,10 +110,17 @@ pub fn settle(catalog: &Catalog, in_background: &BTreeSet<RelationId>) -> Vec<De
             && may_share(view)
     };
     for (id, view) in catalog.views().filter(may_move) {
-        for (place, want) in view.wants.iter().enumerate().filter(|(_, want)| want.supply != Supply::Private) {
-            match best(&indexes, &want.index).map(Supply::Shared) {
-                Some(supply) if supply != want.supply => moves.push(Definition::Supply(id, place, supply)),
-                None if matches!(want.supply, Supply::Own(_)) => offer = Some(Definition::Publish(id, place)),
+        for (place, index_candidate) in view
+            .index_candidates
+            .iter()
+            .enumerate()
+            .filter(|(_, index_candidate)| index_candidate.supply != Supply::Private)
+        {
+            match best(&indexes, &index_candidate.index).map(Supply::Shared) {
+                Some(supply) if supply != index_candidate.supply => moves.push(Definition::Supply(id, place, supply)),
+                None if matches!(index_candidate.supply, Supply::Own(_)) => {
+                    offer = Some(Definition::Publish(id, place))
+                }
                 _ => {}
             }
         }
@@ -120,7 +138,11 @@ pub fn sweep(catalog: &Catalog) -> Vec<Definition> {
 
 /// What to add to the reason for which a view is refused.
 pub(crate) fn advice(view: &View) -> &'static str {
-    match view.wants.iter().any(|want| want.is_filtered && want.supply != Supply::Private) {
+    match view
+        .index_candidates
+        .iter()
+        .any(|index_candidate| index_candidate.is_filtered && index_candidate.supply != Supply::Private)
+    {
         true => ". It reads an index past the rows that it filters out: SET share_indexes = off gives it just its own",
         false => "",
     }

@@ -25,8 +25,11 @@ pub(crate) fn release(catalog: &Catalog, trailing: &BTreeSet<RelationId>, pendin
 
 /// Drops a view's state and its seeds, and starts it again with the indexes that it had.
 fn restart(id: RelationId, view: &View) -> Vec<Definition> {
-    let supplies =
-        view.wants.iter().enumerate().map(|(place, want)| Definition::Supply(id, place, want.supply.clone()));
+    let supplies = view
+        .index_candidates
+        .iter()
+        .enumerate()
+        .map(|(place, index_candidate)| Definition::Supply(id, place, index_candidate.supply.clone()));
     let [queue, start] =
         [ViewState::Queued, ViewState::Backfilling { stage: 0 }].map(|it| Definition::SetState(id, it));
     [queue].into_iter().chain(supplies).chain([start]).collect()

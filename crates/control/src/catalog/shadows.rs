@@ -72,8 +72,8 @@ fn outdoes(wanted: Cause, present: Cause, has_failed: bool) -> bool {
     }
 }
 
-fn partitioned(view: &View, Outgrown { key, wants, .. }: &Outgrown) -> View {
-    View { wants: wants.clone(), ..view.without_broadcasts(key.clone()) }
+fn partitioned(view: &View, Outgrown { key, index_candidates, .. }: &Outgrown) -> View {
+    View { index_candidates: index_candidates.clone(), ..view.without_broadcasts(key.clone()) }
 }
 
 /// Drops the shadows that can no longer be taken over: their view has changed or gone, or what they read has.

@@ -1,25 +1,25 @@
-//! When to send a barrier, whether it commits, and whether it is an *intake*: one that takes in what streams have sent.
+//! When to send a barrier, whether it commits, and whether it is a *data epoch*: one that takes in what streams have sent.
 //!
-//! Commits clock themselves. The next is due an [interval](Cadence::interval) after the last intake that was committed,
-//! and goes as soon as the one before it is durable. Only commits can be read, and an intake costs something for every
-//! view, so there is one intake for each commit unless an inbox fills. The barriers between are next to free. They pace
+//! Commits clock themselves. The next is due an [interval](Cadence::interval) after the last data epoch that was committed,
+//! and goes as soon as the one before it is durable. Only commits can be read, and a data epoch costs something for every
+//! view, so there is one data epoch for each commit unless an inbox fills. The barriers between are next to free. They pace
 //! backfills and carry definitions, and come on a timer or when someone [asks](Cadence::ask).
 //!
 //! One barrier is in flight at a time, so each is decided as late as it can be.
 //!
-//! Without early commits, every timed barrier is an intake and every Nth commits, whatever anyone asks.
+//! Without early commits, every timed barrier is a data epoch and every Nth commits, whatever anyone asks.
 
 use std::time::Duration;
 
 use seamline_core::Epoch;
 
 use crate::Settings;
-use crate::builds::load::{Intake, MAX_PERIOD};
+use crate::builds::load::{DataEpoch, MAX_PERIOD};
 use crate::message::Need;
 
-/// Intakes are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
-const INTAKE_SPACING: u32 = 4;
-/// An epoch without an intake is owed a rest of this many times its length, before a barrier that is merely asked for.
+/// Data epochs are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
+const DATA_EPOCH_SPACING: u32 = 4;
+/// An epoch without a data epoch is owed a rest of this many times its length, before a barrier that is merely asked for.
 /// Among many workers some backfill always wants one, and epochs that came back to back would leave the backfills no time.
 const REST: u32 = 2;
 /// The rest that may be owed before any is taken, as in a token bucket. Each stage of a view ends with three barriers in
@@ -30,7 +30,7 @@ const REST_CREDIT: Duration = Duration::from_millis(250);
 pub(crate) struct DueBarrier {
     pub(crate) epoch: Epoch,
     pub(crate) commit: bool,
-    pub(crate) intake: bool,
+    pub(crate) data_epoch: bool,
 }
 
 /// A barrier that has been sent.
@@ -38,17 +38,17 @@ pub(crate) struct DueBarrier {
 struct Sent {
     epoch: Epoch,
     at: Duration,
-    /// When the last intake up to this barrier was sent.
-    intake_at: Duration,
+    /// When the last data epoch up to this barrier was sent.
+    data_epoch_at: Duration,
 }
 
 pub(crate) struct Cadence {
     settings: Settings,
-    /// The last barrier, the last that is an intake, and the last that commits.
+    /// The last barrier, the last that is a data epoch, and the last that commits.
     last: Sent,
-    last_intake: Epoch,
+    last_data_epoch: Epoch,
     last_commit: Sent,
-    /// Whether the generation resumes from a commit, and has had no intake yet.
+    /// Whether the generation resumes from a commit, and has had no data epoch yet.
     awaits_resends: bool,
     /// When the last barrier's epoch ended on all workers, unless it is still running.
     finished_at: Option<Duration>,
@@ -56,21 +56,21 @@ pub(crate) struct Cadence {
     committing_since: Option<Duration>,
     /// When all rest that is owed would be over.
     rested_at: Duration,
-    /// How long the last intake took, and the last commit after its epoch.
-    pub(crate) intake_took: Duration,
+    /// How long the last data epoch took, and the last commit after its epoch.
+    pub(crate) data_epoch_took: Duration,
     upload_took: Duration,
-    /// The time from the intake before the last to the last, and whether that came when it did for its own sake.
-    intake_period: Duration,
+    /// The time from the data epoch before the last to the last, and whether that came when it did for its own sake.
+    data_epoch_period: Duration,
     was_called_for: bool,
-    /// When the last published intake was sent, and its predecessor's age as it was published.
-    published_intake_at: Duration,
+    /// When the last published data epoch was sent, and its predecessor's age as it was published.
+    published_data_epoch_at: Duration,
     last_peak: Duration,
     next_timed: Duration,
     /// For each [`Need`], the latest epoch from which on it was asked for.
     asked: [Epoch; 3],
     /// Whether the next barrier leaves an epoch unused before its own.
     skips_epoch: bool,
-    /// Whether the next barrier must be an intake.
+    /// Whether the next barrier must be a data epoch.
     must_take_in: bool,
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
     must_commit: bool,
@@ -80,23 +80,23 @@ pub(crate) struct Cadence {
 impl Cadence {
     /// The first barrier goes at once and commits, which puts the new ownership on record.
     ///
-    /// After a recovery, producers first have to reconnect and resend. An intake without some of them would cost its full
+    /// After a recovery, producers first have to reconnect and resend. A data epoch without some of them would cost its full
     /// time and leave the views as stale as before. So the first comes one barrier interval later, and commits.
     pub(crate) fn new(settings: Settings, start: Epoch, now: Duration) -> Self {
-        let last = Sent { epoch: start, at: now, intake_at: now };
+        let last = Sent { epoch: start, at: now, data_epoch_at: now };
         Self {
             last,
-            last_intake: start,
+            last_data_epoch: start,
             last_commit: last,
             awaits_resends: start > Epoch(0) && settings.early_commit,
             finished_at: Some(now),
             committing_since: None,
-            intake_took: Duration::ZERO,
+            data_epoch_took: Duration::ZERO,
             rested_at: now,
             upload_took: Duration::ZERO,
-            intake_period: Duration::ZERO,
+            data_epoch_period: Duration::ZERO,
             was_called_for: false,
-            published_intake_at: now,
+            published_data_epoch_at: now,
             last_peak: Duration::ZERO,
             next_timed: now + settings.barrier_interval,
             asked: [start; 3],
@@ -132,14 +132,14 @@ impl Cadence {
         self.skips_epoch = true;
     }
 
-    pub(crate) fn force_intake(&mut self) {
+    pub(crate) fn force_data_epoch(&mut self) {
         self.must_take_in = true;
     }
 
-    /// Asks for an intake now, unless the last was so recent that they would take over half of the time.
-    pub(crate) fn offer_intake(&mut self, now: Duration) {
-        if now >= self.last.intake_at + (2 * self.intake_took).max(self.settings.barrier_interval / 2) {
-            self.ask(Need::Intake, self.next_epoch());
+    /// Asks for a data epoch now, unless the last was so recent that they would take over half of the time.
+    pub(crate) fn offer_data_epoch(&mut self, now: Duration) {
+        if now >= self.last.data_epoch_at + (2 * self.data_epoch_took).max(self.settings.barrier_interval / 2) {
+            self.ask(Need::DataEpoch, self.next_epoch());
         }
     }
 
@@ -147,39 +147,39 @@ impl Cadence {
         self.must_commit = true;
     }
 
-    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the intake if it was one.
-    pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<Intake>) {
-        let (took, was_intake) = (now - self.last.at, self.last_intake == self.last.epoch);
-        match was_intake {
-            true => self.intake_took = took,
+    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the data epoch if it was one.
+    pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<DataEpoch>) {
+        let (took, was_data_epoch) = (now - self.last.at, self.last_data_epoch == self.last.epoch);
+        match was_data_epoch {
+            true => self.data_epoch_took = took,
             false => self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST),
         }
         self.finished_at = Some(now);
         if self.last_commit.epoch == self.last.epoch {
             self.committing_since = Some(now);
         }
-        let period = self.intake_period;
+        let period = self.data_epoch_period;
         let slot = if self.was_called_for { period } else { period.max(self.spacing()) };
-        (took, was_intake.then_some(Intake { took, period, slot }))
+        (took, was_data_epoch.then_some(DataEpoch { took, period, slot }))
     }
 
     /// Notes that the commit in flight is durable.
     pub(crate) fn published(&mut self, now: Duration) {
         self.upload_took = now - self.committing_since.take().expect("a commit in flight");
-        self.last_peak = now - self.published_intake_at;
-        self.published_intake_at = self.published_intake_at.max(self.last_commit.intake_at);
+        self.last_peak = now - self.published_data_epoch_at;
+        self.published_data_epoch_at = self.published_data_epoch_at.max(self.last_commit.data_epoch_at);
     }
 
     /// The age of the oldest change that no commit shows: now, or just before the last commit if it was higher then.
-    /// Changes that wait in their producers can't be seen here. They call for intake upon intake, and so show as load.
+    /// Changes that wait in their producers can't be seen here. They call for data epoch upon data epoch, and so show as load.
     pub(crate) fn staleness(&self, now: Duration) -> Duration {
-        self.last_peak.max(now - self.published_intake_at)
+        self.last_peak.max(now - self.published_data_epoch_at)
     }
 
     /// When the next barrier is due, unless that has to wait for the workers.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let finished_at = self.finished_at?;
-        let at_once = (self.is_commit_urgent() || self.is_asked(Need::Intake)).then_some(finished_at);
+        let at_once = (self.is_commit_urgent() || self.is_asked(Need::DataEpoch)).then_some(finished_at);
         let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
         let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
         [at_once, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
@@ -199,54 +199,55 @@ impl Cadence {
         let is_regular = self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at();
         let commit = is_regular || self.is_commit_urgent();
         let is_wanted = if !commit {
-            self.is_asked(Need::Intake) || is_timed && (!early_commit || self.held)
+            self.is_asked(Need::DataEpoch) || is_timed && (!early_commit || self.held)
         } else {
-            // An intake that has only just ended is committed by itself, instead of waiting for another as long.
-            let is_recent =
-                self.last_intake > self.last_commit.epoch && now < self.last.intake_at + 2 * self.intake_took;
+            // A data epoch that has only just ended is committed by itself, instead of waiting for another as long.
+            let is_recent = self.last_data_epoch > self.last_commit.epoch
+                && now < self.last.data_epoch_at + 2 * self.data_epoch_took;
             match self.awaits_resends {
                 true => is_regular,
                 false => self.must_commit || is_regular && !(early_commit && is_recent),
             }
         };
-        let intake = std::mem::take(&mut self.must_take_in) || is_wanted;
+        let data_epoch = std::mem::take(&mut self.must_take_in) || is_wanted;
 
         if std::mem::take(&mut self.skips_epoch) {
             self.last.epoch = self.next_epoch();
         }
         (self.last.epoch, self.last.at, self.finished_at) = (self.next_epoch(), now, None);
-        if intake {
-            (self.intake_period, self.was_called_for) = (now - self.last.intake_at, self.is_asked(Need::Intake));
-            (self.last_intake, self.last.intake_at, self.awaits_resends) = (self.last.epoch, now, false);
+        if data_epoch {
+            (self.data_epoch_period, self.was_called_for) =
+                (now - self.last.data_epoch_at, self.is_asked(Need::DataEpoch));
+            (self.last_data_epoch, self.last.data_epoch_at, self.awaits_resends) = (self.last.epoch, now, false);
         }
         if commit {
             (self.last_commit, self.committing_since, self.must_commit) = (self.last, Some(now), false);
         }
         if self.held {
             // A drill isn't to throttle the scans that it is about.
-            (self.published_intake_at, self.last_peak) = (now, Duration::ZERO);
+            (self.published_data_epoch_at, self.last_peak) = (now, Duration::ZERO);
         }
-        Some(DueBarrier { epoch: self.last.epoch, commit, intake })
+        Some(DueBarrier { epoch: self.last.epoch, commit, data_epoch })
     }
 
-    /// The time from one regular commit's intake to the next. Staleness peaks at this plus the next commit's latency.
+    /// The time from one regular commit's data epoch to the next. Staleness peaks at this plus the next commit's latency.
     ///
-    /// So it is what the latency leaves of the freshness that is asked for, or longer if intakes are costly.
+    /// So it is what the latency leaves of the freshness that is asked for, or longer if data epochs are costly.
     fn interval(&self) -> Duration {
-        let left = self.settings.freshness.saturating_sub(self.intake_took + self.upload_took);
+        let left = self.settings.freshness.saturating_sub(self.data_epoch_took + self.upload_took);
         left.max(self.spacing()).min(self.settings.fixed_interval())
     }
 
-    /// The least time between regular intakes that are as costly as the last. Much of that cost is fixed, so a busy
+    /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so a busy
     /// cluster pays it as seldom as the promise allows.
     fn spacing(&self) -> Duration {
-        (self.intake_took * INTAKE_SPACING).min(MAX_PERIOD)
+        (self.data_epoch_took * DATA_EPOCH_SPACING).min(MAX_PERIOD)
     }
 
     fn commit_due_at(&self) -> Duration {
         match self.settings.early_commit {
-            true if self.awaits_resends => self.last_commit.intake_at + self.settings.barrier_interval,
-            true => self.last_commit.intake_at + self.interval(),
+            true if self.awaits_resends => self.last_commit.data_epoch_at + self.settings.barrier_interval,
+            true => self.last_commit.data_epoch_at + self.interval(),
             // Timed barriers are a little late, and not all by as much.
             false => self.last_commit.at + self.settings.fixed_interval() - self.settings.barrier_interval / 2,
         }
@@ -263,7 +264,7 @@ impl Cadence {
     fn is_asked(&self, need: Need) -> bool {
         let met_by = match need {
             Need::Barrier => self.last.epoch,
-            Need::Intake => self.last_intake,
+            Need::DataEpoch => self.last_data_epoch,
             Need::Commit => self.last_commit.epoch,
         };
         self.asked[need as usize] > met_by
@@ -274,9 +275,9 @@ impl Cadence {
 mod tests {
     use super::*;
 
-    /// Plays a minute in which each intake and each upload take so many milliseconds. Returns the commits and the intakes
-    /// of its last 30 s, and the highest age of the oldest intake that was not yet published, in milliseconds.
-    fn play(freshness: u64, intake_took: u64, upload_took: u64, is_saturated: bool) -> (u32, u32, u64) {
+    /// Plays a minute in which each data epoch and each upload take so many milliseconds. Returns the commits and the data epochs
+    /// of its last 30 s, and the highest age of the oldest data epoch that was not yet published, in milliseconds.
+    fn play(freshness: u64, data_epoch_took: u64, upload_took: u64, is_saturated: bool) -> (u32, u32, u64) {
         let settings = Settings { freshness: Duration::from_millis(freshness), ..Settings::default() };
         let mut cadence = Cadence::new(settings, Epoch(0), Duration::ZERO);
         let (mut finishes_at, mut published_at, mut found) = (None, None, (0, 0, 0));
@@ -285,15 +286,15 @@ mod tests {
             found = if millisecond == 30_000 { (0, 0, 0) } else { found };
             if finishes_at == Some(millisecond) {
                 cadence.finished(now);
-                is_saturated.then(|| cadence.ask(Need::Intake, cadence.next_epoch()));
+                is_saturated.then(|| cadence.ask(Need::DataEpoch, cadence.next_epoch()));
             }
             if published_at == Some(millisecond) {
                 cadence.published(now);
             }
-            if let Some(DueBarrier { commit, intake, .. }) = cadence.next(now) {
-                let ends = millisecond + if intake { intake_took } else { 1 };
+            if let Some(DueBarrier { commit, data_epoch, .. }) = cadence.next(now) {
+                let ends = millisecond + if data_epoch { data_epoch_took } else { 1 };
                 (finishes_at, published_at) = (Some(ends), commit.then_some(ends + upload_took).or(published_at));
-                found = (found.0 + u32::from(commit), found.1 + u32::from(intake), found.2);
+                found = (found.0 + u32::from(commit), found.1 + u32::from(data_epoch), found.2);
             }
             found.2 = found.2.max(cadence.staleness(now).as_millis() as u64);
         }
@@ -301,7 +302,7 @@ mod tests {
     }
 
     #[test]
-    fn staleness_peaks_at_the_freshness_that_is_asked_for_with_one_intake_for_each_commit() {
+    fn staleness_peaks_at_the_freshness_that_is_asked_for_with_one_data_epoch_for_each_commit() {
         assert_eq!(play(1000, 50, 150, false), (37, 37, 1000));
         assert_eq!(play(500, 50, 150, false), (100, 100, 500));
     }
@@ -312,16 +313,16 @@ mod tests {
     }
 
     #[test]
-    fn costly_intakes_are_spaced_out_as_far_as_two_seconds() {
+    fn costly_data_epochs_are_spaced_out_as_far_as_two_seconds() {
         assert_eq!(play(1000, 300, 100, false), (25, 25, 1600));
         assert_eq!(play(1000, 900, 100, false), (15, 15, 3000));
         assert_eq!(play(1000, 1500, 100, false), (15, 15, 3600));
     }
 
     #[test]
-    fn at_saturation_each_long_intake_is_committed_and_none_waits_for_an_upload() {
-        let (commits, intakes, staleness) = play(1000, 1499, 300, true);
-        assert_eq!((commits, intakes), (20, 20));
+    fn at_saturation_each_long_data_epoch_is_committed_and_none_waits_for_an_upload() {
+        let (commits, data_epochs, staleness) = play(1000, 1499, 300, true);
+        assert_eq!((commits, data_epochs), (20, 20));
         assert!(staleness <= 2 * 1500 + 300, "{staleness}");
     }
 }

@@ -115,7 +115,7 @@ pub(crate) struct LiveGeneration {
     congested: bool,
     /// Whether any view was being built then.
     is_building: bool,
-    /// Whether the cluster was full then, and what new views are told if one has already waited for room in vain.
+    /// Whether the cluster was full then, and what new views are told if one has already waited for capacity in vain.
     is_full: bool,
     refusal: Option<Error>,
     /// Whether its barriers pause merges, for a handover.
@@ -204,7 +204,7 @@ impl LiveGeneration {
         self.committing.as_ref().is_some_and(|committing| !committing.contents.flushers.is_empty())
     }
 
-    /// A pause begins with a commit, whose runs the heirs can then fetch.
+    /// A pause begins with a commit, whose runs the new owners can then fetch.
     pub(crate) fn pause_merges(&mut self, are_paused: bool) {
         if !replace(&mut self.pauses_merges, are_paused) && are_paused {
             self.cadence.force_commit();
@@ -279,7 +279,7 @@ impl LiveGeneration {
     ) {
         // What was sent before a `FLUSH` belongs in the next commit.
         if matches!(command.inner(), Command::Flush | Command::HoldCommits(_)) {
-            self.cadence.force_intake();
+            self.cadence.force_data_epoch();
         }
         if matches!(command, Command::Fenced(of, _) if of != self.terms.generation) {
             return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
@@ -422,8 +422,8 @@ impl LiveGeneration {
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.congested = reports.iter().any(EpochReport::is_congested);
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
-        let (took, intake) = self.cadence.finished(now);
-        builds.measure_load(took, intake, &reports);
+        let (took, data_epoch) = self.cadence.finished(now);
+        builds.measure_load(took, data_epoch, &reports);
         (self.is_full, self.refusal) = (self.protection && builds.is_full(), builds.standing_refusal());
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
@@ -438,16 +438,16 @@ impl LiveGeneration {
         let in_background = || reports[0].builds.iter();
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
         let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
-        let (intake_took, counts) = (self.cadence.intake_took, self.protection && !self.is_stuck(now));
+        let (data_epoch_took, counts) = (self.cadence.data_epoch_took, self.protection && !self.is_stuck(now));
         self.unsound = in_background().map(|part| part.view).collect();
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
         let (stop, keeps_reserve) = (self.governor.stop(), self.protection);
-        let conditions = Conditions { now, elapsed, intake_took, stop, keeps_reserve, counts };
-        let Steps { definitions, rejoining, wants_intake } =
+        let conditions = Conditions { now, elapsed, data_epoch_took, stop, keeps_reserve, counts };
+        let Steps { definitions, rejoining, wants_data_epoch } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports);
-        if wants_intake {
-            self.cadence.offer_intake(now);
+        if wants_data_epoch {
+            self.cadence.offer_data_epoch(now);
         }
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
@@ -540,7 +540,7 @@ impl LiveGeneration {
         if !self.goes_on() {
             return None;
         }
-        let DueBarrier { epoch, commit, intake } = self.cadence.next(now.elapsed)?;
+        let DueBarrier { epoch, commit, data_epoch } = self.cadence.next(now.elapsed)?;
         let (then, uptime) = self.last_uptime;
         let uptime = uptime + (now.elapsed - then).min(self.max_uptime_step);
         self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
@@ -586,7 +586,7 @@ impl LiveGeneration {
             at: now.wall,
             uptime,
             commit,
-            intake,
+            data_epoch,
             congested,
             pauses_merges: self.pauses_merges,
             definitions,

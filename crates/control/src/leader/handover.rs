@@ -1,9 +1,9 @@
-//! A join, a drain or a rebalance can wait, so the workers that will gain partitions, the *heirs*, first warm their caches
+//! A join, a drain or a rebalance can wait, so the workers that will gain partitions, the *new owners*, first warm their caches
 //! with them. Otherwise the next generation's first epochs would wait for the bucket, and all views with them.
 //!
 //! > Partitions go to a worker that is warm, or else to where a failure would send them.
 //!
-//! An heir is warm when it keeps up with the commits. But one merge can make much of its cache useless, so once all are warm
+//! A new owner is warm when it keeps up with the commits. But one merge can make much of its cache useless, so once all are warm
 //! merges pause, and each must be warm once more. Only a drain has a deadline. If that would be missed, it falls back on the second homes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,13 +15,13 @@ use crate::message::{FromLeader, Ticket, Warmth};
 use crate::{Action, LinkId};
 
 /// A draining worker leaves after twice this, whatever has happened.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The last part of that, in which the second homes have the bucket to themselves.
 const FALLBACK: Duration = Duration::from_secs(4);
 /// The longest pause of merges: two commits of a busy cluster, and a fetch. They then run for twice as long at least.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
-/// For how long warm heirs wait for a newcomer that has never been warm, before they go on without it.
-const NEWCOMER_PATIENCE: Duration = Duration::from_secs(60);
+/// For how long warm new owners wait for a newcomer that has never been warm, before they go on without it.
+const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Members, in order, and their partitions.
 pub(crate) type Shares<'a> = (&'a [LinkId], &'a Ownership);
@@ -32,19 +32,19 @@ pub(crate) struct Handover {
     successors: Vec<LinkId>,
     /// The newcomers that are left for the next handover.
     passed_over: BTreeSet<LinkId>,
-    /// What the heirs were told their gains under, and when.
+    /// What the new owners were told their gains under, and when.
     ticket: Ticket,
     told_at: Duration,
-    heirs: BTreeMap<LinkId, Heir>,
+    new_owners: BTreeMap<LinkId, NewOwner>,
     merges: Merges,
     deadline: Option<Duration>,
-    /// Whether the heirs are now the second homes.
+    /// Whether the new owners are now the second homes.
     has_fallen_back: bool,
     is_due: bool,
 }
 
 #[derive(Default)]
-struct Heir {
+struct NewOwner {
     gain: Vec<Partition>,
     is_newcomer: bool,
     has_been_warm: bool,
@@ -80,54 +80,61 @@ impl Handover {
     /// Tells each of the members to be what it gains. A change of plan doesn't put a drain's deadline off.
     pub(crate) fn begin(&mut self, now: Duration, before: Shares, after: Shares, out: &mut Vec<Action>) {
         if before.0.iter().any(|member| !after.0.contains(member)) {
-            self.deadline.get_or_insert(now + DRAIN_PATIENCE);
+            self.deadline.get_or_insert(now + DRAIN_TIMEOUT);
         }
         (self.successors, self.has_fallen_back, self.is_due) = (after.0.to_vec(), false, false);
-        self.tell(now, heirs(before, after), out);
+        self.tell(now, new_owners(before, after), out);
     }
 
     /// Whether it is time to [fall back](Self::fall_back).
     pub(crate) fn is_late(&self, now: Duration) -> bool {
-        let is_missed = |deadline| now + FALLBACK >= deadline || self.heirs.values().any(|it| it.warm_at > deadline);
+        let is_missed =
+            |deadline| now + FALLBACK >= deadline || self.new_owners.values().any(|it| it.warm_at > deadline);
         !self.is_due && !self.has_fallen_back && self.deadline.is_some_and(is_missed)
     }
 
     /// Warms the second homes instead, who have the shares `after`.
     pub(crate) fn fall_back(&mut self, now: Duration, before: Shares, after: Shares, out: &mut Vec<Action>) {
-        let homes = heirs(before, after);
-        if !homes.iter().map(|(link, it)| (link, &it.gain)).eq(self.heirs.iter().map(|(link, it)| (link, &it.gain))) {
+        let homes = new_owners(before, after);
+        if !homes
+            .iter()
+            .map(|(link, it)| (link, &it.gain))
+            .eq(self.new_owners.iter().map(|(link, it)| (link, &it.gain)))
+        {
             self.tell(now, homes, out);
         }
         self.has_fallen_back = true;
     }
 
-    /// Those who are heirs no longer are told that they gain nothing, so that they stop fetching.
-    fn tell(&mut self, now: Duration, heirs: BTreeMap<LinkId, Heir>, out: &mut Vec<Action>) {
+    /// Those who are new owners no longer are told that they gain nothing, so that they stop fetching.
+    fn tell(&mut self, now: Duration, new_owners: BTreeMap<LinkId, NewOwner>, out: &mut Vec<Action>) {
         (self.ticket, self.told_at) = (self.ticket + 1, now);
-        let former = self.heirs.keys().filter(|link| !heirs.contains_key(link)).map(|link| (link, Vec::new()));
-        let news = former.chain(heirs.iter().map(|(link, heir)| (link, heir.gain.clone())));
+        let former =
+            self.new_owners.keys().filter(|link| !new_owners.contains_key(link)).map(|link| (link, Vec::new()));
+        let news = former.chain(new_owners.iter().map(|(link, new_owner)| (link, new_owner.gain.clone())));
         out.extend(news.map(|(link, gain)| Action::Send(vec![*link], FromLeader::Warm(self.ticket, gain))));
-        self.heirs = heirs;
+        self.new_owners = new_owners;
     }
 
     pub(crate) fn warmed(&mut self, now: Duration, link: LinkId, ticket: Ticket, warmth: Warmth) {
-        if let Some(heir) = self.heirs.get_mut(&link).filter(|_| ticket == self.ticket) {
-            heir.warm_at = if let Warmth::ColdFor(time) = warmth { now.saturating_add(time) } else { now };
-            heir.warmth = Some(warmth).filter(|it| it.is_warm());
-            heir.has_been_warm |= warmth.is_warm();
+        if let Some(new_owner) = self.new_owners.get_mut(&link).filter(|_| ticket == self.ticket) {
+            new_owner.warm_at = if let Warmth::ColdFor(time) = warmth { now.saturating_add(time) } else { now };
+            new_owner.warmth = Some(warmth).filter(|it| it.is_warm());
+            new_owner.has_been_warm |= warmth.is_warm();
         }
     }
 
-    /// Acts on the time and on what the heirs have reported. `next` is the epoch of the next barrier.
+    /// Acts on the time and on what the new owners have reported. `next` is the epoch of the next barrier.
     pub(crate) fn advance(&mut self, now: Duration, next: Epoch) {
         let paused_from = if let Merges::Paused { from, .. } = self.merges { Some(from) } else { None };
-        let stays_warm = |heir: &Heir| match heir.warmth {
+        let stays_warm = |new_owner: &NewOwner| match new_owner.warmth {
             Some(Warmth::AsOf(commit)) => paused_from.is_some_and(|from| commit >= from),
             warmth => warmth.is_some(),
         };
-        self.is_due |= self.heirs.values().all(stays_warm) || self.deadline.is_some_and(|deadline| now >= deadline);
+        self.is_due |=
+            self.new_owners.values().all(stays_warm) || self.deadline.is_some_and(|deadline| now >= deadline);
         // The second homes are warm already, but for the last few seconds.
-        let are_warm = self.has_fallen_back || self.heirs.values().all(|heir| heir.warmth.is_some());
+        let are_warm = self.has_fallen_back || self.new_owners.values().all(|new_owner| new_owner.warmth.is_some());
         match self.merges {
             _ if self.is_due => return,
             Merges::Running { at_least_until } if are_warm && (now >= at_least_until || self.deadline.is_some()) => {
@@ -135,12 +142,15 @@ impl Handover {
             }
             Merges::Paused { until, .. } if now >= until => {
                 self.merges = Merges::Running { at_least_until: now + 2 * MAX_PAUSE };
-                self.heirs.values_mut().for_each(|heir| heir.warmth = heir.warmth.filter(|it| *it == Warmth::Lasting));
+                self.new_owners
+                    .values_mut()
+                    .for_each(|new_owner| new_owner.warmth = new_owner.warmth.filter(|it| *it == Warmth::Lasting));
             }
             _ => {}
         }
-        if now >= self.told_at + NEWCOMER_PATIENCE && self.heirs.values().any(|heir| heir.has_been_warm) {
-            let laggards = self.heirs.iter().filter(|(_, heir)| heir.is_newcomer && !heir.has_been_warm);
+        if now >= self.told_at + NEWCOMER_TIMEOUT && self.new_owners.values().any(|new_owner| new_owner.has_been_warm) {
+            let laggards =
+                self.new_owners.iter().filter(|(_, new_owner)| new_owner.is_newcomer && !new_owner.has_been_warm);
             self.passed_over.extend(laggards.map(|(link, _)| *link));
         }
     }
@@ -160,7 +170,7 @@ impl Handover {
 
     /// What a worker is waited for, if it is: for operators.
     pub(crate) fn describe(&self, link: LinkId) -> Option<String> {
-        let is_cold = self.heirs.get(&link).is_some_and(|heir| heir.warmth.is_none());
+        let is_cold = self.new_owners.get(&link).is_some_and(|new_owner| new_owner.warmth.is_none());
         (is_cold || self.passed_over.contains(&link))
             .then(|| "it gains partitions once its cache keeps up with the commits to them".into())
     }
@@ -170,14 +180,16 @@ impl Handover {
     }
 }
 
-fn heirs((members, before): Shares, (successors, after): Shares) -> BTreeMap<LinkId, Heir> {
-    let mut heirs = BTreeMap::<_, Heir>::new();
+fn new_owners((members, before): Shares, (successors, after): Shares) -> BTreeMap<LinkId, NewOwner> {
+    let mut new_owners = BTreeMap::<_, NewOwner>::new();
     for partition in (0..).take(after.partition_count()) {
         let link = successors[after.owner(partition)];
         if link != members[before.owner(partition)] {
-            let heir = heirs.entry(link).or_insert(Heir { is_newcomer: !members.contains(&link), ..Heir::default() });
-            heir.gain.push(partition);
+            let new_owner = new_owners
+                .entry(link)
+                .or_insert(NewOwner { is_newcomer: !members.contains(&link), ..NewOwner::default() });
+            new_owner.gain.push(partition);
         }
     }
-    heirs
+    new_owners
 }

@@ -1,34 +1,35 @@
 //! Which workers can't use the store, the commit log, their disks or their processors, and whether that is their own fault.
 //!
-//! Lateness proves nothing, as a worker may merely have more to do. So real work only raises a *doubt*: the worker says that
-//! a request has failed or is overdue. That opens an *inquiry*, in which it makes a [`Probe`], a real request of that kind
-//! and of a fixed size. If it fails, others make the same probe, as *witnesses*. A ping needs no doubt, and all make one each second.
-//! A process that hardly runs can't tell, so the leader doubts that of each member that keeps a commit waiting.
-//! If such a member's read has failed, the probe is to read that very object. So one that nobody can read is nobody's fault.
+//! Lateness proves nothing, as a worker may merely have more to do. So real work only raises a *suspicion*: the worker
+//! says that a request has failed or is overdue. That opens an *inquiry*, in which it makes a [`Probe`], a real request
+//! of that kind and of a fixed size. If it fails, others make the same probe, as *witnesses*. A ping needs no
+//! suspicion, and all make one each second. A process that hardly runs can't tell, so the leader suspects that of each
+//! member that keeps a commit waiting. If such a member's read has failed, the probe is to read that very object. So
+//! one that nobody can read is nobody's fault.
 //!
-//! Invariant: a worker is found *unfit* only if it has failed a probe for seconds on end, in the middle of which a witness
-//! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. An unfit worker then
+//! Invariant: a worker is *quarantined* only if it has failed a probe for seconds on end, in the middle of which a witness
+//! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. A quarantined worker then
 //! *owes* that probe, and stays out until it has passed it. A newcomer owes one of each kind.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::message::{Doubt, FromLeader, Probe};
+use crate::message::{FromLeader, Probe, Suspicion};
 use crate::{Action, LinkId};
 
 /// The time that a probe is given, unless the others have needed over a [`MARGIN`]th of that.
-const MIN_PATIENCE: Duration = Duration::from_secs(2);
-const MAX_PATIENCE: Duration = Duration::from_secs(20);
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// How many times as long as its witnesses a worker may take.
 const MARGIN: u32 = 3;
 /// The pause after a probe that has passed. One that fails has taken all its time, and is repeated at once.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// How long a worker may fail a probe that another passes. An outage for all begins and ends for each in less. One that
-/// has been found unfit also stays out for this long after it has passed.
+/// has been quarantined also stays out for this long after it has passed.
 const GRACE: Duration = Duration::from_secs(3);
 /// When an outage for all ends, one worker may pass this much later than another.
 const PROBE_SKEW: Duration = Duration::from_secs(1);
-/// How long an inquiry outlasts the last doubt. A worker may have given up the work at which it failed.
+/// How long an inquiry outlasts the last suspicion. A worker may have given up the work at which it failed.
 const INQUIRY_OUTLASTS: Duration = Duration::from_secs(10);
 const WITNESSES: usize = 2;
 /// The bounds of how long a worker stays out after it has passed a [`Probe::Read`] that it owed. That doubles each time, since
@@ -47,14 +48,14 @@ pub(crate) struct Health {
 #[derive(Default)]
 struct Record {
     /// What it last said of its real work.
-    doubts: Vec<Doubt>,
+    suspicions: Vec<Suspicion>,
     /// The probes that it has to pass, each with the reason for its last failure, if there has been one.
     owed: BTreeMap<Probe, Option<String>>,
-    /// The time that it had for the probe at which it was last found unfit. It gets no less for one that it owes.
-    patience: Duration,
-    /// Until when it is left out, and why, for having been found unfit. That moves on while it owes a probe.
-    unfit: Option<(Duration, String)>,
-    /// How long it stays out after passing, if it was last found unfit for nothing but a read. See [`MIN_BACKOFF`].
+    /// The time that it had for the probe at which it was last quarantined. It gets no less for one that it owes.
+    timeout: Duration,
+    /// Until when it is left out, and why, for having been quarantined. That moves on while it owes a probe.
+    quarantined: Option<(Duration, String)>,
+    /// How long it stays out after passing, if it was last quarantined for nothing but a read. See [`MIN_BACKOFF`].
     backoff: Duration,
     /// When each probe may next be asked for, which is never while it is under way.
     due: BTreeMap<Probe, Duration>,
@@ -62,7 +63,7 @@ struct Record {
 
 #[derive(Default)]
 struct Inquiry {
-    doubted_at: Duration,
+    suspected_at: Duration,
     /// When each worker whose last probe has passed said so, and how long that probe took.
     passes: BTreeMap<LinkId, (Duration, Duration)>,
     failures: BTreeMap<LinkId, Failure>,
@@ -78,9 +79,9 @@ struct Failure {
 
 impl Inquiry {
     /// The time that `worker` gets for a probe.
-    fn patience(&self, worker: LinkId) -> Duration {
+    fn timeout(&self, worker: LinkId) -> Duration {
         let others = self.passes.iter().filter(|(other, _)| **other != worker).map(|(_, (_, took))| *took);
-        (others.max().unwrap_or_default() * MARGIN).clamp(MIN_PATIENCE, MAX_PATIENCE)
+        (others.max().unwrap_or_default() * MARGIN).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }
 
     /// Whether the probe has been passed, and nobody is failing it.
@@ -96,7 +97,7 @@ impl Inquiry {
     fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<(LinkId, String)> {
         let Some(&any) = self.failures.keys().next() else { return Vec::new() };
         let last_pass = self.passes.iter().filter(|(worker, _)| fit.contains(worker)).map(|(_, (at, _))| *at).max();
-        let grace = GRACE + self.patience(any) - MIN_PATIENCE;
+        let grace = GRACE + self.timeout(any) - MIN_TIMEOUT;
         let is_its_own = |_: &LinkId, failure: &mut Failure| {
             let Some(passed_at) = last_pass else {
                 (failure.alone_since, failure.proven_at) = (None, None);
@@ -116,7 +117,7 @@ impl Health {
         Self { workers: BTreeMap::new(), inquiries: [(Probe::Ping, Inquiry::default())].into(), late: Vec::new() }
     }
 
-    /// A newcomer may be misconfigured, or have been found unfit by an earlier leader.
+    /// A newcomer may be misconfigured, or have been quarantined by an earlier leader.
     pub(crate) fn add(&mut self, worker: LinkId, is_newcomer: bool) {
         let owed = Probe::ONE_OF_EACH.into_iter().filter(|_| is_newcomer).map(|probe| (probe, None)).collect();
         self.workers.insert(worker, Record { owed, ..Record::default() });
@@ -132,13 +133,13 @@ impl Health {
 
     /// Forgets what a member owes. It has been taken for lack of a fit worker, and is judged afresh.
     pub(crate) fn pardon(&mut self, worker: LinkId) {
-        self.workers.entry(worker).and_modify(|record| (record.owed, record.unfit) = Default::default());
+        self.workers.entry(worker).and_modify(|record| (record.owed, record.quarantined) = Default::default());
     }
 
-    pub(crate) fn doubted(&mut self, worker: LinkId, mut doubts: Vec<Doubt>, now: Duration) {
-        doubts.retain(|doubt| self.is_worth_an_inquiry(worker, doubt.probe));
-        doubts.iter().for_each(|doubt| self.inquiries.entry(doubt.probe).or_default().doubted_at = now);
-        self.workers.entry(worker).and_modify(|record| record.doubts = doubts);
+    pub(crate) fn suspected(&mut self, worker: LinkId, mut suspicions: Vec<Suspicion>, now: Duration) {
+        suspicions.retain(|suspicion| self.is_worth_an_inquiry(worker, suspicion.probe));
+        suspicions.iter().for_each(|suspicion| self.inquiries.entry(suspicion.probe).or_default().suspected_at = now);
+        self.workers.entry(worker).and_modify(|record| record.suspicions = suspicions);
     }
 
     /// A failed read is looked into only if it may be holding up a commit, and for one object at a time: in an outage
@@ -151,7 +152,7 @@ impl Health {
 
     pub(crate) fn note_late(&mut self, members: Vec<LinkId>, now: Duration) {
         if !members.is_empty() {
-            self.inquiries.entry(Probe::Wake).or_default().doubted_at = now;
+            self.inquiries.entry(Probe::Wake).or_default().suspected_at = now;
         }
         self.late = members;
     }
@@ -181,12 +182,12 @@ impl Health {
 
     /// Asks for the probes that are due. Witnesses are drawn from the `fit` workers.
     pub(crate) fn begin_probes(&mut self, fit: &BTreeSet<LinkId>, now: Duration, out: &mut Vec<Action>) {
-        self.inquiries.retain(|probe, inquiry| *probe == Probe::Ping || now < inquiry.doubted_at + INQUIRY_OUTLASTS);
+        self.inquiries.retain(|probe, inquiry| *probe == Probe::Ping || now < inquiry.suspected_at + INQUIRY_OUTLASTS);
         let late = self.late.iter().filter(|member| self.workers.contains_key(member));
         let mut wanted = Vec::from_iter(late.map(|member| (*member, Probe::Wake)));
         for (&worker, record) in &self.workers {
-            let doubted = record.doubts.iter().map(|doubt| &doubt.probe);
-            wanted.extend(doubted.chain(record.owed.keys()).chain([&Probe::Ping]).map(|probe| (worker, *probe)));
+            let suspected = record.suspicions.iter().map(|suspicion| &suspicion.probe);
+            wanted.extend(suspected.chain(record.owed.keys()).chain([&Probe::Ping]).map(|probe| (worker, *probe)));
         }
         for (&probe, Inquiry { failures, .. }) in self.inquiries.iter().filter(|(_, it)| !it.failures.is_empty()) {
             let witnesses = fit.iter().filter(|worker| !failures.contains_key(worker)).take(WITNESSES);
@@ -196,25 +197,25 @@ impl Health {
             let due = self.workers.get_mut(&worker).expect("a worker").due.entry(probe).or_default();
             if now >= *due {
                 *due = Duration::MAX;
-                out.push(Action::Send(vec![worker], FromLeader::Probe(probe, self.patience(worker, probe, fit))));
+                out.push(Action::Send(vec![worker], FromLeader::Probe(probe, self.timeout(worker, probe, fit))));
             }
         }
     }
 
     /// The time that `worker` gets for a probe. One that owes it is not kept out for being as slow as the `fit` ones.
-    fn patience(&self, worker: LinkId, probe: Probe, fit: &BTreeSet<LinkId>) -> Duration {
+    fn timeout(&self, worker: LinkId, probe: Probe, fit: &BTreeSet<LinkId>) -> Duration {
         let (record, inquiry) = (&self.workers[&worker], self.inquiries.get(&probe));
-        let usual = inquiry.map_or(MIN_PATIENCE, |inquiry| inquiry.patience(worker));
+        let usual = inquiry.map_or(MIN_TIMEOUT, |inquiry| inquiry.timeout(worker));
         if !record.owed.contains_key(&probe) {
             usual
         } else if inquiry.is_some_and(|inquiry| inquiry.is_failed_by_all(fit)) {
-            MAX_PATIENCE
+            MAX_TIMEOUT
         } else {
-            usual.max(record.patience)
+            usual.max(record.timeout)
         }
     }
 
-    /// Finds workers unfit by the word of the `fit` ones, and returns all that are unfit.
+    /// Quarantines workers by the word of the `fit` ones, and returns all that are quarantined.
     pub(crate) fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<LinkId> {
         let general = self.inquiries.iter().filter(|(probe, _)| !probe.is_read());
         let failing_in_general = BTreeSet::from_iter(general.flat_map(|(_, it)| it.failures.keys().copied()));
@@ -222,7 +223,7 @@ impl Health {
             for (worker, why) in inquiry.judge(fit, now) {
                 let record = self.workers.get_mut(&worker).expect("a worker");
                 record.owed.insert(probe, Some(why.clone()));
-                (record.unfit, record.patience) = (Some((now, why)), inquiry.patience(worker));
+                (record.quarantined, record.timeout) = (Some((now, why)), inquiry.timeout(worker));
                 // If it fails another probe too, that one will show when it is well.
                 let fails_only_reads =
                     record.owed.keys().all(|it| it.is_read()) && !failing_in_general.contains(&worker);
@@ -231,33 +232,38 @@ impl Health {
             }
         }
         for record in self.workers.values_mut() {
-            match &mut record.unfit {
+            match &mut record.quarantined {
                 Some((until, _)) if !record.owed.is_empty() => *until = now + GRACE.max(record.backoff),
-                unfit => drop(unfit.take_if(|(until, _)| now >= *until)),
+                quarantined => drop(quarantined.take_if(|(until, _)| now >= *until)),
             }
         }
-        self.workers.keys().copied().filter(|worker| self.is_unfit(*worker)).collect()
+        self.workers.keys().copied().filter(|worker| self.is_quarantined(*worker)).collect()
     }
 
     /// Whether it may be given work: it owes no probe, and is not left out.
     pub(crate) fn is_fit(&self, worker: LinkId) -> bool {
-        self.workers.get(&worker).is_some_and(|record| record.owed.is_empty() && record.unfit.is_none())
+        self.workers.get(&worker).is_some_and(|record| record.owed.is_empty() && record.quarantined.is_none())
     }
 
-    /// Whether it has been found unfit. A newcomer that owes probes is neither this nor fit.
-    pub(crate) fn is_unfit(&self, worker: LinkId) -> bool {
-        self.workers.get(&worker).is_some_and(|record| record.unfit.is_some())
+    /// Whether it has been quarantined. A newcomer that owes probes is neither this nor fit.
+    pub(crate) fn is_quarantined(&self, worker: LinkId) -> bool {
+        self.workers.get(&worker).is_some_and(|record| record.quarantined.is_some())
     }
 
     /// The failure that keeps it from being fit, if one does.
     pub(crate) fn fault(&self, worker: LinkId) -> Option<&String> {
         let record = self.workers.get(&worker)?;
-        record.owed.values().flatten().next().or(record.unfit.as_ref().map(|(_, why)| why))
+        record.owed.values().flatten().next().or(record.quarantined.as_ref().map(|(_, why)| why))
     }
 
     /// What it is failing at or waiting for, whoever's fault that is.
     pub(crate) fn symptom(&self, worker: LinkId) -> Option<&String> {
         let failure = self.inquiries.values().find_map(|inquiry| inquiry.failures.get(&worker));
-        failure.map(|failure| &failure.why).or(self.workers.get(&worker)?.doubts.first().map(|doubt| &doubt.why))
+        failure.map(|failure| &failure.why).or(self
+            .workers
+            .get(&worker)?
+            .suspicions
+            .first()
+            .map(|suspicion| &suspicion.why))
     }
 }

@@ -41,9 +41,9 @@ const WAIT_AT_TAKEOVER: Duration = Duration::from_secs(3);
 /// How long a lost worker has to come back, before its partitions go to the others.
 const WAIT_AFTER_LOSS: Duration = Duration::from_millis(500);
 /// How long a command waits for a generation to run in.
-const COMMAND_PATIENCE: Duration = Duration::from_secs(8);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
 /// After waiting this long for the log, the leader lets a standby try.
-const LOG_PATIENCE: Duration = Duration::from_secs(2);
+const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The generations that start within this long of damage being met are wary of it.
 const SUSPICION: Duration = Duration::from_secs(600);
 const RECENT_COMMITS: usize = 256;
@@ -186,9 +186,9 @@ impl Leader {
         self.roster.health.note_late(late_members(self.live().and_then(LiveGeneration::awaited), now), now);
         // No generation can start while the log has a commit to decide, and by then the worker may be well again.
         let is_deciding = self.live().is_some_and(|live| live.proposed_at().is_some());
-        let unfit = if is_deciding { Vec::new() } else { self.roster.exclude_unfit(now) };
+        let quarantined = if is_deciding { Vec::new() } else { self.roster.exclude_quarantined(now) };
         if let Phase::Running(live) = &mut self.phase
-            && unfit.iter().any(|link| live.links.contains(link))
+            && quarantined.iter().any(|link| live.links.contains(link))
         {
             live.abandon();
         }
@@ -213,7 +213,7 @@ impl Leader {
             }
         }
 
-        for (_, asker, _) in self.commands.extract_if(.., |(since, ..)| now >= *since + COMMAND_PATIENCE) {
+        for (_, asker, _) in self.commands.extract_if(.., |(since, ..)| now >= *since + COMMAND_TIMEOUT) {
             out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the cluster is recovering"))));
         }
 
@@ -223,7 +223,7 @@ impl Leader {
             Phase::Raising { since } => Some(*since),
             Phase::Running(live) => live.proposed_at(),
         };
-        if writing_since.is_none_or(|since| now < since + LOG_PATIENCE) && !candidates.is_empty() {
+        if writing_since.is_none_or(|since| now < since + LOG_TIMEOUT) && !candidates.is_empty() {
             out.push(Action::Send(self.roster.links(Role::Standby), FromLeader::Leading));
         }
     }
@@ -241,7 +241,7 @@ impl Leader {
     fn clear_the_way_for_drops(&mut self, now: Duration, out: &mut Vec<Action>) {
         // Neither can a generation end, nor the next begin, without room for an entry of the log.
         let mut waiting = self.commands.iter().filter(|(.., command)| commands::is_drop(&self.catalog, command));
-        let mut needs_room = waiting.any(|(since, ..)| now >= *since + LOG_PATIENCE);
+        let mut needs_room = waiting.any(|(since, ..)| now >= *since + LOG_TIMEOUT);
         if let Phase::Running(live) = &mut self.phase {
             // What waits to be flushed ahead of a drop would use up the reserve. So it is given up, as an epoch that hangs
             // is, and the drop goes in the next generation's first barrier.
@@ -339,7 +339,7 @@ impl Leader {
         match message {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
-            ToLeader::Doubts(doubts) => self.roster.health.doubted(link, doubts, now),
+            ToLeader::Suspicions(suspicions) => self.roster.health.suspected(link, suspicions, now),
             ToLeader::Probed(probe, outcome) => self.roster.health.probed(link, probe, outcome, now),
             ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),
             ToLeader::Checked(outcomes) => {
@@ -545,7 +545,7 @@ impl Leader {
                 (Role::Standby, _) => ("coordinator", "standby"),
                 _ if node.draining => ("worker", "draining"),
                 (_, Some(_)) => ("worker", "active"),
-                _ if cut_off.contains(link) || self.roster.health.is_unfit(*link) => ("worker", "unreachable"),
+                _ if cut_off.contains(link) || self.roster.health.is_quarantined(*link) => ("worker", "unreachable"),
                 (Role::Scanner { .. }, _) => ("worker", "backfill-only"),
                 (Role::Worker, None) => ("worker", "joining"),
             };

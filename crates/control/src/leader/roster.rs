@@ -100,7 +100,7 @@ impl Roster {
         self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
     }
 
-    /// Notes the members of a generation. Any that was unfit is now being tried again.
+    /// Notes the members of a generation. Any that was quarantined is now being tried again.
     pub(crate) fn enlist(&mut self, members: &[LinkId], generation: Generation) {
         self.nodes.values_mut().for_each(|node| node.is_member = false);
         for member in members {
@@ -152,7 +152,7 @@ impl Roster {
     pub(crate) fn announce_live_peers(&mut self, out: &mut Vec<Action>) {
         let (readers, cut_off) = (self.readers(), self.cut_off());
         let address = |link: &LinkId| self.nodes[link].introduction.addresses.peer.clone();
-        let is_live = |link: &&LinkId| !cut_off.contains(link) && !self.health.is_unfit(**link);
+        let is_live = |link: &&LinkId| !cut_off.contains(link) && !self.health.is_quarantined(**link);
         let live = Arc::new(BTreeSet::from_iter(readers.iter().filter(is_live).map(address)));
         let mut news = BTreeMap::<_, Vec<_>>::new();
         for &reader in &readers {
@@ -188,7 +188,7 @@ impl Roster {
     }
 
     /// Leaves out the workers that fail where others pass, for as long as they do, and returns their links.
-    pub(crate) fn exclude_unfit(&mut self, now: Duration) -> Vec<LinkId> {
+    pub(crate) fn exclude_quarantined(&mut self, now: Duration) -> Vec<LinkId> {
         self.health.judge(&self.fit(), now)
     }
 

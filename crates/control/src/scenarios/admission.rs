@@ -51,7 +51,8 @@ fn ready_count(story: &Story) -> usize {
     story.catalog.views().filter(|(_, view)| matches!(view.state, ViewState::Ready { .. })).count()
 }
 
-/// Forty views that have caught up at once, after so many `seconds` beside intakes of 100 ms and so many more for `each` that is ready.
+/// Forty views that have caught up at once, after so many `seconds` beside data epochs of 100 ms and so many more for
+/// `each` that is ready.
 fn forty(symptoms: fn(&Barrier, &mut EpochReport), each: u64, seconds: u64) -> Story {
     let mut story = Story::running(true);
     story.create("t", None).symptoms(symptoms).live(10, false, |_| 100).resume();
@@ -70,7 +71,7 @@ fn of_forty_views_only_those_that_fit_enter_and_the_rest_are_refused() {
 }
 
 #[test]
-fn the_last_of_the_room_goes_to_a_view_that_comes_later() {
+fn the_last_of_the_capacity_goes_to_a_view_that_comes_later() {
     let mut story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 100);
     story.resume().create("w0", Some(2)).create("w1", Some(2)).finish_stages("a", 2).finish_stages("b", 2);
     story.live(60, false, |it| 100 + 240 * ready_count(it) as u64);
@@ -80,7 +81,7 @@ fn the_last_of_the_room_goes_to_a_view_that_comes_later() {
 }
 
 #[test]
-fn views_that_enter_together_leave_room_for_a_machine_at_half_speed() {
+fn views_that_enter_together_leave_capacity_for_a_machine_at_half_speed() {
     let mut story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 20);
     assert_eq!(ready_count(&story), 3);
     assert_eq!(ready_count(story.live(40, false, |it| 200 + 480 * ready_count(it) as u64)), 3);
@@ -111,11 +112,11 @@ fn cheap_views_all_enter_in_one_barrier() {
 }
 
 #[test]
-fn a_view_enters_only_once_it_is_measured_and_intakes_are_brought_forward_for_that() {
+fn a_view_enters_only_once_it_is_measured_and_data_epochs_are_brought_forward_for_that() {
     let mut story = backfilling(true);
-    story.symptoms(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = None)).intakes.clear();
+    story.symptoms(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = None)).data_epochs.clear();
     story.finish_stages("a", 2).finish_stages("b", 2).wait(1000).expect_views("v stage1 10/16 live load");
-    assert!((3..=8).contains(&story.intakes.len()), "{:?}", story.intakes);
+    assert!((3..=8).contains(&story.data_epochs.len()), "{:?}", story.data_epochs);
     assert_eq!(committed_state(story.symptoms(|_, _| {}).wait(250)), "ready");
 }
 
@@ -136,7 +137,7 @@ fn a_view_waits_out_a_bulk_load_that_ends() {
 }
 
 #[test]
-fn a_full_cluster_refuses_one_view_within_a_minute_and_the_next_at_once_until_it_has_room() {
+fn a_full_cluster_refuses_one_view_within_a_minute_and_the_next_at_once_until_it_has_capacity() {
     for (is_flood, milliseconds) in [(true, 300), (false, 1800)] {
         let mut story = backfilling(true);
         assert_eq!(committed_state(story.live(65, is_flood, |_| milliseconds)), "failed");

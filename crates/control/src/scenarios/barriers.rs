@@ -42,8 +42,8 @@ fn a_waiting_statement_brings_the_commit_forward_only_if_allowed() {
 #[test]
 fn hurried_barriers_do_not_bring_the_commit_forward() {
     let mut story = Story::running(false);
-    (1..=5).for_each(|after| _ = story.report("a", Progress::Needs(Need::Intake, Epoch(after + 1))));
-    story.report("b", Progress::Needs(Need::Intake, Epoch(6))).expect("2; 3; 4; 5; 6");
+    (1..=5).for_each(|after| _ = story.report("a", Progress::Needs(Need::DataEpoch, Epoch(after + 1))));
+    story.report("b", Progress::Needs(Need::DataEpoch, Epoch(6))).expect("2; 3; 4; 5; 6");
     story.wait(1000).expect("7; 8; 9; 10!; committed 10");
 }
 
@@ -66,21 +66,21 @@ fn a_hold_is_answered_once_the_last_commit_is_in() {
 }
 
 #[test]
-fn only_regular_commits_and_flushes_are_intakes() {
+fn only_regular_commits_and_flushes_are_data_epochs() {
     let mut story = Story::running(true);
     story.wait(500).create("t", None).wait(500).expect("2; 3; 4! +t; committed 4; ok; 5; 6!; committed 6");
     story.command(Command::Flush).expect("7!; committed 7; ok");
-    assert_eq!(story.intakes, [1, 6, 7]);
+    assert_eq!(story.data_epochs, [1, 6, 7]);
 }
 
 #[test]
-fn while_commits_are_held_or_not_early_every_timed_barrier_is_an_intake() {
-    assert_eq!(Story::running(false).wait(1000).intakes, [1, 2, 3, 4, 5]);
-    assert_eq!(Story::running(true).command(Command::HoldCommits(true)).wait(750).intakes, [1, 2, 3, 4]);
+fn while_commits_are_held_or_not_early_every_timed_barrier_is_a_data_epoch() {
+    assert_eq!(Story::running(false).wait(1000).data_epochs, [1, 2, 3, 4, 5]);
+    assert_eq!(Story::running(true).command(Command::HoldCommits(true)).wait(750).data_epochs, [1, 2, 3, 4]);
 }
 
 #[test]
-fn a_commit_without_an_intake_does_not_put_off_the_regular_one() {
+fn a_commit_without_a_data_epoch_does_not_put_off_the_regular_one() {
     let mut story = Story::running(true);
     story.wait(700).create("t", None).expect("2; 3; 4! +t; committed 4; ok");
     story.wait(299).expect("5").wait(1).expect("6!; committed 6");

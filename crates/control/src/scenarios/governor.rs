@@ -34,7 +34,7 @@ fn after_a_join_backfills_start_small() {
 }
 
 #[test]
-fn a_full_cluster_stops_a_backfill_until_it_has_room_again() {
+fn a_full_cluster_stops_a_backfill_until_it_has_capacity_again() {
     let stopped = |fill: fn(&mut Story) -> &mut Story| {
         let mut story = backfilling(true);
         assert!(fill(&mut story).expect_views("v stage0 10/16 live load").stops_new_views);
@@ -46,13 +46,13 @@ fn a_full_cluster_stops_a_backfill_until_it_has_room_again() {
 }
 
 #[test]
-fn neither_long_intakes_that_leave_the_reserve_nor_a_short_flood_cost_a_backfill_anything() {
+fn neither_long_data_epochs_that_leave_the_reserve_nor_a_short_flood_cost_a_backfill_anything() {
     assert_eq!(backfilling(true).live(60, false, |_| 1500).share, 1.0);
     assert_eq!(backfilling(true).live(4, true, |_| 300).share, 1.0);
 }
 
 #[test]
-fn intakes_that_flushes_bring_forward_do_not_fill_the_cluster() {
+fn data_epochs_that_flushes_bring_forward_do_not_fill_the_cluster() {
     let mut story = backfilling(true);
     (0..30).for_each(|_| _ = story.command(Command::Flush).live(1, false, |_| 1000));
     assert_eq!(story.share, 1.0);

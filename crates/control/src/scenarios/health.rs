@@ -2,7 +2,7 @@ use seamline_core::ObjectName;
 
 use super::membership::starts;
 use super::*;
-use crate::message::Doubt;
+use crate::message::Suspicion;
 
 const NEVER: u64 = 1_000_000;
 const OBJECT: Probe = Probe::ONE_OF_EACH[1];
@@ -19,15 +19,15 @@ fn of_three() -> Story {
 
 impl Story {
     /// For so long, these workers say twice a second that a request like `probe` is overdue.
-    fn doubt(&mut self, names: &[&str], probe: Probe, milliseconds: u64) -> &mut Self {
+    fn suspicion(&mut self, names: &[&str], probe: Probe, milliseconds: u64) -> &mut Self {
         for _ in 0..milliseconds / 500 {
             for name in names {
-                self.say(name, ToLeader::Doubts(vec![Doubt { probe, why: "it is overdue".into() }]));
+                self.say(name, ToLeader::Suspicions(vec![Suspicion { probe, why: "it is overdue".into() }]));
             }
             self.wait(500);
         }
         for name in names {
-            self.say(name, ToLeader::Doubts(Vec::new()));
+            self.say(name, ToLeader::Suspicions(Vec::new()));
         }
         self
     }
@@ -50,8 +50,8 @@ fn a_worker_that_alone_fails_at_real_work_is_left_out_until_it_passes_the_same()
     for probe in [OBJECT, Probe::object(8 << 20), Probe::Log, Probe::Disk] {
         let mut story = of_three();
         story.probe_takes = |name, _, _| if name == "c" { NEVER } else { 10 };
-        assert_eq!(starts(story.doubt(&["c"], probe, 5_000)), "");
-        assert_eq!(starts(story.doubt(&["c"], probe, 1_000)), "aaabbb");
+        assert_eq!(starts(story.suspicion(&["c"], probe, 5_000)), "");
+        assert_eq!(starts(story.suspicion(&["c"], probe, 1_000)), "aaabbb");
         assert_eq!(starts(story.say("c", pinged(true)).wait(120_000)), "", "a ping is not the real thing");
         assert_eq!(story.row("c"), format!("unreachable: {probe:?} hangs"));
         assert_eq!(story.left_out, ["c"].into());
@@ -68,7 +68,7 @@ fn a_worker_that_alone_cannot_read_an_object_is_left_out_and_for_longer_each_tim
     let mut story = of_three();
     for (object, backoff) in [(1, 15_000), (2, 30_000), (3, 60_000)] {
         story.probe_takes = |name, probe, _| if name == "c" && matches!(probe, Probe::Read(_)) { NEVER } else { 10 };
-        assert_eq!(starts(story.hang().doubt(&["c"], read(object), 6_000)), "aaabbb");
+        assert_eq!(starts(story.hang().suspicion(&["c"], read(object), 6_000)), "aaabbb");
         assert_eq!(starts(story.resume().wait(120_000)), "");
         assert_eq!(story.row("c"), format!("unreachable: {:?} hangs", read(object)));
         story.probe_takes = |_, _, _| 10;
@@ -82,7 +82,7 @@ fn a_worker_that_has_lost_the_whole_store_is_back_as_soon_whichever_probe_showed
     for (first, second) in [(read(1), OBJECT), (OBJECT, read(1))] {
         let mut story = of_three();
         story.hang().probe_takes = |name, probe, _| if name == "c" && probe != Probe::Wake { NEVER } else { 10 };
-        assert_eq!(starts(story.doubt(&["c"], first, 1_000).doubt(&["c"], second, 8_000)), "aaabbb");
+        assert_eq!(starts(story.suspicion(&["c"], first, 1_000).suspicion(&["c"], second, 8_000)), "aaabbb");
         story.resume().probe_takes = |_, _, _| 10;
         assert_eq!(starts(story.wait(6_000)), "aaccbb");
     }
@@ -100,7 +100,7 @@ fn an_object_that_is_unreadable_or_slow_for_all_is_nobodys_fault() {
         let mut story = of_three();
         story.hang().probe_takes = object;
         for owner in ["c", "b", "a"] {
-            assert_eq!(starts(story.doubt(&[owner], read(1), 120_000)), "");
+            assert_eq!(starts(story.suspicion(&[owner], read(1), 120_000)), "");
         }
     }
 }
@@ -109,8 +109,8 @@ fn an_object_that_is_unreadable_or_slow_for_all_is_nobodys_fault() {
 fn a_failed_read_costs_no_recovery_if_it_holds_up_no_commit_or_soon_succeeds() {
     let mut story = of_three();
     story.probe_takes = |name, probe, _| if (name, probe) == ("c", read(1)) { NEVER } else { 10 };
-    assert_eq!(starts(story.doubt(&["c"], read(1), 60_000)), "");
-    story.hang().doubt(&["c"], read(1), 2_500).probe_takes = |_, _, _| 10;
+    assert_eq!(starts(story.suspicion(&["c"], read(1), 60_000)), "");
+    story.hang().suspicion(&["c"], read(1), 2_500).probe_takes = |_, _, _| 10;
     assert_eq!(starts(story.wait(60_000)), "");
 }
 
@@ -123,7 +123,7 @@ fn failed_reads_are_looked_into_one_object_at_a_time() {
         Probe::Read(_) => panic!("{probe:?} is out of turn"),
         _ => 10,
     };
-    (0..8).for_each(|object| _ = story.doubt(&["c"], read(object), 500));
+    (0..8).for_each(|object| _ = story.suspicion(&["c"], read(object), 500));
     assert_eq!(starts(story.wait(2_500)), "aaabbb", "and the first that fails is followed up");
 }
 
@@ -131,7 +131,7 @@ fn failed_reads_are_looked_into_one_object_at_a_time() {
 fn a_worker_that_only_has_more_to_do_is_waited_for_and_named() {
     let mut story = of_three();
     story.stall(|event| UPLOADS(event) && matches!(event, Event::Heard(LinkId(2), _)));
-    assert_eq!(starts(story.doubt(&["c"], OBJECT, 60_000)), "");
+    assert_eq!(starts(story.suspicion(&["c"], OBJECT, 60_000)), "");
     assert_eq!(story.warnings[0], "no commit for 5 s: waiting for c (it is overdue) to write to the store");
     assert_eq!(story.warnings.len(), 12);
     assert!(story.row("leader").contains("no commit for 60 s: waiting for c"));
@@ -158,10 +158,10 @@ fn a_store_that_is_slow_or_down_for_all_is_nobodys_fault() {
         |name, _, _| if name == "c" { 4_500 } else { 1_900 },
         |name, _, now| 700 + (now.as_millis() as u64 + u64::from(name.as_bytes()[0])) * 7_919 % 1_999,
     ];
-    for (store, doubters) in stores.into_iter().flat_map(|store| [(store, &["c"][..]), (store, &["a", "b", "c"])]) {
+    for (store, suspecting) in stores.into_iter().flat_map(|store| [(store, &["c"][..]), (store, &["a", "b", "c"])]) {
         let mut story = of_three();
         story.probe_takes = store;
-        story.doubt(doubters, OBJECT, 600_000).probe_takes = |_, _, _| 10;
+        story.suspicion(suspecting, OBJECT, 600_000).probe_takes = |_, _, _| 10;
         assert_eq!(starts(story.wait(60_000)), "");
     }
 }
@@ -170,7 +170,7 @@ fn a_store_that_is_slow_or_down_for_all_is_nobodys_fault() {
 fn a_store_that_is_slow_for_all_hides_no_worker_that_has_lost_it() {
     let mut story = of_three();
     story.probe_takes = |name, _, _| if name == "c" { NEVER } else { 1_000 };
-    assert_eq!(starts(story.doubt(&["a", "b", "c"], OBJECT, 8_000)), "aaabbb");
+    assert_eq!(starts(story.suspicion(&["a", "b", "c"], OBJECT, 8_000)), "aaabbb");
 }
 
 #[test]
@@ -192,7 +192,7 @@ fn a_store_that_is_slow_for_all_keeps_out_only_a_newcomer_that_has_lost_it() {
     for (store, owners) in stores.into_iter().zip(["aaccbb", ""]) {
         let mut story = Story::running(true);
         story.probe_takes = store;
-        assert_eq!(starts(story.connect("c").doubt(&["a", "b"], OBJECT, 120_000)), owners);
+        assert_eq!(starts(story.connect("c").suspicion(&["a", "b"], OBJECT, 120_000)), owners);
     }
 }
 
@@ -200,18 +200,18 @@ fn a_store_that_is_slow_for_all_keeps_out_only_a_newcomer_that_has_lost_it() {
 fn a_worker_that_was_left_out_is_back_once_it_is_as_slow_as_its_witnesses_were() {
     let (mut story, large) = (of_three(), Probe::object(8 << 20));
     story.probe_takes = |name, _, _| if name == "c" { NEVER } else { 1_900 };
-    assert_eq!(starts(story.doubt(&["c"], large, 15_000).wait(60_000)), "aaabbb");
+    assert_eq!(starts(story.suspicion(&["c"], large, 15_000).wait(60_000)), "aaabbb");
     story.probe_takes = |_, _, _| 2_100;
     assert_eq!(starts(story.wait(20_000)), "aaccbb");
 }
 
 #[test]
-fn an_unfit_scanner_is_given_no_steps_and_costs_no_recovery() {
+fn a_quarantined_scanner_is_given_no_steps_and_costs_no_recovery() {
     let mut story = Story::running(true);
     story.arrive("s", introduce("s", Role::Scanner { threads: 1 })).say("s", pinged(true)).wait(1_000);
     assert_eq!(story.scanners, 1);
     story.probe_takes = |name, _, _| if name == "s" { NEVER } else { 10 };
-    assert_eq!(starts(story.doubt(&["s"], OBJECT, 6_000)), "");
+    assert_eq!(starts(story.suspicion(&["s"], OBJECT, 6_000)), "");
     assert_eq!(story.scanners, 0);
 }
 
@@ -238,7 +238,7 @@ fn each_kind_of_stall_is_explained() {
     assert_eq!(story.warnings, [format!("no commit for 5 s: waiting for {log}")]);
 
     let mut story = Story::running(true);
-    story.stall(|event| RAN(event) || UPLOADS(event)).doubt(&["b"], Probe::Disk, 5_500);
+    story.stall(|event| RAN(event) || UPLOADS(event)).suspicion(&["b"], Probe::Disk, 5_500);
     let workers = "b (it is overdue), a (it is working, or waits for its peers) to finish an epoch";
     assert_eq!(story.warnings, [format!("no commit for 5 s: waiting for {workers}")]);
 

@@ -1,6 +1,6 @@
 use seamline_core::SqlState;
 use seamline_core::catalog::Column;
-use seamline_core::index::{Index, Want};
+use seamline_core::index::{Index, IndexCandidate};
 
 use super::*;
 
@@ -28,15 +28,18 @@ fn with_table() -> Story {
 
 impl Story {
     /// A view that wants this column of the table by its first.
-    fn want(&mut self, name: &str, column: usize, is_filtered: bool) -> &mut Self {
-        let wants = vec![Want {
+    fn index_candidate(&mut self, name: &str, column: usize, is_filtered: bool) -> &mut Self {
+        let index_candidates = vec![IndexCandidate {
             index: Index::new(TABLE, vec![0], &[], [column]),
             is_filtered,
             supply: Supply::Open,
             fraction: None,
             hot_keys: Vec::new(),
         }];
-        let view = View { wants, ..View::new(Default::default(), Plan::Scan { relation: TABLE, columns: Vec::new() }) };
+        let view = View {
+            index_candidates,
+            ..View::new(Default::default(), Plan::Scan { relation: TABLE, columns: Vec::new() })
+        };
         let relation = Relation::new(name.into(), Vec::new(), Kind::View(view));
         self.command(Command::Create { relation, if_not_exists: false })
     }
@@ -45,11 +48,11 @@ impl Story {
 #[test]
 fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
     let mut story = with_table();
-    story.want("u", 1, false);
+    story.index_candidate("u", 1, false);
     story.expect("3! +u u:own u:stage0; 4 u:stage1; 5 u:ready; committed 3; ok; 6! u:publish; committed 6");
-    story.want("v", 1, true);
+    story.index_candidate("v", 1, true);
     story.expect("7! +v v:shares4 v:stage0; 8 v:stage1; 9 v:ready; committed 7; ok; 10!; committed 10");
-    story.want("w", 2, false).wait(250);
+    story.index_candidate("w", 2, false).wait(250);
     story.expect("11! +w w:own w:stage0; 12 w:stage1; 13 w:ready; committed 11; ok; 14! w:publish; 15 u:shares7 v:shares7 -; committed 14; 16");
 }
 
@@ -57,7 +60,12 @@ fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
 fn a_view_waits_for_an_index_that_is_being_built_but_only_at_full_speed() {
     let state = |story: &Story, name| story.catalog.find(name).unwrap().1.view().unwrap().state.clone();
     let mut story = with_table();
-    story.finish_stages("a", 0).want("u", 1, false).want("v", 1, true).want("w", 2, false).wait(1000);
+    story
+        .finish_stages("a", 0)
+        .index_candidate("u", 1, false)
+        .index_candidate("v", 1, true)
+        .index_candidate("w", 2, false)
+        .wait(1000);
     let started = ViewState::Backfilling { stage: 0 };
     assert_eq!([state(&story, "v"), state(&story, "w")], [ViewState::Queued, started.clone()]);
     for name in ["u", "w"] {
@@ -72,8 +80,8 @@ fn a_view_waits_for_an_index_that_is_being_built_but_only_at_full_speed() {
 fn filtered_views_keep_copies_until_those_are_worth_an_index() {
     let mut story = with_table();
     let is_private = ["u", "v", "w", "x", "y"].map(|name| {
-        let (_, view) = story.want(name, 1, true).committed.find(name).unwrap();
-        view.view().unwrap().wants[0].supply == Supply::Private
+        let (_, view) = story.index_candidate(name, 1, true).committed.find(name).unwrap();
+        view.view().unwrap().index_candidates[0].supply == Supply::Private
     });
     assert_eq!(is_private, [true, true, true, false, false]);
 }
@@ -81,18 +89,18 @@ fn filtered_views_keep_copies_until_those_are_worth_an_index() {
 #[test]
 fn one_filtered_view_does_not_widen_an_index() {
     let mut story = with_table();
-    let (_, view) = story.want("u", 1, false).want("v", 2, true).committed.find("v").unwrap();
-    assert_eq!(view.view().unwrap().wants[0].supply, Supply::Private);
+    let (_, view) = story.index_candidate("u", 1, false).index_candidate("v", 2, true).committed.find("v").unwrap();
+    assert_eq!(view.view().unwrap().index_candidates[0].supply, Supply::Private);
 }
 
 #[test]
 fn a_view_that_is_refused_on_a_shared_index_is_told_how_to_do_without() {
     let mut story = with_table();
-    story.want("u", 1, false);
+    story.index_candidate("u", 1, false);
     story.symptoms(|_, report| {
         report.builds.iter_mut().for_each(|build| build.hopeless = Some(SqlState::REFUSED.error("too much")))
     });
-    let state = &story.want("v", 1, true).committed.find("v").unwrap().1.view().unwrap().state;
+    let state = &story.index_candidate("v", 1, true).committed.find("v").unwrap().1.view().unwrap().state;
     assert!(matches!(state, ViewState::Failed(reason) if reason.message.contains("share_indexes")), "{state:?}");
 }
 
@@ -100,7 +108,7 @@ fn a_view_that_is_refused_on_a_shared_index_is_told_how_to_do_without() {
 fn the_readers_of_an_index_are_built_anew_whether_that_is_rebuilt_or_fails() {
     let (reader, index) = (RelationId(3), RelationId(4));
     let mut story = with_table();
-    story.want("u", 1, false);
+    story.index_candidate("u", 1, false);
     for state in [SqlState::CORRUPT, SqlState::REFUSED] {
         let mended = crate::builds::mend(&story.committed, &[(index, state.error("stuck"))].into());
         let is_queued =
@@ -115,7 +123,7 @@ fn an_index_that_is_cancelled_just_before_its_commit_stays_for_the_views_that_ha
     let table = story.catalog.get(TABLE).unwrap();
     let relation = Relation::of_index("i".into(), Index::new(TABLE, vec![0], &[], [1]), table);
     story.stall(UPLOADS).command(Command::Create { relation, if_not_exists: false }).wait(1000);
-    story.want("v", 1, false).command(Command::Cancel(index)).resume().wait(1000);
+    story.index_candidate("v", 1, false).command(Command::Cancel(index)).resume().wait(1000);
     assert!(story.committed.find("v").unwrap().1.view().unwrap().shared().eq([index]));
     assert!(story.committed.get(index).is_some_and(|index| !index.is_named()));
 }

@@ -279,7 +279,7 @@ fn a_worker_that_never_gets_warm_never_joins_and_says_why() {
 }
 
 #[test]
-fn an_heir_must_be_warm_again_once_merges_are_paused_and_they_resume_if_it_is_not() {
+fn a_new_owner_must_be_warm_again_once_merges_are_paused_and_they_resume_if_it_is_not() {
     let mut story = Story::running(true);
     let (first, before) = (story.generation, story.commit.as_ref().unwrap().epoch);
     keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000), "c");
@@ -293,7 +293,7 @@ fn an_heir_must_be_warm_again_once_merges_are_paused_and_they_resume_if_it_is_no
 }
 
 #[test]
-fn merges_resume_if_the_heir_is_lost() {
+fn merges_resume_if_the_new_owner_is_lost() {
     let mut story = Story::running(true);
     assert!(are_merges_paused(keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000), "c")));
     assert!(!are_merges_paused(story.lose("c").wait(100)));
@@ -308,14 +308,14 @@ fn a_newcomer_that_stays_cold_keeps_no_other_from_joining() {
 }
 
 #[test]
-fn a_drain_turns_to_the_second_homes_as_soon_as_an_heir_expects_to_miss_its_deadline() {
+fn a_drain_turns_to_the_second_homes_as_soon_as_a_new_owner_expects_to_miss_its_deadline() {
     let mut story = Story::running(true);
     story.connect("c").wait(1_000).connect("d").wait(1_000).warmed.clear();
     story.stall(NONE_WARM_AT_ONCE).say("b", ToLeader::Drain).wait(1_000);
-    let (heir, even) = (story.warmed[0].0, story.warming);
+    let (new_owner, even) = (story.warmed[0].0, story.warming);
     let cold_for = |seconds| ToLeader::Warmed(even, Warmth::ColdFor(Duration::from_secs(seconds)));
-    assert_eq!(story.say(heir, cold_for(8)).warming, even);
-    assert!(story.say(heir, cold_for(10)).warming > even);
+    assert_eq!(story.say(new_owner, cold_for(8)).warming, even);
+    assert!(story.say(new_owner, cold_for(10)).warming > even);
 }
 
 #[test]
@@ -353,9 +353,9 @@ fn second_homes_keep_a_lost_workers_partitions_for_a_minute_unless_it_returns() 
 }
 
 #[test]
-fn after_a_recovery_the_first_intake_waits_one_barrier_for_producers_to_resend_and_then_commits() {
+fn after_a_recovery_the_first_data_epoch_waits_one_barrier_for_producers_to_resend_and_then_commits() {
     let mut story = Story::running(true);
     story.lose("b").connect("b").wait(240).expect("stop; start aaabbb from 1; 2!; committed 2");
     story.wait(10).expect("3!; committed 3");
-    assert_eq!(story.intakes, [1, 3]);
+    assert_eq!(story.data_epochs, [1, 3]);
 }

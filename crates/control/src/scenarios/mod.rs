@@ -64,8 +64,8 @@ struct Story {
     share: f64,
     stops_new_views: bool,
     scanners: usize,
-    /// The epochs that were intakes.
-    intakes: Vec<u64>,
+    /// The epochs that were data epochs.
+    data_epochs: Vec<u64>,
     reassured_at: Duration,
     /// Whether the first worker fails to dial the second.
     is_cut: fn(&str, &str) -> bool,
@@ -105,7 +105,7 @@ impl Story {
             share: 1.0,
             stops_new_views: false,
             scanners: 0,
-            intakes: Vec::new(),
+            data_epochs: Vec::new(),
             reassured_at: Duration::ZERO,
             is_cut: |_, _| false,
             probe_takes: |_, _, _| 0,
@@ -184,7 +184,8 @@ impl Story {
         self
     }
 
-    /// For so many seconds, each intake takes as many milliseconds as the story then says. In a flood, each calls for the next.
+    /// For so many seconds, each data epoch takes as many milliseconds as the story then says. In a flood, each calls
+    /// for the next.
     fn live(&mut self, seconds: u64, is_flood: bool, milliseconds: impl Fn(&Self) -> u64) -> &mut Self {
         let end = self.now + Duration::from_secs(seconds);
         self.stall(|event| RAN(event) || UPLOADS(event));
@@ -193,9 +194,9 @@ impl Story {
                 self.wait(10);
                 continue;
             };
-            if self.intakes.last() == Some(&epoch.0) {
+            if self.data_epochs.last() == Some(&epoch.0) {
                 if is_flood {
-                    self.report("a", Progress::Needs(Need::Intake, epoch.next()));
+                    self.report("a", Progress::Needs(Need::DataEpoch, epoch.next()));
                 }
                 self.wait(milliseconds(self));
             }
@@ -334,14 +335,14 @@ impl Story {
                 return vec![Event::Heard(to[0], ToLeader::Checked(peers.iter().map(dials).collect()))];
             }
             FromLeader::Probe(Probe::Ping, _) => {}
-            FromLeader::Probe(probe, patience) => {
+            FromLeader::Probe(probe, timeout) => {
                 let took = Duration::from_millis((self.probe_takes)(self.names[to[0].0 as usize], probe, self.now));
-                let outcome = if took <= patience { Ok(took) } else { Err(format!("{probe:?} hangs")) };
+                let outcome = if took <= timeout { Ok(took) } else { Err(format!("{probe:?} hangs")) };
                 let answer = Event::Heard(to[0], ToLeader::Probed(probe, outcome));
                 if took.is_zero() {
                     return vec![answer];
                 }
-                self.probing.push((self.now + took.min(patience), answer));
+                self.probing.push((self.now + took.min(timeout), answer));
             }
             FromLeader::LeftOut(Some(_)) => drop(self.left_out.insert(self.names[to[0].0 as usize])),
             FromLeader::LeftOut(None) => drop(self.left_out.remove(self.names[to[0].0 as usize])),
@@ -381,7 +382,7 @@ impl Story {
             self.trailing.retain(|other| other != view || !self.can_rejoin);
         }
         self.trace.push(line);
-        self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
+        self.data_epochs.extend(barrier.data_epoch.then_some(barrier.epoch.0));
         (self.share, self.stops_new_views) = (barrier.allowance.share, barrier.allowance.stops_new_views);
         self.scanners = barrier.allowance.scanners.len();
 
@@ -417,7 +418,7 @@ impl Story {
                 manifest: NOWHERE,
                 failing: Vec::new(),
                 held: Vec::new(),
-                chapters: Vec::new(),
+                changelog_segments: Vec::new(),
                 next_sequence: 0,
             };
             news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload))));

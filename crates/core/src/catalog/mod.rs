@@ -36,11 +36,12 @@ pub enum Definition {
     SetState(RelationId, ViewState),
     /// Sets or lifts a view's rate limit.
     SetRateLimit(RelationId, Option<u64>),
-    /// Has a view meet the want at this place in another way. One that is backfilling can't.
+    /// Has a view meet the index candidate at this place in another way. One that is backfilling can't.
     Supply(RelationId, usize, Supply),
-    /// Notes the [fraction](crate::index::Want::fraction) of the view's want at this place.
+    /// Notes the [fraction](crate::index::IndexCandidate::fraction) of the view's index candidate at this place.
     Measure(RelationId, usize, f32),
-    /// Turns a ready view's own index, for the want at this place, into one that it shares, under [`Catalog::next_id`].
+    /// Turns a ready view's own index, for the index candidate at this place, into one that it shares, under
+    /// [`Catalog::next_id`].
     Publish(RelationId, usize),
     /// Has a view fed from its own upstream, and no longer from its [seeds](crate::seed). One that is backfilling can't be.
     Unseed(RelationId),
@@ -337,16 +338,23 @@ impl Catalog {
                 };
                 view.state = state.clone();
                 if matches!(state, ViewState::Queued | ViewState::Failed(_)) {
-                    view.wants.iter_mut().for_each(|want| want.supply = Supply::Open);
+                    view.index_candidates.iter_mut().for_each(|index_candidate| index_candidate.supply = Supply::Open);
                     view.seeds.clear();
                 }
             }
             Definition::Unseed(id) => self.view_mut(*id).seeds.clear(),
-            Definition::Supply(id, want, supply) => self.view_mut(*id).wants[*want].supply = supply.clone(),
-            Definition::Measure(id, want, fraction) => self.view_mut(*id).wants[*want].fraction = Some(*fraction),
-            Definition::Publish(view, want) => {
+            Definition::Supply(id, index_candidate, supply) => {
+                self.view_mut(*id).index_candidates[*index_candidate].supply = supply.clone()
+            }
+            Definition::Measure(id, index_candidate, fraction) => {
+                self.view_mut(*id).index_candidates[*index_candidate].fraction = Some(*fraction)
+            }
+            Definition::Publish(view, index_candidate) => {
                 let id = self.next_id;
-                let supply = std::mem::replace(&mut self.view_mut(*view).wants[*want].supply, Supply::Shared(id));
+                let supply = std::mem::replace(
+                    &mut self.view_mut(*view).index_candidates[*index_candidate].supply,
+                    Supply::Shared(id),
+                );
                 let Supply::Own(index) = supply else { panic!("{view:?} has no index to give") };
                 let upstream = self.relations[&index.on].clone();
                 self.apply(&Definition::Create(id, Relation::of_index(String::new(), index, &upstream)));
@@ -433,8 +441,9 @@ impl Catalog {
     /// Removes a `shadow`, and gives `view` its plan. Where that reads stand-ins, `view` reads the `originals` again.
     fn take_over(&mut self, view: RelationId, shadow: RelationId, originals: &BTreeMap<RelationId, RelationId>) {
         let shadow = self.relations.remove(&shadow).and_then(|it| it.view().cloned()).expect("a shadow");
-        let (View { plan, wants, inherited_key, .. }, view) = (shadow.reading(originals), self.view_mut(view));
-        (view.plan, view.wants, view.inherited_key) = (plan, wants, inherited_key);
+        let (View { plan, index_candidates, inherited_key, .. }, view) =
+            (shadow.reading(originals), self.view_mut(view));
+        (view.plan, view.index_candidates, view.inherited_key) = (plan, index_candidates, inherited_key);
         view.seeds.clear();
         view.rebuild_count += 1;
     }

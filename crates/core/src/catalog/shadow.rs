@@ -21,7 +21,7 @@ impl Relation {
         self.view()?.shadow
     }
 
-    /// A shadow of this view that is yet to be built, with the plan and the wants of `view`.
+    /// A shadow of this view that is yet to be built, with the plan and the index candidates of `view`.
     pub fn shadowed_by(&self, shadow: Shadow, view: View) -> Self {
         let (sql, state, seeds, shadow) = (Default::default(), ViewState::Queued, Vec::new(), Some(shadow));
         let view = View { sql, state, seeds, shadow, rate_limit: None, built_as: None, ..view };
@@ -38,12 +38,12 @@ impl View {
     /// The same view, reading each relation's stand-in instead of that relation. It keeps its own indexes of those.
     pub fn reading(mut self, stand_ins: &BTreeMap<RelationId, RelationId>) -> Self {
         Arc::make_mut(&mut self.plan).redirect(stand_ins);
-        for want in &mut self.wants {
-            let Some(&stand_in) = stand_ins.get(&want.index.on) else { continue };
-            want.index.on = stand_in;
-            match &mut want.supply {
+        for index_candidate in &mut self.index_candidates {
+            let Some(&stand_in) = stand_ins.get(&index_candidate.index.on) else { continue };
+            index_candidate.index.on = stand_in;
+            match &mut index_candidate.supply {
                 Supply::Own(index) => index.on = stand_in,
-                Supply::Shared(_) => want.supply = Supply::Own(want.index.clone()),
+                Supply::Shared(_) => index_candidate.supply = Supply::Own(index_candidate.index.clone()),
                 Supply::Open | Supply::Private => {}
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::index::{Index, Supply, Want};
+use crate::index::{Index, IndexCandidate, Supply};
 use crate::plan::Plan;
 use crate::seed::Seed;
 use crate::source::EnumLabel;
@@ -82,7 +82,7 @@ pub struct View {
     /// Its shape, if it is an index.
     pub index: Option<Index>,
     /// The indexes that it could use, as the engine numbers them. The worker that passes on its creation lists them.
-    pub wants: Vec<Want>,
+    pub index_candidates: Vec<IndexCandidate>,
     /// Whether they may be met by anything but private copies, and whether it may have seeds.
     pub shares_indexes: bool,
     /// The state of other views that it is being built from. That worker lists these too.
@@ -111,16 +111,18 @@ impl View {
             is_being_repaired: false,
             keeps_broadcasts: false,
             index: None,
-            wants: Vec::new(),
+            index_candidates: Vec::new(),
             shares_indexes: true,
             seeds: Vec::new(),
             refuses_seeds: false,
         }
     }
 
-    /// The same view with partitioned joins in place of its broadcast joins, and its rows by this `key`. Its wants are yet to be listed.
+    /// The same view with partitioned joins in place of its broadcast joins, and its rows by this `key`. Its index
+    /// candidates are yet to be listed.
     pub fn without_broadcasts(&self, key: Vec<usize>) -> Self {
-        let mut view = Self { inherited_key: Some(key), wants: Vec::new(), seeds: Vec::new(), ..self.clone() };
+        let mut view =
+            Self { inherited_key: Some(key), index_candidates: Vec::new(), seeds: Vec::new(), ..self.clone() };
         Arc::make_mut(&mut view.plan).partition_joins();
         view
     }
@@ -130,8 +132,9 @@ impl View {
         self.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Backlog(_)))
     }
 
-    /// Whether its backfill brings back a view that had its room in the cluster. It is then held back no more than a view that trails.
-    pub fn has_had_room(&self) -> bool {
+    /// Whether its backfill brings back a view that had its capacity in the cluster. It is then held back no more than
+    /// a view that trails.
+    pub fn has_had_capacity(&self) -> bool {
         self.supersedes() || self.is_being_repaired
     }
 
@@ -142,7 +145,9 @@ impl View {
 
     /// The catalog's indexes that it reads.
     pub fn shared(&self) -> impl Iterator<Item = RelationId> {
-        self.wants.iter().filter_map(|want| if let Supply::Shared(index) = want.supply { Some(index) } else { None })
+        self.index_candidates.iter().filter_map(|index_candidate| {
+            if let Supply::Shared(index) = index_candidate.supply { Some(index) } else { None }
+        })
     }
 }
 

@@ -26,7 +26,7 @@ pub use self::status::{
 use crate::catalog::Relation;
 use crate::clock::Uptime;
 use crate::expr::Selection;
-use crate::subscription::News;
+use crate::subscription::ChangeFeedEvent;
 use crate::write::{Put, Write};
 use crate::{Catalog, Changes, Epoch, Generation, Lineage, RelationId, Result, Trailing};
 
@@ -157,7 +157,11 @@ pub trait Snapshot: Send + Sync {
     /// A relation's changes from the epoch `since` to this one; or without, all its rows. It ends with progress to this one.
     ///
     /// Fails as [`Self::read`] does, and with `SNAPSHOT_TOO_OLD` if the changes are not retained.
-    async fn news(&self, relation: RelationId, since: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>>;
+    async fn change_feed(
+        &self,
+        relation: RelationId,
+        since: Option<Epoch>,
+    ) -> Result<BoxStream<'static, Result<ChangeFeedEvent>>>;
 
     /// About `rows` random rows of a relation, with these columns. By default the relation seems to be empty.
     async fn sample(&self, _relation: RelationId, _columns: Vec<usize>, _rows: usize) -> Result<Sample> {

@@ -238,11 +238,11 @@ impl Account {
     }
 
     /// The same, but it waits this long for memory that is about to be freed.
-    pub async fn check_within(&self, more: usize, patience: Duration) -> Result<()> {
+    pub async fn check_within(&self, more: usize, timeout: Duration) -> Result<()> {
         let began = Instant::now();
         loop {
             match self.check(more) {
-                Err(_) if began.elapsed() < patience => sleep(RECHECK_EVERY).await,
+                Err(_) if began.elapsed() < timeout => sleep(RECHECK_EVERY).await,
                 outcome => return outcome,
             }
         }

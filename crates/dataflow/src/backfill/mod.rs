@@ -28,21 +28,21 @@
 //! A step emits an update of 25, as the view has the old row. It emits an insert of 120, which no scan will ever reach.
 //! It leaves out any change to 60, as the scan will find that row as the change has left it.
 //!
-//! A step's output counts as emitted once the [shipment](crate::runtime::shipment) that carries it is ingested. Only then
+//! A step's output counts as emitted once the [bulk shuffle](crate::runtime::bulk_shuffle) that carries it is ingested. Only then
 //! do the positions move, so both are committed in one manifest, with the backlog. The next steps don't wait for that,
 //! and go on from where the last left off. Whatever is not ingested is not stored: losing it costs only its work.
 //!
-//! If one partition's changes are too much for a step, a [`sweep`] takes it from V to a later epoch a range at a time.
+//! If one partition's changes are too much for a step, a [`chunked_catch_up`] takes it from V to a later epoch a range at a time.
 //!
 //! This file decides, and does no I/O. [`step`] does the reading, on this worker or on any other. Nothing else bears on
 //! the invariant: [`lag`] and [`limiter`] only say when a step is due, and how much it may scan.
 
+pub(crate) mod chunked_catch_up;
 mod lag;
 mod limiter;
 mod limits;
 mod positions;
 pub(crate) mod step;
-pub(crate) mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -50,18 +50,18 @@ use std::ops::Range;
 use seamline_core::{Epoch, Partition};
 use seamline_store::{Key, Trace};
 
+use self::chunked_catch_up::Cursor;
 pub(crate) use self::lag::Lags;
 pub(crate) use self::limiter::RateLimiter;
 pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
 use self::positions::{RelativeProgress, Summary};
 use self::step::Stepped;
-use self::sweep::Cursor;
 use crate::exchange::Piece;
 
-/// Partitions that are at one epoch, with no other of this worker's between them; or one that is being swept.
+/// Partitions that are at one epoch, with no other of this worker's between them; or one that is in a chunked catch-up.
 pub(crate) struct Stretch {
     pub epoch: Epoch,
-    pub sweep: Option<(Epoch, Cursor)>,
+    pub chunked_catch_up: Option<(Epoch, Cursor)>,
     pub uncovered: Vec<(Partition, Range<Key>)>,
 }
 
@@ -91,13 +91,13 @@ pub(crate) type Ticket = u64;
 pub(crate) struct Backfill {
     /// What has been emitted. The invariant is about this.
     progress: ScanPositions,
-    /// What that becomes once the shipment that is under way is ingested, if it has any steps of this flow.
+    /// What that becomes once the bulk shuffle that is under way is ingested, if it has any steps of this flow.
     shipped: Option<ScanPositions>,
     /// Where the finished steps have come to, shipped or not.
     ahead: ScanPositions,
     /// Each step that is running, with its S and its partitions. A partition is in one at most.
     running: BTreeMap<Ticket, (Epoch, BTreeSet<Partition>)>,
-    /// The output of the steps that have finished since the last shipment began, if any have.
+    /// The output of the steps that have finished since the last bulk shuffle began, if any have.
     output: Option<Vec<Piece>>,
     /// The size of the first input when the scan started or resumed.
     input_rows: u64,
@@ -116,7 +116,7 @@ impl Backfill {
         let progress = partitions.iter().map(|&partition| {
             let start = Key::start_of(partition);
             let end = highest.as_ref().map_or(start.clone(), |key| key.in_partition(partition).successor());
-            (partition, Progress { uncovered: start..end, epoch, sweep: None, rows_scanned: 0 })
+            (partition, Progress { uncovered: start..end, epoch, chunked_catch_up: None, rows_scanned: 0 })
         });
         Self::resume(input, ScanPositions::new(progress))
     }
@@ -180,11 +180,11 @@ impl Backfill {
                 progress.rows_scanned += rows;
                 ahead.set(partition, &progress);
             }
-            for (partition, cursor) in stepped.swept {
+            for (partition, cursor) in stepped.chunked {
                 let mut progress = ahead.get(partition);
-                let goal = progress.sweep.take().map_or(sealed, |(goal, _)| goal);
+                let goal = progress.chunked_catch_up.take().map_or(sealed, |(goal, _)| goal);
                 match cursor {
-                    Some(cursor) => progress.sweep = Some((goal, Box::new(cursor))),
+                    Some(cursor) => progress.chunked_catch_up = Some((goal, Box::new(cursor))),
                     None => progress.epoch = goal,
                 }
                 ahead.set(partition, &progress);
@@ -195,7 +195,7 @@ impl Backfill {
         self.output.get_or_insert_default().extend(stepped.pieces);
     }
 
-    /// Hands the finished steps' output to a shipment.
+    /// Hands the finished steps' output to a bulk shuffle.
     pub fn ship(&mut self) -> Vec<Piece> {
         self.shipped = self.output.is_some().then(|| self.ahead.clone());
         self.output.take().unwrap_or_default()
@@ -215,7 +215,7 @@ impl Backfill {
         self.ahead.clone_from(&self.progress);
     }
 
-    /// Whether the shipment that is under way has any of its steps.
+    /// Whether the bulk shuffle that is under way has any of its steps.
     pub fn is_shipping(&self) -> bool {
         self.shipped.is_some()
     }
@@ -224,15 +224,15 @@ impl Backfill {
         self.running.contains_key(&ticket)
     }
 
-    /// The bytes that wait for a shipment, if any steps do.
+    /// The bytes that wait for a bulk shuffle, if any steps do.
     pub fn output_bytes(&self) -> Option<u64> {
         Some(self.output.as_ref()?.iter().map(Piece::bytes).sum())
     }
 
     /// Whether the finished steps, emitted or not, have covered everything and seen all changes through `epoch`.
     pub fn has_stepped_through(&self, epoch: Epoch) -> bool {
-        let Summary { has_uncovered, is_sweeping, epoch: lowest, .. } = self.ahead.summary();
-        !has_uncovered && !is_sweeping && lowest.is_none_or(|lowest| lowest >= epoch)
+        let Summary { has_uncovered, is_in_chunked_catch_up, epoch: lowest, .. } = self.ahead.summary();
+        !has_uncovered && !is_in_chunked_catch_up && lowest.is_none_or(|lowest| lowest >= epoch)
     }
 
     pub fn ahead(&self) -> &ScanPositions {
@@ -246,12 +246,13 @@ impl Backfill {
     /// The chosen partitions, those that trail most first.
     pub fn stretches(&self, is_chosen: impl Fn(Partition) -> bool) -> Vec<Stretch> {
         let all: Vec<_> = self.ahead.iter().map(|(it, progress)| (is_chosen(it), it, progress)).collect();
-        let alike =
-            all.chunk_by(|a, b| (a.0, a.2.epoch()) == (b.0, b.2.epoch()) && !a.2.is_sweeping() && !b.2.is_sweeping());
+        let alike = all.chunk_by(|a, b| {
+            (a.0, a.2.epoch()) == (b.0, b.2.epoch()) && !a.2.is_in_chunked_catch_up() && !b.2.is_in_chunked_catch_up()
+        });
         let alike = alike.filter(|alike| alike[0].0);
         let mut stretches = Vec::from_iter(alike.map(|alike| Stretch {
             epoch: alike[0].2.epoch(),
-            sweep: alike[0].2.at(alike[0].1).sweep.map(|(goal, cursor)| (goal, *cursor)),
+            chunked_catch_up: alike[0].2.at(alike[0].1).chunked_catch_up.map(|(goal, cursor)| (goal, *cursor)),
             uncovered:
                 alike.iter().map(|&(_, partition, progress)| (partition, progress.at(partition).uncovered)).collect(),
         }));
@@ -269,14 +270,14 @@ impl Backfill {
         self.ahead.summary().epoch
     }
 
-    /// Whether any partition is being swept.
-    pub fn is_sweeping(&self) -> bool {
-        self.progress.summary().is_sweeping
+    /// Whether any partition is in a chunked catch-up.
+    pub fn is_in_chunked_catch_up(&self) -> bool {
+        self.progress.summary().is_in_chunked_catch_up
     }
 
     /// The same, once the finished steps count.
-    pub fn is_sweeping_ahead(&self) -> bool {
-        self.ahead.summary().is_sweeping
+    pub fn is_chunked_catch_up_ahead(&self) -> bool {
+        self.ahead.summary().is_in_chunked_catch_up
     }
 
     /// Whether everything is covered.

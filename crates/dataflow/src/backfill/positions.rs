@@ -8,7 +8,7 @@ use seamline_core::{Epoch, Partition};
 use seamline_store::Key;
 use serde::{Deserialize, Serialize};
 
-use super::sweep::Cursor;
+use super::chunked_catch_up::Cursor;
 
 /// How far a flow has come in one partition. It belongs to the partition, and moves with it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,9 +17,9 @@ pub(crate) struct Progress {
     pub uncovered: Range<Key>,
     /// V.
     pub epoch: Epoch,
-    /// If a sweep is under way: the later epoch that the rows before its cursor are as of. Few partitions have one, and
-    /// unboxed it would double the size of all.
-    pub sweep: Option<(Epoch, Box<Cursor>)>,
+    /// If a chunked catch-up is under way: the later epoch that the rows before its cursor are as of. Few partitions
+    /// have one, and unboxed it would double the size of all.
+    pub chunked_catch_up: Option<(Epoch, Box<Cursor>)>,
     pub rows_scanned: u64,
 }
 
@@ -29,7 +29,7 @@ impl Progress {
         Self {
             uncovered: Key::start_of(partition)..Key::start_of(partition + 1),
             epoch: Epoch::default(),
-            sweep: None,
+            chunked_catch_up: None,
             rows_scanned: 0,
         }
     }
@@ -37,11 +37,11 @@ impl Progress {
     /// The same, so many partitions further on. They wrap around.
     fn shifted(&self, by: Partition) -> Self {
         let shift = |key: &Key| key.in_partition(key.partition().wrapping_add(by));
-        let sweep = self.sweep.as_ref().map(|(goal, cursor)| {
+        let chunked_catch_up = self.chunked_catch_up.as_ref().map(|(goal, cursor)| {
             let within = cursor.within.as_ref().map(|(row_end, partner)| (shift(row_end), shift(partner)));
             (*goal, Box::new(Cursor { position: shift(&cursor.position), within }))
         });
-        Self { uncovered: shift(&self.uncovered.start)..shift(&self.uncovered.end), sweep, ..*self }
+        Self { uncovered: shift(&self.uncovered.start)..shift(&self.uncovered.end), chunked_catch_up, ..*self }
     }
 }
 
@@ -68,8 +68,8 @@ impl RelativeProgress {
         !self.0.uncovered.is_empty()
     }
 
-    pub fn is_sweeping(&self) -> bool {
-        self.0.sweep.is_some()
+    pub fn is_in_chunked_catch_up(&self) -> bool {
+        self.0.chunked_catch_up.is_some()
     }
 }
 
@@ -92,8 +92,8 @@ pub(crate) struct ScanPositions {
 pub(crate) struct Summary {
     /// Whether any has rows left to scan.
     pub has_uncovered: bool,
-    /// Whether any is being swept.
-    pub is_sweeping: bool,
+    /// Whether any is in a chunked catch-up.
+    pub is_in_chunked_catch_up: bool,
     /// The lowest V, if there are any partitions.
     pub epoch: Option<Epoch>,
     pub rows_scanned: u64,
@@ -124,7 +124,8 @@ impl ScanPositions {
     /// Those of a flow that has seen all of its input, as of `epoch`.
     pub fn covering(epoch: Epoch, partitions: &[Partition]) -> Self {
         let nothing = Key::start_of(0)..Key::start_of(0);
-        let progress = RelativeProgress(Progress { uncovered: nothing, epoch, sweep: None, rows_scanned: 0 });
+        let progress =
+            RelativeProgress(Progress { uncovered: nothing, epoch, chunked_catch_up: None, rows_scanned: 0 });
         Self::from_ranges(partitions.into(), partitions.first().map(|&first| (first, progress)).into_iter().collect())
     }
 
@@ -164,7 +165,7 @@ impl ScanPositions {
         let all = || self.ranges.values();
         self.summary = Summary {
             has_uncovered: all().any(RelativeProgress::has_uncovered),
-            is_sweeping: all().any(RelativeProgress::is_sweeping),
+            is_in_chunked_catch_up: all().any(RelativeProgress::is_in_chunked_catch_up),
             epoch: all().map(RelativeProgress::epoch).min(),
             rows_scanned: self.iter().map(|(_, it)| it.0.rows_scanned).sum(),
         };
@@ -202,7 +203,7 @@ mod tests {
     fn partitions_that_are_alike_share_a_range_and_each_keeps_its_own_position() {
         let progress = |partition: Partition, kind: u64| Progress {
             epoch: Epoch(kind % 2),
-            sweep: (kind == 2).then(|| (Epoch(9), Box::new(Cursor::start_of(partition)))),
+            chunked_catch_up: (kind == 2).then(|| (Epoch(9), Box::new(Cursor::start_of(partition)))),
             ..Progress::unstarted(partition)
         };
         let mut kinds = BTreeMap::from([3, 4, 9, 300, 32767].map(|partition| (partition, 0)));

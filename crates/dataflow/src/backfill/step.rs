@@ -7,7 +7,7 @@
 //!
 //! Its cost is bounded whatever the flow does with a row. It stops early, between pages, once it has done enough; and
 //! if one page alone is too much, it starts again with smaller pages. A page of changes is at least a partition, and
-//! one that is still too much is left to a [`Sweep`].
+//! one that is still too much is left to a [`ChunkedCatchUp`].
 //!
 //! It waits until the node that runs it has [`Headroom`], and has an account in the ledger there. A page is also too much if
 //! that is overdrawn. A step that can't be cut any further is then tried again with no other beside it.
@@ -19,15 +19,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seamline_core::memory::{Account, Headroom, Kind};
 use seamline_core::{Ownership, Partition, Result, SqlState};
-use seamline_store::{Key, Sorted, State, Store, Trace, persevere};
+use seamline_store::{Key, Sorted, State, Store, Trace, retry};
 use serde::{Deserialize, Serialize};
 
+use super::chunked_catch_up::{CaughtUpChunk, ChunkedCatchUp, Cursor, rows_within};
 use super::limits::{self, SHRINK};
-use super::sweep::{Cursor, Sweep, Swept, rows_within};
 use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::exchange::Piece;
 use crate::graph::Flow;
-use crate::host::budget::{Budget, Budgeted, Given};
+use crate::host::budget::{Budgeted, EpochBudget, Given};
 use crate::host::meter::{Cost, Meter};
 use crate::host::spending::Work;
 use crate::operator::{Region, Update};
@@ -71,16 +71,17 @@ pub(crate) struct Leg {
     pub uncovered: Vec<(Partition, Range<Key>)>,
     /// For each input, its changes in (V, S].
     pub backlogs: Vec<Trace>,
-    /// If its one partition is being swept: the cursor, and for each input its changes in (V, T].
-    pub sweep: Option<(Cursor, Vec<Trace>)>,
+    /// If its one partition is in a chunked catch-up: the cursor, and for each input its changes in (V, T].
+    pub chunked_catch_up: Option<(Cursor, Vec<Trace>)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Stepped {
     /// Each partition that is now at S, with the range that was scanned and the rows that it had.
     pub reached: Vec<(Partition, Range<Key>, u64)>,
-    /// Each partition whose sweep has begun or moved on, with its cursor; or with none, if the sweep is over.
-    pub swept: Vec<(Partition, Option<Cursor>)>,
+    /// Each partition whose chunked catch-up has begun or moved on, with its cursor; or with none, if the chunked
+    /// catch-up is over.
+    pub chunked: Vec<(Partition, Option<Cursor>)>,
     pub pieces: Vec<Piece>,
     /// Those formed by scanning.
     pub pairs: u64,
@@ -109,10 +110,10 @@ impl Step {
         state: &State,
         ownership: Arc<Ownership>,
     ) -> Self {
-        let leg = |Stretch { epoch, sweep, uncovered }| Leg {
+        let leg = |Stretch { epoch, chunked_catch_up, uncovered }| Leg {
             uncovered,
             backlogs: flow.inputs.iter().map(|&input| state.changes_since(input, epoch)).collect(),
-            sweep: sweep.map(|(goal, cursor)| {
+            chunked_catch_up: chunked_catch_up.map(|(goal, cursor)| {
                 (cursor, flow.inputs.iter().map(|&input| state.changes_between(input, epoch, goal)).collect())
             }),
         };
@@ -158,8 +159,8 @@ impl Step {
         }
         let (tuning, pairs_left, is_copy) = (host.tuning, self.pairs_left, self.flow.is_copy());
         let mut page_rows = self.page_rows.min(self.inputs[0].rows_in(page_bytes(&tuning)));
-        if let Some(leg) = self.legs.iter().find(|leg| leg.sweep.is_some()) {
-            return self.sweep(host, leg, page_rows).await;
+        if let Some(leg) = self.legs.iter().find(|leg| leg.chunked_catch_up.is_some()) {
+            return self.chunked_catch_up(host, leg, page_rows).await;
         }
         let given_bytes = self.backlog_bytes() / self.partitions as u64;
         loop {
@@ -184,33 +185,40 @@ impl Step {
             }
             let partitions = std::mem::take(&mut *catching_up.lock());
             if partitions.len() == 1 || page_rows == 1 {
-                let swept = partitions.into_iter().map(|it| (it, Some(Cursor::start_of(it)))).collect();
-                return Ok(Stepped { swept, page_rows, time: meter.read().time, ..Stepped::default() });
+                let chunked = partitions.into_iter().map(|it| (it, Some(Cursor::start_of(it)))).collect();
+                return Ok(Stepped { chunked, page_rows, time: meter.read().time, ..Stepped::default() });
             }
             page_rows = page_rows.div_ceil(SHRINK);
             tokio::task::yield_now().await;
         }
     }
 
-    async fn sweep(&self, host: &Host, leg: &Leg, page_rows: usize) -> Result<Stepped> {
-        let Leg { uncovered, backlogs, sweep: Some((cursor, changes)) } = leg else {
-            unreachable!("a leg with a sweep")
+    async fn chunked_catch_up(&self, host: &Host, leg: &Leg, page_rows: usize) -> Result<Stepped> {
+        let Leg { uncovered, backlogs, chunked_catch_up: Some((cursor, changes)) } = leg else {
+            unreachable!("a leg with a chunked catch-up")
         };
         let (flow, ownership, inputs) = (&*self.flow, &*self.ownership, &self.inputs[..]);
         let (partition, covered) = (whole(uncovered), covered(uncovered));
-        let sweep = Sweep { flow, ownership, partition, covered, inputs, backlogs, changes };
-        let Swept { cursor, pieces, cost, page_rows } = sweep.run(host, cursor.clone(), page_rows).await?;
-        Ok(Stepped { swept: vec![(uncovered[0].0, cursor)], pieces, time: cost.time, page_rows, ..Stepped::default() })
+        let chunked_catch_up = ChunkedCatchUp { flow, ownership, partition, covered, inputs, backlogs, changes };
+        let CaughtUpChunk { cursor, pieces, cost, page_rows } =
+            chunked_catch_up.run(host, cursor.clone(), page_rows).await?;
+        Ok(Stepped {
+            chunked: vec![(uncovered[0].0, cursor)],
+            pieces,
+            time: cost.time,
+            page_rows,
+            ..Stepped::default()
+        })
     }
 
-    /// Goes all the way, as part of an epoch. No partition may be in a sweep.
-    pub async fn run_whole(&self, host: &Host, budget: &Arc<Budget>) -> Budgeted<Stepped> {
+    /// Goes all the way, as part of an epoch. No partition may be in a chunked catch-up.
+    pub async fn run_whole(&self, host: &Host, budget: &Arc<EpochBudget>) -> Budgeted<Stepped> {
         let (host, view) = (&host.timing_scans(), self.flow.view());
         let (meter, catching_up) = (Meter::default(), Mutex::default());
         let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(host.tuning.batch_bytes));
         let rows = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::stored_rows).sum()).max();
         let given = Given { rows: rows.unwrap_or(0), bytes: self.backlog_bytes() };
-        let attempt = persevere(|| {
+        let attempt = retry(|| {
             meter.release_all();
             self.attempt(host, &meter, page_rows, |_| false, &catching_up)
         });
@@ -301,7 +309,7 @@ impl Step {
                 }
             }
         } else {
-            // What is too much is tried with fewer partitions, and then in a sweep.
+            // What is too much is tried with fewer partitions, and then in a chunked catch-up.
             for backlog in backlogs {
                 let bytes = backlog.bytes_within(&backlog.layout().needed_for(&whole(uncovered)));
                 output.meter.make_room(output.host, bytes, "one partition's live changes").await?;
@@ -334,9 +342,11 @@ impl Step {
     pub fn with_replicas(&self) -> Self {
         // Whole partitions, as a join probes its right input by keys that may begin before a position.
         let replicas = |traces: &[Trace], range| traces.iter().map(|trace| trace.replica(&range)).collect();
-        let leg = |Leg { uncovered, backlogs, sweep }: &Leg| Leg {
+        let leg = |Leg { uncovered, backlogs, chunked_catch_up }: &Leg| Leg {
             uncovered: uncovered.clone(),
-            sweep: sweep.as_ref().map(|(cursor, changes)| (cursor.clone(), replicas(changes, whole(uncovered)))),
+            chunked_catch_up: chunked_catch_up
+                .as_ref()
+                .map(|(cursor, changes)| (cursor.clone(), replicas(changes, whole(uncovered)))),
             backlogs: replicas(backlogs, whole(uncovered)),
         };
         let span = self.span();

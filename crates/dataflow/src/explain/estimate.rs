@@ -15,7 +15,7 @@ use super::rows::Rows;
 use crate::Host;
 use crate::graph::{Flow, Graph};
 use crate::host::spending::{FlowWork, Work};
-use crate::operator::{Join, Lens, Operator};
+use crate::operator::{FilterProject, Join, Operator};
 use crate::output::{Sink, Transform, not_null, spread};
 use crate::profile::{Profile, Size};
 use crate::scalar::Scalar;
@@ -84,13 +84,14 @@ impl DryRun<'_> {
         let is_scan = matches!(flow.operator, Operator::Pass(_) | Operator::Pipeline(_));
         self.nanos += rows.count * if is_scan { SCAN_NANOS } else { MERGE_NANOS };
         match (&flow.operator, second) {
-            (Operator::Join(Join { kind, lenses, condition, .. }), Some(right)) => {
+            (Operator::Join(Join { kind, filter_projects, condition, .. }), Some(right)) => {
                 // Relations that are stored by the join key are sampled from the same partitions, and match too often.
                 let are_stored = flow.inputs.iter().all(|input| input.relation != flow.view());
                 let selectivity = are_stored.then(|| rows.even_selectivity(&right.rows, [&key, &right.key]));
-                let (left, right_rows) = (self.filtered(rows, &lenses[0]), self.filtered(right.rows, &lenses[1]));
-                let added = if *kind == JoinKind::Mark { &[0][..] } else { &lenses[1].columns };
-                let shown = lenses[0].columns.iter().copied().chain(added.iter().map(|it| it + left.width()));
+                let (left, right_rows) =
+                    (self.filtered(rows, &filter_projects[0]), self.filtered(right.rows, &filter_projects[1]));
+                let added = if *kind == JoinKind::Mark { &[0][..] } else { &filter_projects[1].columns };
+                let shown = filter_projects[0].columns.iter().copied().chain(added.iter().map(|it| it + left.width()));
                 let (shown, left_count) = (Vec::from_iter(shown), left.count);
                 let pairs = left.join(&right_rows, [&key, &right.key], *kind, selectivity).select(&shown);
                 self.matching(pairs, *kind, condition.as_ref(), left_count)
@@ -102,7 +103,7 @@ impl DryRun<'_> {
             }
             (Operator::Reduce(reduce), _) => rows.distinct(&key).select(&key).with_unknown(reduce.readings.len()),
             (Operator::TopN(top_n), _) => {
-                let rows = self.filtered(rows, &top_n.lens);
+                let rows = self.filtered(rows, &top_n.filter_project);
                 Rows { count: rows.count.min(rows.count_distinct(&key) * top_n.limit as f64), ..rows }.with_unknown(1)
             }
             (Operator::Window(window), _) => rows.with_unknown(window.functions.len()),
@@ -148,9 +149,9 @@ impl DryRun<'_> {
         Rows { count: if kind == JoinKind::Left { rows.count.max(left_rows) } else { rows.count }, ..rows }
     }
 
-    fn filtered(&mut self, rows: Rows, lens: &Lens) -> Rows {
+    fn filtered(&mut self, rows: Rows, filter_project: &FilterProject) -> Rows {
         let compiler = &*self.host.compiler;
-        lens.filters.iter().fold(rows, |rows, test| self.timed(rows, |rows| rows.filter(compiler, test)))
+        filter_project.filters.iter().fold(rows, |rows, test| self.timed(rows, |rows| rows.filter(compiler, test)))
     }
 
     /// Runs `work` on a sample, and counts what it would take for all its rows. The first row, which also pays for

@@ -34,7 +34,7 @@ use self::rows::Rows;
 use crate::graph::{Flow, Graph, Graphs};
 use crate::host::panics::contain;
 use crate::host::run_on;
-use crate::operator::{Lens, Operator, Reading};
+use crate::operator::{FilterProject, Operator, Reading};
 use crate::output::{Measure, Sink, Transform};
 use crate::profile::Profile;
 use crate::read::access::Access;
@@ -158,7 +158,7 @@ impl Teller<'_> {
     /// What it does, and the columns that come of that.
     fn operator(&self, flow: &Flow) -> (String, Names) {
         let (mut titles, inputs): (Vec<_>, Vec<_>) = flow.inputs.iter().map(|&input| self.input(input)).unzip();
-        for (input, Lens { filters, .. }) in flow.operator.lenses().iter().enumerate() {
+        for (input, FilterProject { filters, .. }) in flow.operator.filter_projects().iter().enumerate() {
             if !filters.is_empty() {
                 let tested = filters.iter().flat_map(|filter| filter.expr().columns()).copied();
                 titles[input] += &format!(", filtered on ({})", pick(&inputs[input], tested).join(", "));
@@ -169,7 +169,7 @@ impl Teller<'_> {
             Operator::Pipeline(_) => (format!("scan {}", titles[0]), inputs[0].clone()),
             Operator::Join(join) => {
                 let [left_names, right_names] =
-                    [0, 1].map(|side| pick(&inputs[side], join.lenses[side].columns.clone()));
+                    [0, 1].map(|side| pick(&inputs[side], join.filter_projects[side].columns.clone()));
                 let right_names = if join.kind == JoinKind::Mark { vec!["matched".into()] } else { right_names };
                 let kind = format!("{:?}", join.kind).to_lowercase();
                 (format!("{kind} join: scan {}; look up {}", titles[0], titles[1]), [left_names, right_names].concat())
@@ -244,8 +244,11 @@ impl Teller<'_> {
                 Transform::NotNull(_) => {}
             }
         }
-        let is_index =
-            self.graph.wants.iter().any(|(want, id)| *id == target.id && matches!(want.supply, Supply::Own(_)));
+        let is_index = self
+            .graph
+            .index_candidates
+            .iter()
+            .any(|(index_candidate, id)| *id == target.id && matches!(index_candidate.supply, Supply::Own(_)));
         let (title, note) = match target.id.index {
             0 => ("the result".into(), ""),
             _ if let Some((known, _)) = self.state.get(&target.id) => (known.clone(), ""),

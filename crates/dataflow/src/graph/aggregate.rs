@@ -5,11 +5,11 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Ranking, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
+use super::index_candidate::Input;
 use super::join::Part;
 use super::lower::{Lowering, Stream};
 use super::rows_of;
-use super::want::Input;
-use crate::operator::{Lens, Operator, Reading, Reduce};
+use crate::operator::{FilterProject, Operator, Reading, Reduce};
 use crate::output::{Measure, Transform};
 
 /// A way to arrange rows by group. Every group is in each, as NULLs are kept.
@@ -125,7 +125,7 @@ impl Lowering<'_> {
 
     /// Whether `rows` are some columns of just the rows of one relation that pass a filter.
     fn is_filtered_relation(&mut self, rows: &Stream) -> bool {
-        self.lens(rows).is_some_and(|(_, lens)| !lens.filters.is_empty())
+        self.filter_project(rows).is_some_and(|(_, filter_project)| !filter_project.filters.is_empty())
     }
 
     fn tally(
@@ -169,7 +169,7 @@ impl Lowering<'_> {
     }
 
     pub(super) fn whole(&mut self, id: ArrangementId) -> Input {
-        (id, Lens::clear(self.layout(id).types().len()))
+        (id, FilterProject::clear(self.layout(id).types().len()))
     }
 
     /// An arrangement of the columns `kept`, keyed by those of them in `key`, whose sums are `measures`.
@@ -186,17 +186,17 @@ impl Lowering<'_> {
     }
 
     pub(super) fn reduce(&mut self, inputs: Vec<Input>, mut readings: Vec<(usize, Reading)>) -> Stream {
-        let (mut inputs, mut lenses): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+        let (mut inputs, mut filter_projects): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let mut types = self.layout(inputs[0]).of_key().types().to_vec();
         let key: Vec<usize> = (0..types.len()).collect();
         types.extend(readings.iter().map(|(input, reading)| reading.data_type(self.layout(inputs[*input]).types())));
         // The first input says which groups exist. Without a key, the one group always does.
         if key.is_empty() {
             inputs.insert(0, rows_of(RelationId::UNIT));
-            lenses.insert(0, Lens::clear(0));
+            filter_projects.insert(0, FilterProject::clear(0));
             readings.iter_mut().for_each(|(input, _)| *input += 1);
         }
-        self.flow(Operator::Reduce(Reduce { lenses, readings }), inputs, types, Some(key))
+        self.flow(Operator::Reduce(Reduce { filter_projects, readings }), inputs, types, Some(key))
     }
 
     /// If all that is summed comes from one side of a join, that side is summed *before* the join, which then carries
@@ -270,7 +270,7 @@ impl Lowering<'_> {
             |column: usize| place(&Expr::Column(column)).unwrap_or_else(|| column - other_columns.start + sums.end);
         let other = self.side(&other, &Vec::from_iter(on.iter().map(|(_, column)| *column)), Part::Matched);
         let pairs = self.probe(
-            [(totals, Lens::clear(sums.end)), other],
+            [(totals, FilterProject::clear(sums.end)), other],
             *kind,
             condition.as_ref().map(|test| test.moved(joined)),
         );

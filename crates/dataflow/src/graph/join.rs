@@ -7,10 +7,10 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_store::Layout;
 
+use super::index_candidate::Input;
 use super::lower::{Lowering, Stream};
 use super::rows_of;
-use super::want::Input;
-use crate::operator::{Join, Lens, Operator};
+use crate::operator::{FilterProject, Join, Operator};
 use crate::output::Transform;
 use crate::scalar::Scalar;
 
@@ -41,7 +41,7 @@ impl Lowering<'_> {
         let left_part = if kind == JoinKind::Inner { Part::Matched } else { Part::Kept };
         let right_part = match kind {
             // The two halves of a full join share their inputs.
-            _ if self.lens(&right).is_none() && is_preserved(self.plan, right_plan) => Part::Kept,
+            _ if self.filter_project(&right).is_none() && is_preserved(self.plan, right_plan) => Part::Kept,
             JoinKind::Mark if condition.is_none() => Part::Counted,
             _ => Part::Matched,
         };
@@ -58,9 +58,10 @@ impl Lowering<'_> {
         side: &Stream,
         column: fn(&(usize, usize)) -> usize,
     ) -> Vec<(usize, usize)> {
-        let Some((relation, lens)) = self.lens(side) else { return on };
+        let Some((relation, filter_project)) = self.filter_project(side) else { return on };
         let key = self.layout(rows_of(relation)).key_columns();
-        let place = |pair: &(usize, usize)| key.iter().position(|&stored| stored == lens.columns[column(pair)]);
+        let place =
+            |pair: &(usize, usize)| key.iter().position(|&stored| stored == filter_project.columns[column(pair)]);
         if on.len() == key.len() && on.iter().all(|pair| place(pair).is_some()) {
             on.sort_by_key(place);
         }
@@ -69,10 +70,10 @@ impl Lowering<'_> {
 
     /// Whether `rows` are some of a table's, whose primary key is just these `columns`.
     pub(super) fn is_stored_by(&mut self, rows: &Stream, columns: &[usize]) -> bool {
-        let Some((relation, lens)) = self.lens(rows) else { return false };
+        let Some((relation, filter_project)) = self.filter_project(rows) else { return false };
         let graph = (self.upstream)(relation);
         let key = BTreeSet::from_iter(graph.layout().key_columns());
-        graph.flows.is_empty() && key == columns.iter().map(|&column| lens.columns[column]).collect()
+        graph.flows.is_empty() && key == columns.iter().map(|&column| filter_project.columns[column]).collect()
     }
 
     /// Some rows, arranged by `key`.
@@ -80,26 +81,26 @@ impl Lowering<'_> {
         if let Some(input) = self.keyed(rows, key, part != Part::Counted) {
             return input;
         }
-        let (layout, is_of_relation) = (Layout::new(rows.types.clone(), key, &[]), self.lens(rows).is_some());
+        let (layout, is_of_relation) = (Layout::new(rows.types.clone(), key, &[]), self.filter_project(rows).is_some());
         let rows = if part == Part::Kept { rows.clone() } else { rows.clone().then(Transform::NotNull(key.to_vec())) };
-        // A want's own copy must be the next arrangement.
+        // An index candidate's own copy must be the next arrangement.
         let id = if is_of_relation { self.arrange(&rows, layout) } else { self.arrange_once(&rows, layout) };
-        (id, Lens::clear(rows.types.len()))
+        (id, FilterProject::clear(rows.types.len()))
     }
 
     pub(super) fn probe(&mut self, sides: [Input; 2], kind: JoinKind, condition: Option<Expr>) -> Stream {
         let mut types = Vec::new();
-        for (input, lens) in &sides {
+        for (input, filter_project) in &sides {
             let layout = self.layout(*input);
-            types.extend(lens.columns.iter().map(|&column| layout.types()[column].clone()));
+            types.extend(filter_project.columns.iter().map(|&column| layout.types()[column].clone()));
         }
         if kind == JoinKind::Mark {
             types.splice(sides[0].1.columns.len().., [DataType::Boolean]);
         }
-        let [(left, left_lens), (right, right_lens)] = sides;
-        let is_selective = !right_lens.filters.is_empty() || right != rows_of(right.relation);
+        let [(left, left_filter_project), (right, right_filter_project)] = sides;
+        let is_selective = !right_filter_project.filters.is_empty() || right != rows_of(right.relation);
         let condition = condition.as_ref().map(Scalar::from);
-        let join = Join { kind, lenses: [left_lens, right_lens], condition, is_selective };
+        let join = Join { kind, filter_projects: [left_filter_project, right_filter_project], condition, is_selective };
         self.flow(Operator::Join(join), vec![left, right], types, None)
     }
 }

@@ -7,14 +7,14 @@ use arrow::datatypes::DataType;
 use seamline_core::RelationId;
 use seamline_core::catalog::View;
 use seamline_core::expr::Expr;
-use seamline_core::index::{Index, Want};
+use seamline_core::index::{Index, IndexCandidate};
 use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey, Total};
 use seamline_core::seed::Seed;
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
 use super::{Contents, Fingerprint, Flow, Graph, errors_of, rows_of};
-use crate::operator::{Compare, Lens, Operator, Pipeline, TopN, Window, window_measures};
+use crate::operator::{Compare, FilterProject, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
 use crate::scalar::Scalar;
 
@@ -37,8 +37,8 @@ pub(super) fn lower(
         flows: Vec::new(),
         lowered: Vec::new(),
         arranged: Vec::new(),
-        supplies: &view.wants,
-        wants: Vec::new(),
+        supplies: &view.index_candidates,
+        index_candidates: Vec::new(),
         shortlists: Vec::new(),
         seeds,
         contents: Vec::new(),
@@ -134,9 +134,9 @@ pub(super) struct Lowering<'a> {
     lowered: Vec<(Plan, Stream)>,
     /// The arrangements that several operators may read, each with its rows.
     arranged: Vec<(Stream, ArrangementId)>,
-    /// The view's wants as the catalog has them, and those that have arisen so far.
-    pub supplies: &'a [Want],
-    pub wants: Vec<(Want, ArrangementId)>,
+    /// The view's index candidates as the catalog has them, and those that have arisen so far.
+    pub supplies: &'a [IndexCandidate],
+    pub index_candidates: Vec<(IndexCandidate, ArrangementId)>,
     /// The arrangements that have only the best rows of each key.
     pub shortlists: Vec<ArrangementId>,
     seeds: &'a [Seed],
@@ -165,8 +165,16 @@ impl Lowering<'_> {
         }
         let wirings = Vec::from_iter(flows.iter().map(|flow| self.wiring(flow)));
         let fingerprint = Fingerprint::of(self.view, &self.layouts, &wirings);
-        let Self { layouts, wants, contents, .. } = self;
-        Graph { layouts, flows, index: view.index.clone(), wants, contents, fingerprint, dependencies: BTreeSet::new() }
+        let Self { layouts, index_candidates, contents, .. } = self;
+        Graph {
+            layouts,
+            flows,
+            index: view.index.clone(),
+            index_candidates,
+            contents,
+            fingerprint,
+            dependencies: BTreeSet::new(),
+        }
     }
 
     fn wiring(&mut self, flow: &Flow) -> Wiring {
@@ -251,10 +259,10 @@ impl Lowering<'_> {
     }
 
     fn top_n(&mut self, input: &Stream, keys: &[usize], order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
-        let (rows, lens) = self.ordered(input, Layout::new(input.types.clone(), keys, order));
-        let columns = lens.columns.clone();
+        let (rows, filter_project) = self.ordered(input, Layout::new(input.types.clone(), keys, order));
+        let columns = filter_project.columns.clone();
         let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
-        let operator = Operator::TopN(TopN { lens, order, ranking, limit, winners: None });
+        let operator = Operator::TopN(TopN { filter_project, order, ranking, limit, winners: None });
         let types = [self.layout(rows).types(), &[DataType::Int64]].concat();
         let shown = [columns, vec![types.len() - 1]].concat();
         Stream { key: Some(keys.to_vec()), ..self.flow(operator, vec![rows], types, None).select(&shown) }
@@ -302,26 +310,28 @@ impl Lowering<'_> {
     }
 
     /// The relation of which `rows` are just some rows and columns, if they are, and if no filter among them can fail.
-    pub fn lens(&mut self, rows: &Stream) -> Option<(RelationId, Lens)> {
+    pub fn filter_project(&mut self, rows: &Stream) -> Option<(RelationId, FilterProject)> {
         let [(flow, transforms)] = &rows.branches[..] else { return None };
         let Flow { operator: Operator::Pass(_), upstream: Some(relation), .. } = self.flows[*flow] else { return None };
-        let mut lens = Lens::clear(self.layout(rows_of(relation)).types().len());
+        let mut filter_project = FilterProject::clear(self.layout(rows_of(relation)).types().len());
         for transform in transforms {
             match transform {
                 Transform::Filter(test) if !test.expr().can_fail() => {
-                    lens.filters.push(Scalar::from(&test.expr().moved(|column| lens.columns[column])));
+                    filter_project
+                        .filters
+                        .push(Scalar::from(&test.expr().moved(|column| filter_project.columns[column])));
                 }
                 Transform::Project(values) => {
                     let column = |value: &Scalar| match value.expr() {
-                        Expr::Column(column) => Some(lens.columns[*column]),
+                        Expr::Column(column) => Some(filter_project.columns[*column]),
                         _ => None,
                     };
-                    lens.columns = values.iter().map(column).collect::<Option<_>>()?;
+                    filter_project.columns = values.iter().map(column).collect::<Option<_>>()?;
                 }
                 _ => return None,
             }
         }
-        Some((relation, lens))
+        Some((relation, filter_project))
     }
 
     pub fn layout(&mut self, id: ArrangementId) -> Arc<Layout> {

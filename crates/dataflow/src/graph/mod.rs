@@ -19,13 +19,13 @@
 mod aggregate;
 mod broadcast;
 mod fingerprint;
+mod index_candidate;
 mod join;
 mod lower;
 mod overflow;
 mod range_join;
 mod seed;
 mod skew;
-mod want;
 mod winners;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +34,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, TimeUnit};
 use seamline_core::catalog::{Kind, View};
 use seamline_core::expr::Expr;
-use seamline_core::index::{Index, Want};
+use seamline_core::index::{Index, IndexCandidate};
 use seamline_core::plan::Plan;
 use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
@@ -73,7 +73,7 @@ pub(crate) struct Graph {
     /// Its shape, if it is an index.
     pub index: Option<Index>,
     /// Each with the arrangement that meets it, unless a shared index does.
-    pub wants: Vec<(Want, ArrangementId)>,
+    pub index_candidates: Vec<(IndexCandidate, ArrangementId)>,
     /// Those of its arrangements that may have a seed, or be the donor of one.
     contents: Vec<Contents>,
     pub fingerprint: Fingerprint,
@@ -120,7 +120,7 @@ impl Graph {
             layouts: vec![Arc::new(Layout::new(types, key, &[]))],
             flows: Vec::new(),
             index: None,
-            wants: Vec::new(),
+            index_candidates: Vec::new(),
             contents: Vec::new(),
             fingerprint: Fingerprint::default(),
             dependencies: BTreeSet::new(),
@@ -155,11 +155,11 @@ pub fn inherit_key(catalog: &Catalog, name: &str, view: &mut View) {
     view.inherited_key = old.map(|(id, _)| Graphs::default().get(catalog, id).layout().key_columns());
 }
 
-/// Lists the wants of a view that is about to be created. If its upstream has gone, that will be refused anyway.
-pub fn list_wants(catalog: &Catalog, view: &mut View) {
+/// Lists the index candidates of a view that is about to be created. If its upstream has gone, that will be refused anyway.
+pub fn list_index_candidates(catalog: &Catalog, view: &mut View) {
     if view.plan.upstream().into_iter().all(|upstream| catalog.get(upstream).is_some()) {
-        let wants = Graphs::default().lower(catalog, catalog.next_id(), view).wants;
-        view.wants = wants.into_iter().map(|(want, _)| want).collect();
+        let index_candidates = Graphs::default().lower(catalog, catalog.next_id(), view).index_candidates;
+        view.index_candidates = index_candidates.into_iter().map(|(index_candidate, _)| index_candidate).collect();
     }
 }
 

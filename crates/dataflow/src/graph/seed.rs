@@ -220,7 +220,11 @@ pub fn list_seeds(catalog: &Catalog, view: &mut View, compiler: &dyn Compiler) {
     let graph = graphs.lower(catalog, catalog.next_id(), view);
     // Whether filtered rows come from an index is decided only when the view starts. That changes what their arrangement
     // holds, and may change the numbers of all later ones.
-    let unsettled = graph.wants.iter().find(|(want, _)| want.is_filtered).map_or(u32::MAX, |(_, id)| id.index);
+    let unsettled = graph
+        .index_candidates
+        .iter()
+        .find(|(index_candidate, _)| index_candidate.is_filtered)
+        .map_or(u32::MAX, |(_, id)| id.index);
     let settled = graph.contents.iter().filter(|contents| contents.arrangement < unsettled);
     let wanted = Vec::from_iter(settled.filter_map(|contents| Described::of(contents, compiler)));
     let mut found = Vec::new();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::catalog::View;
 use seamline_core::cluster::Sample;
-use seamline_core::index::Want;
+use seamline_core::index::IndexCandidate;
 use seamline_core::plan::{Ranking, SortKey};
 use seamline_core::statistics::SampledKeys;
 use seamline_core::{Catalog, Partition, RelationId};
@@ -23,7 +23,7 @@ const ROWS_PER_HOT_ROW: usize = 32;
 /// The second phase stores the best rows of every key again, which is cheap only if a key has this many rows on average.
 const MIN_ROWS_PER_KEY: f64 = 4.0;
 
-/// Notes the hot keys of each of a new view's wants, from a `sample` of some columns of a relation.
+/// Notes the hot keys of each of a new view's index candidates, from a `sample` of some columns of a relation.
 pub async fn find_hot_keys<F>(
     catalog: &Catalog,
     view: &mut View,
@@ -32,15 +32,21 @@ pub async fn find_hot_keys<F>(
 ) where
     F: Future<Output = Option<Sample>>,
 {
-    for want in view.wants.iter_mut().filter(|want| want.index.is_ordered()) {
+    for index_candidate in view.index_candidates.iter_mut().filter(|index_candidate| index_candidate.index.is_ordered())
+    {
         let is_wanted = catalog.views().any(|(_, other)| {
-            other.index.iter().chain(other.wants.iter().map(|it| &it.index)).any(|it| it.merged(&want.index).is_some())
+            other
+                .index
+                .iter()
+                .chain(other.index_candidates.iter().map(|it| &it.index))
+                .any(|it| it.merged(&index_candidate.index).is_some())
         });
         // A sample may add up the rows that agree in its columns, so the key's columns alone would hide how often each occurs.
-        if !is_wanted && let Some(mut sample) = sample(want.index.on, want.index.columns()).await {
-            sample.rows.columns.truncate(want.index.key.len());
+        if !is_wanted && let Some(mut sample) = sample(index_candidate.index.on, index_candidate.index.columns()).await
+        {
+            sample.rows.columns.truncate(index_candidate.index.key.len());
             // Fewer rows are stored by one worker in a moment.
-            want.hot_keys =
+            index_candidate.hot_keys =
                 if sample.relation_rows > tuning.step_rows as u64 / 8 { hot_keys(&sample) } else { Vec::new() };
         }
     }
@@ -59,8 +65,8 @@ fn hot_keys(Sample { rows, relation_rows, .. }: &Sample) -> Vec<Partition> {
 }
 
 impl Lowering<'_> {
-    /// If the `rows` would make a want that has hot keys: a few of them, with all that rank `limit` or better in their key.
-    /// Each hot key is spread over many, and each of those gives its best.
+    /// If the `rows` would make an index candidate that has hot keys: a few of them, with all that rank `limit` or
+    /// better in their key. Each hot key is spread over many, and each of those gives its best.
     pub(super) fn shortlist_hot_keys(
         &mut self,
         rows: &Stream,
@@ -69,11 +75,13 @@ impl Lowering<'_> {
         ranking: Ranking,
         limit: u64,
     ) -> Option<Stream> {
-        let want: &Want =
-            self.supplies.get(self.wants.len()).filter(|want| !want.hot_keys.is_empty() && !keys.is_empty())?;
-        self.lens(rows)?;
-        self.wants.push((want.clone(), self.next_arrangement()));
-        let salt = Transform::SpreadHot { key: keys.to_vec(), hot: want.hot_keys.clone() };
+        let index_candidate: &IndexCandidate = self
+            .supplies
+            .get(self.index_candidates.len())
+            .filter(|index_candidate| !index_candidate.hot_keys.is_empty() && !keys.is_empty())?;
+        self.filter_project(rows)?;
+        self.index_candidates.push((index_candidate.clone(), self.next_arrangement()));
+        let salt = Transform::SpreadHot { key: keys.to_vec(), hot: index_candidate.hot_keys.clone() };
         Some(self.shortlist_by(rows.clone(), salt, keys, order, ranking, limit))
     }
 }

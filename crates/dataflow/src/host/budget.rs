@@ -1,19 +1,19 @@
 //! What one view may cost one epoch on one worker. A view that overruns is stopped, and trails.
 //!
 //! Only a view that is at fault may be stopped. So none is stopped for its processor time until the epoch's flows have run for
-//! [`Tuning::patience`](crate::Tuning), and other views are kept waiting. Nor is one that has taken no more than its *slice*: an
-//! equal part of half the patience, and the little that it usually takes. Each limit is shared by all views, and so holds for
+//! [`Tuning::timeout`](crate::Tuning), and other views are kept waiting. Nor is one that has taken no more than its *slice*: an
+//! equal part of half the timeout, and the little that it usually takes. Each limit is shared by all views, and so holds for
 //! any number of them.
 //!
 //! * **Excess.** A view's *excess* is its processor time beyond [`TIME_PER_CHANGE`] for each of this epoch's changes that it
-//!   was given. It may be half of the patience, less half of the other views' excess. So costly views get shrinking parts of one
-//!   allowance, which is the patience. That falls to a quarter once the flows have run for twice the patience by the wall clock, as
+//!   was given. It may be half of the timeout, less half of the other views' excess. So costly views get shrinking parts of one
+//!   allowance, which is the timeout. That falls to a quarter once the flows have run for twice the timeout by the wall clock, as
 //!   they do on a crowded machine. A view that is joining pays for its backlog out of the same allowance. A join counts its pairs
 //!   before it forms them, so one with far too many is stopped at once.
 //! * **Total.** Changes earn time only as far as an epoch can afford it. The readers of [bulk changes](super::quota) together get
 //!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; the former as little as half of that, once it has passed by the wall clock
 //!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
-//!   their tables would be overwhelmed meanwhile.
+//!   their tables would be backpressured meanwhile.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
 //!   it has stopped, as the next may take up the same scan.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
@@ -37,7 +37,7 @@ use crate::{Host, Spending};
 
 /// Ordinary views take a microsecond or two for each change.
 const TIME_PER_CHANGE: Duration = Duration::from_micros(10);
-/// The processor time on each thread that the readers of bulk changes get in all, in multiples of the patience.
+/// The processor time on each thread that the readers of bulk changes get in all, in multiples of the timeout.
 const BULK_TIME: f64 = 1.5;
 /// The same for all other views. Quotas hold them to a third of it, so only a sudden rise in their cost comes to this.
 const ORDINARY_TIME: f64 = 3.0;
@@ -48,17 +48,17 @@ const MAX_PAIRS: (u64, u64) = (1 << 26, 64);
 /// Changes may always yield this many times their own size.
 pub(crate) const FAN_OUT: u64 = 4;
 /// Work with less than one part in this many of the memory is not to blame, even if it crosses the limit. The same part of the
-/// patience is the most that a view's usual time adds to its slice.
+/// timeout is the most that a view's usual time adds to its slice.
 const BLAMELESS: u64 = 64;
 
 /// A view's work that was finished, or stopped; or an error that ends the generation.
 pub(crate) type Budgeted<T> = Result<Result<T, Overrun>>;
 
 /// The accounts of one epoch.
-pub(crate) struct Budget {
+pub(crate) struct EpochBudget {
     /// From when time is enforced, if it is.
     overdue_at: Option<Instant>,
-    patience: Duration,
+    timeout: Duration,
     max_scan_wait: Duration,
     /// How many threads run the epoch. Other views' time is spread over them.
     threads: u32,
@@ -87,7 +87,7 @@ pub(crate) struct Workload {
 
 #[derive(Default)]
 struct Accounts {
-    by_view: BTreeMap<RelationId, Account>,
+    by_view: BTreeMap<RelationId, ViewUsage>,
     /// The sum of their excess.
     excess: Duration,
     /// The sum of their time: that of the ordinary views, and that of the readers of bulk changes.
@@ -101,7 +101,7 @@ struct Accounts {
 
 /// What one view has been given and has taken, in all its flows.
 #[derive(Default)]
-struct Account {
+struct ViewUsage {
     slice: Duration,
     time: Duration,
     rows: u64,
@@ -115,13 +115,13 @@ pub(crate) struct Given {
     pub bytes: u64,
 }
 
-impl Budget {
+impl EpochBudget {
     /// For an epoch whose flows start now.
     pub fn new(host: &Host, workload: Workload, limits_time: bool) -> Self {
-        let patience = host.tuning.patience;
+        let timeout = host.tuning.timeout;
         Self {
-            overdue_at: limits_time.then(|| Instant::now() + patience),
-            patience,
+            overdue_at: limits_time.then(|| Instant::now() + timeout),
+            timeout,
             max_scan_wait: host.tuning.max_scan_wait,
             threads: host.threads as u32,
             workload,
@@ -141,7 +141,7 @@ impl Budget {
 
     /// The processor time that views may be expected to add to an epoch as they join it: half of what would stop one.
     pub fn for_joining(host: &Host) -> Duration {
-        host.tuning.patience / 4
+        host.tuning.timeout / 4
     }
 
     /// Runs one flow's `work` on the `given` changes. `meter` must be told of its output, and `host` be
@@ -189,10 +189,10 @@ impl Budget {
     /// Notes that a view has been given this many more `rows`.
     fn give(&self, view: RelationId, rows: u64) {
         // A bulk change is too large for a slice to finish it.
-        let shared = self.patience / if self.workload.bulk_readers.contains(&view) { 8 } else { 2 };
+        let shared = self.timeout / if self.workload.bulk_readers.contains(&view) { 8 } else { 2 };
         let equal_part = shared * self.threads / (self.workload.views as u32).max(self.threads);
-        let slice = equal_part + self.spending.usual(view).min(self.patience / BLAMELESS as u32);
-        self.accounts.lock().by_view.entry(view).or_insert(Account { slice, ..Account::default() }).rows += rows;
+        let slice = equal_part + self.spending.usual(view).min(self.timeout / BLAMELESS as u32);
+        self.accounts.lock().by_view.entry(view).or_insert(ViewUsage { slice, ..ViewUsage::default() }).rows += rows;
     }
 
     /// Notes that a view has taken this much more processor `time`, in a task that has now run for `task_time`.
@@ -202,8 +202,8 @@ impl Budget {
         *elapsed += checked_at.map_or(Duration::ZERO, |then| (now - then).min(MAX_GAP));
         *checked_at = Some(now).max(*checked_at);
         let (account, total) = (by_view.entry(view).or_default(), &mut totals[usize::from(is_bulk)]);
-        // One runaway view, which has the whole patience before anything is stopped, must leave some for the others.
-        let counted = |account: &Account| account.excess.min(self.patience / 2);
+        // One runaway view, which has the whole timeout before anything is stopped, must leave some for the others.
+        let counted = |account: &ViewUsage| account.excess.min(self.timeout / 2);
         let of_others = *excess - counted(account);
         (account.time, *total) = (account.time + time, *total + time);
         let earned = TIME_PER_CHANGE.mul_f64(account.rows.min(self.workload.changes) as f64);
@@ -211,11 +211,11 @@ impl Budget {
         *excess = of_others + counted(account);
         self.overdue_at.filter(|&at| now >= at)?;
 
-        let (allowance, slice) = match *elapsed > 2 * self.patience {
-            true => (self.patience / 8, account.slice.min(self.patience / 8)),
-            false => (self.patience / 2, account.slice),
+        let (allowance, slice) = match *elapsed > 2 * self.timeout {
+            true => (self.timeout / 8, account.slice.min(self.timeout / 8)),
+            false => (self.timeout / 2, account.slice),
         };
-        let max_total = self.patience.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
+        let max_total = self.timeout.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
         let taken = task_time.max(*total / self.threads);
         let is_late = is_bulk && *elapsed + self.workload.puts_took > max_total;
         let is_spent = taken > if is_late { max_total / 2 } else { max_total };
@@ -244,10 +244,10 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     /// That of an epoch on one thread, with this many views and changes.
-    fn budget(views: usize, changes: u64) -> Budget {
-        Budget {
+    fn budget(views: usize, changes: u64) -> EpochBudget {
+        EpochBudget {
             overdue_at: Some(Instant::now() + SECOND),
-            patience: SECOND,
+            timeout: SECOND,
             max_scan_wait: SECOND,
             threads: 1,
             workload: Workload { changes, views, ..Workload::default() },
@@ -261,7 +261,7 @@ mod tests {
     }
 
     /// Runs a view that needs this much processor `time` for its `rows`, on a machine that makes it `stretch` times as long.
-    async fn run(budget: &Budget, view: u32, rows: u64, time: Duration, stretch: u32) -> Option<Overrun> {
+    async fn run(budget: &EpochBudget, view: u32, rows: u64, time: Duration, stretch: u32) -> Option<Overrun> {
         budget.give(RelationId(view), rows);
         for tick in 1..=time.div_duration_f64(TICK) as u32 {
             tokio::time::advance(TICK * stretch).await;
@@ -273,7 +273,7 @@ mod tests {
     }
 
     /// The milliseconds for which the first `views`, each with endless work, hold the epoch. All must be stopped for that `reason`.
-    async fn endless(budget: &Budget, views: u32, rows: u64, stretch: u32, reason: Overrun) -> u128 {
+    async fn endless(budget: &EpochBudget, views: u32, rows: u64, stretch: u32, reason: Overrun) -> u128 {
         let began = Instant::now();
         for view in 0..views {
             assert_eq!(run(budget, view, rows, 1000 * SECOND, stretch).await, Some(reason));
@@ -317,7 +317,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_full_intake_on_a_crowded_machine_makes_no_ordinary_view_trail() {
+    async fn a_full_data_epoch_on_a_crowded_machine_makes_no_ordinary_view_trail() {
         let (rows, budget) = (500_000, budget(20, 500_000));
         for view in 0..20 {
             assert_eq!(run(&budget, view, rows, SECOND / 10, 2).await, None);

@@ -98,17 +98,17 @@ pub struct Tuning {
     /// The bounds on the output of one step are fractions of this.
     pub output_bytes: u64,
     /// How long an epoch's flows may run before a view that has had more than its share is left to trail, and its
-    /// edits before the rest are postponed.
-    pub patience: Duration,
+    /// DML statements before the rest are postponed.
+    pub timeout: Duration,
     /// How long a flow's scans may wait for the bucket in an epoch.
     pub max_scan_wait: Duration,
     /// How long an epoch's rescans for broadcast joins may take, before views are built again without those joins.
     pub max_rescan: Duration,
-    /// The most that one epoch's edits may change on one worker, as old rows and new.
-    pub edit_bytes: usize,
+    /// The most that one epoch's DML statements may change on one worker, as old rows and new.
+    pub dml_bytes: usize,
     /// The most bytes of puts that a worker sends on in one pass. It holds twice that of their changes, and spills the rest.
     pub put_bytes: usize,
-    /// An edit that doesn't name its keys searches a larger table than this in the background.
+    /// A DML statement that doesn't name its keys searches a larger table than this in the background.
     pub search_rows: u64,
     /// The length to which the end of a scan's page is cut, where that still moves the scan on. It is 2 at least.
     pub position_bytes: usize,
@@ -124,10 +124,10 @@ impl Default for Tuning {
             sort_rows: 1 << 16,
             max_pairs: 1 << 30,
             output_bytes: 2 << 30,
-            patience: Duration::from_secs(1),
+            timeout: Duration::from_secs(1),
             max_scan_wait: Duration::from_millis(1500),
             max_rescan: Duration::from_millis(200),
-            edit_bytes: 256 << 20,
+            dml_bytes: 256 << 20,
             put_bytes: 128 << 20,
             search_rows: 1 << 17,
             position_bytes: 64 << 10,
@@ -152,11 +152,11 @@ impl Tuning {
     }
 
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
-    /// Flushes grow with the `threads`, so that a shipment holds about as long a stretch of their work on any worker.
+    /// Flushes grow with the `threads`, so that a bulk shuffle holds about as long a stretch of their work on any worker.
     pub fn within(memory_bytes: u64, threads: usize) -> Self {
         let output_bytes = memory_bytes.max(64 << 20);
-        let mut tuning = Self { output_bytes, edit_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
-        tuning.put_bytes = tuning.edit_bytes / 2;
+        let mut tuning = Self { output_bytes, dml_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
+        tuning.put_bytes = tuning.dml_bytes / 2;
         tuning.batch_bytes = tuning.batch_bytes.min(output_bytes as usize / 128);
         let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
         *flush_bytes = (memory_bytes / 32).min(*flush_bytes * threads.div_ceil(2) as u64);

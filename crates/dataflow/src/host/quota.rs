@@ -1,17 +1,19 @@
-//! How many rows of each table a worker may let into one intake, so that it takes a bounded time.
+//! How many rows of each table a worker may let into one data epoch, so that it takes a bounded time.
 //!
 //! Each table has a measured *cost*: the time that its writes and its readers add to an epoch, as a fixed part and a part
 //! for each row. Only the second counts. The fixed part is paid however few rows are taken, so a cluster that held rows
 //! back for it would fall ever further behind.
 //!
-//! Each pair of a worker and a table is a *queue*, and [`INTAKE_TIME`] is shared among the queues by max-min fairness: all have
-//! the same limit, which is the highest at which the last intake would have fitted. So a flood holds back only its own producers.
-//! Workers tell each other their [`Demand`]s and run an epoch in step, so all come to about the same figures.
+//! Each pair of a worker and a table is a *queue*, and [`DATA_EPOCH_TIME`] is shared among the queues by max-min
+//! fairness: all have the same limit, which is the highest at which the last data epoch would have fitted. So a flood
+//! holds back only its own producers. Workers tell each other their [`Demand`]s and run an epoch in step, so all come
+//! to about the same figures.
 //!
-//! A single write that takes longer than [`MAX_WRITE_TIME`] is a *bulk change*, and its readers are likely to trail. Their table
-//! is then *overwhelmed* until a commit has them whole again: it takes a fraction of its quota, which leaves them time to catch up.
+//! A single write that takes longer than [`MAX_WRITE_TIME`] is a *bulk change*, and its readers are likely to trail.
+//! Their table is then *backpressured* until a commit has them whole again: it takes a fraction of its quota, which
+//! leaves them time to catch up.
 //!
-//! A wrong cost does little harm. One that is too high makes the next intake small, and that measures it anew. With one that
+//! A wrong cost does little harm. One that is too high makes the next data epoch small, and that measures it anew. With one that
 //! is too low, the [budget](super::budget) still bounds the epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,32 +24,33 @@ use parking_lot::Mutex;
 use seamline_core::RelationId;
 use serde::{Deserialize, Serialize};
 
-/// The time that all rows of an intake are to take. A change waits for one intake and runs in the next, so twice this, twice
-/// the fixed costs and an upload make up the staleness in a flood. Both are filled before either has shown what its rows cost, so
-/// this leaves the promise room for them to take twice as long as expected, as they do when a processor comes to be shared.
-const INTAKE_TIME: Duration = Duration::from_secs(1);
+/// The time that all rows of a data epoch are to take. A change waits for one data epoch and runs in the next, so twice
+/// this, twice the fixed costs and an upload make up the staleness in a flood. Both are filled before either has shown
+/// what its rows cost, so this leaves the promise slack for them to take twice as long as expected, as they do when a
+/// processor comes to be shared.
+const DATA_EPOCH_TIME: Duration = Duration::from_secs(1);
 /// A single write that is expected to take longer is a bulk change. Its readers [are given](super::budget) no more.
 const MAX_WRITE_TIME: Duration = Duration::from_millis(1500);
 /// The seconds that a row is taken to need on one thread, for its table and for each view, until an epoch has measured those.
-/// Most take far less, but the first two intakes of a flood go by this figure.
+/// Most take far less, but the first two data epochs of a flood go by this figure.
 const UNMEASURED_SECONDS_PER_ROW: f64 = 3e-6;
 /// The most seconds that a row counts for. An epoch that takes more for each of its rows has too few to tell what they cost.
 const MAX_SECONDS_PER_ROW: f64 = 1e-3;
-/// The part of an epoch's time, up to [`INTAKE_TIME`], that is put down to its rows whatever the samples say. It bounds how
+/// The part of an epoch's time, up to [`DATA_EPOCH_TIME`], that is put down to its rows whatever the samples say. It bounds how
 /// far noise can raise a quota.
 const MIN_VARIABLE_SHARE: f64 = 2.0 / 3.0;
-/// An overwhelmed table has one part in this many of its quota, or of the rows that overwhelmed it if that is less.
-const OVERWHELMED_DIVISOR: u64 = 4;
+/// A backpressured table has one part in this many of its quota, or of the rows that backpressured it if that is less.
+const BACKPRESSURED_DIVISOR: u64 = 4;
 
-/// What one worker may let into an intake, for one table.
+/// What one worker may let into a data epoch, for one table.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Quota {
     /// The rows of all its writes together.
     pub rows: u64,
-    /// The part of a whole intake that each of those is expected to take.
+    /// The part of a whole data epoch that each of those is expected to take.
     pub share_per_row: f64,
     /// Whether the table's readers trail from a bulk change. A write of more `rows` must then wait for them.
-    pub is_overwhelmed: bool,
+    pub is_backpressured: bool,
 }
 
 /// What one queue has put into an epoch.
@@ -94,7 +97,8 @@ impl TableCost {
             // Against a time from before the machine slowed down, half the rows would seem to save nothing.
             self.anchor = Some(Sample { rows: anchor.rows, ..sample });
         }
-        let least = sample.time.mul_f64(MIN_VARIABLE_SHARE * INTAKE_TIME.div_duration_f64(sample.epoch_time).min(1.0));
+        let least =
+            sample.time.mul_f64(MIN_VARIABLE_SHARE * DATA_EPOCH_TIME.div_duration_f64(sample.epoch_time).min(1.0));
         self.seconds_per_row = sample.time.saturating_sub(self.fixed).max(least).as_secs_f64() / sample.rows as f64;
     }
 }
@@ -109,14 +113,14 @@ pub(crate) struct Quotas {
     readers: BTreeMap<RelationId, usize>,
     /// The seconds of rows that each queue may take.
     limit: f64,
-    /// The tables that are overwhelmed, each with the rows of the epoch that made it so.
-    pub overwhelmed: BTreeMap<RelationId, u64>,
+    /// The tables that are backpressured, each with the rows of the epoch that made it so.
+    pub backpressured: BTreeMap<RelationId, u64>,
 }
 
 impl Quotas {
     pub fn new(costs: TableCosts, workers: usize, threads_each: usize) -> Self {
         let (threads, limit) = (workers * threads_each, fair_limit(Vec::new(), workers));
-        Self { costs, workers, threads, readers: BTreeMap::new(), limit, overwhelmed: BTreeMap::new() }
+        Self { costs, workers, threads, readers: BTreeMap::new(), limit, backpressured: BTreeMap::new() }
     }
 
     /// Takes all tables that there are, with the number of views that read each.
@@ -134,8 +138,8 @@ impl Quotas {
     /// Learns from a table's part in an epoch, which this many of its readers were `absent` from. If readers were stopped for
     /// its changes, it `is_cut_short`, and would have taken longer.
     pub fn observe(&mut self, table: RelationId, sample: Sample, absent: usize, is_cut_short: bool) {
-        // The readers that an overwhelmed table lacks are to come back.
-        if sample.rows == 0 || self.overwhelmed.contains_key(&table) {
+        // The readers that a backpressured table lacks are to come back.
+        if sample.rows == 0 || self.backpressured.contains_key(&table) {
             return;
         }
         let (expected, mut costs) = (self.seconds(table, 1), self.costs.0.lock());
@@ -147,17 +151,17 @@ impl Quotas {
         }
     }
 
-    /// Shares out the next intake by the demands of the last.
+    /// Shares out the next data epoch by the demands of the last.
     pub fn share_out(&mut self, demands: &[Demand]) {
         self.limit = fair_limit(demands.iter().map(|it| self.seconds(it.table, it.rows)).collect(), self.workers);
     }
 
     pub fn by_table(&self) -> BTreeMap<RelationId, Quota> {
         let quota = |&table| {
-            let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.overwhelmed.get(&table));
-            let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / OVERWHELMED_DIVISOR);
-            let share_per_row = self.seconds(table, 1) / INTAKE_TIME.as_secs_f64();
-            (table, Quota { rows: rows.max(1), share_per_row, is_overwhelmed: too_many.is_some() })
+            let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.backpressured.get(&table));
+            let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / BACKPRESSURED_DIVISOR);
+            let share_per_row = self.seconds(table, 1) / DATA_EPOCH_TIME.as_secs_f64();
+            (table, Quota { rows: rows.max(1), share_per_row, is_backpressured: too_many.is_some() })
         };
         self.readers.keys().map(quota).collect()
     }
@@ -173,10 +177,10 @@ impl Quotas {
     }
 }
 
-/// The seconds that each queue may take in an intake, given those that each took in the last.
+/// The seconds that each queue may take in a data epoch, given those that each took in the last.
 fn fair_limit(mut taken: Vec<f64>, workers: usize) -> f64 {
     taken.sort_by(f64::total_cmp);
-    let (mut left, largest) = (INTAKE_TIME.as_secs_f64(), taken.last().copied().unwrap_or(0.0));
+    let (mut left, largest) = (DATA_EPOCH_TIME.as_secs_f64(), taken.last().copied().unwrap_or(0.0));
     for (smaller, &seconds) in taken.iter().enumerate() {
         let equal_share = left / (taken.len() - smaller) as f64;
         if seconds > equal_share {
@@ -186,7 +190,7 @@ fn fair_limit(mut taken: Vec<f64>, workers: usize) -> f64 {
     }
     // The time that is left is for the large queues to grow into. A flood may also begin on all workers at once.
     let large = taken.iter().filter(|&&seconds| 2.0 * seconds >= largest).count().max(1);
-    (largest + left / large as f64).min((2.0 * largest).max(INTAKE_TIME.as_secs_f64() / workers as f64))
+    (largest + left / large as f64).min((2.0 * largest).max(DATA_EPOCH_TIME.as_secs_f64() / workers as f64))
 }
 
 #[cfg(test)]
@@ -201,7 +205,7 @@ mod tests {
         quotas
     }
 
-    /// Runs an intake of `rows` that takes `fixed` seconds and 10 µs for each. Returns the quota after it.
+    /// Runs a data epoch of `rows` that takes `fixed` seconds and 10 µs for each. Returns the quota after it.
     fn take_in(quotas: &mut Quotas, rows: u64, fixed: f64) -> u64 {
         let time = Duration::from_secs_f64(fixed + 1e-5 * rows as f64);
         quotas.observe(TABLE, Sample { rows, time, epoch_time: time }, 0, false);
@@ -210,7 +214,7 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_comes_to_take_the_time_of_an_intake_whatever_the_fixed_cost() {
+    fn a_flood_comes_to_take_the_time_of_a_data_epoch_whatever_the_fixed_cost() {
         for fixed in [0.0, 0.5, 3.0] {
             for first in [10, 5_000_000] {
                 let mut quotas = quotas(1);
@@ -220,24 +224,24 @@ mod tests {
         }
     }
 
-    /// The seconds that each of twenty intakes of a flood takes, if that many times as long as on a machine at full speed.
+    /// The seconds that each of twenty data epochs of a flood takes, if that many times as long as on a machine at full speed.
     /// Each is filled as the one before it begins.
     fn flood(stretch: impl Fn(usize) -> f64) -> Vec<f64> {
         let mut quotas = quotas(1);
         let mut filled = vec![30_000; 2];
-        let run = |intake| {
-            let seconds = 1e-5 * filled[intake] as f64;
-            filled.push(take_in(&mut quotas, filled[intake], seconds * (stretch(intake) - 1.0)));
-            seconds * stretch(intake)
+        let run = |data_epoch| {
+            let seconds = 1e-5 * filled[data_epoch] as f64;
+            filled.push(take_in(&mut quotas, filled[data_epoch], seconds * (stretch(data_epoch) - 1.0)));
+            seconds * stretch(data_epoch)
         };
         (0..20).map(run).collect()
     }
 
     #[test]
-    fn two_intakes_of_a_flood_leave_time_for_an_upload_although_the_speed_of_the_machine_changes() {
-        let halved = flood(|intake| if intake < 10 { 1.0 } else { 2.1 });
-        // Slow first intakes pass for a fixed cost, which makes all later ones longer.
-        let slow_fast_slow = flood(|intake| if (2..10).contains(&intake) { 1.0 } else { 1.6 });
+    fn two_data_epochs_of_a_flood_leave_time_for_an_upload_although_the_speed_of_the_machine_changes() {
+        let halved = flood(|data_epoch| if data_epoch < 10 { 1.0 } else { 2.1 });
+        // Slow first data epochs pass for a fixed cost, which makes all later ones longer.
+        let slow_fast_slow = flood(|data_epoch| if (2..10).contains(&data_epoch) { 1.0 } else { 1.6 });
         for seconds in [halved, slow_fast_slow] {
             assert!(seconds.windows(2).all(|pair| pair[0] + pair[1] < 4.3), "{seconds:.1?}");
         }
@@ -257,21 +261,21 @@ mod tests {
     }
 
     #[test]
-    fn one_long_epoch_shrinks_a_quota_for_a_few_intakes_and_never_lets_them_run_away() {
+    fn one_long_epoch_shrinks_a_quota_for_a_few_data_epochs_and_never_lets_them_run_away() {
         let mut quotas = quotas(1);
         take_in(&mut quotas, 1000, 0.0);
         take_in(&mut quotas, 100_000, 0.0);
         let mut rows = vec![take_in(&mut quotas, 100_000, 60.0)];
-        (0..8).for_each(|intake| rows.push(take_in(&mut quotas, rows[intake], 0.0)));
+        (0..8).for_each(|data_epoch| rows.push(take_in(&mut quotas, rows[data_epoch], 0.0)));
         assert!(rows[8] > 93_500 && rows.iter().all(|&rows| rows < 153_000), "{rows:?}");
     }
 
     #[test]
-    fn an_overwhelmed_table_has_no_room_for_another_such_write_however_quick_that_was() {
+    fn a_backpressured_table_has_no_capacity_for_another_such_write_however_quick_that_was() {
         let mut quotas = quotas(1);
         take_in(&mut quotas, 1000, 0.0);
-        quotas.overwhelmed.insert(TABLE, 1000);
-        assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, is_overwhelmed: true, .. }));
+        quotas.backpressured.insert(TABLE, 1000);
+        assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, is_backpressured: true, .. }));
     }
 
     #[test]

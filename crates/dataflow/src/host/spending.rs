@@ -49,9 +49,9 @@ impl std::ops::AddAssign for FlowWork {
 
 /// Each view's account, since this worker started. Clones share them.
 #[derive(Clone, Default)]
-pub struct Spending(Arc<Mutex<BTreeMap<RelationId, Account>>>);
+pub struct Spending(Arc<Mutex<BTreeMap<RelationId, ViewSpending>>>);
 
-struct Account {
+struct ViewSpending {
     /// As of `at`.
     spent: Spent,
     at: Instant,
@@ -91,9 +91,9 @@ impl Spending {
         self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);
     }
 
-    fn update(&self, view: RelationId, time: Duration, also: impl FnOnce(&mut Account)) {
+    fn update(&self, view: RelationId, time: Duration, also: impl FnOnce(&mut ViewSpending)) {
         let (now, mut accounts) = (Instant::now(), self.0.lock());
-        let new = || Account { spent: Spent::default(), at: now, flows: BTreeMap::new(), usual: Duration::ZERO };
+        let new = || ViewSpending { spent: Spent::default(), at: now, flows: BTreeMap::new(), usual: Duration::ZERO };
         let account = accounts.entry(view).or_insert_with(new);
         (account.spent, account.at) = (aged(account.spent, now - account.at), now);
         account.spent += Spent { total: time, cores: time.div_duration_f64(LATELY) };

@@ -17,7 +17,7 @@ use seamline_core::{Changes, Partition, Result, batches};
 use seamline_store::{Cut, Found, Key, Layout, Matches, Page, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
-use super::{Lens, Region};
+use super::{FilterProject, Region};
 use crate::output::{Output, multiply, not_null};
 use crate::scalar::Scalar;
 use crate::{Host, Tuning};
@@ -31,7 +31,7 @@ const FEWER: u64 = 4;
 pub(crate) struct Join {
     pub kind: JoinKind,
     /// What it sees of each input.
-    pub lenses: [Lens; 2],
+    pub filter_projects: [FilterProject; 2],
     /// What a match needs beyond equal keys.
     pub condition: Option<Scalar>,
     /// Whether the right rows are less than a whole relation, and so may lack most of the left keys.
@@ -63,36 +63,36 @@ impl Join {
             let partitions = Key::start_of(range.start.partition())..Key::start_of(last + 1);
             let partners = right.page(&output.host.store, &partitions, page.rows().div_ceil(2), Cut::Anywhere).await?;
             if partners.end == partitions.end {
-                let keys = self.lenses[1].read(right.layout(), &partners, output).keys(right.layout());
+                let keys = self.filter_projects[1].read(right.layout(), &partners, output).keys(right.layout());
                 narrowed = Some(page.among(&keys)).filter(|narrowed| 2 * narrowed.rows() < page.rows());
             }
         }
-        let left = self.lenses[0].read(layout, narrowed.as_ref().unwrap_or(page), output);
+        let left = self.filter_projects[0].read(layout, narrowed.as_ref().unwrap_or(page), output);
         self.probe(layout, left, right, output).await
     }
 
-    /// Emits what some left rows give, which have passed their lens.
+    /// Emits what some left rows give, which have passed their filter and projection.
     async fn probe(&self, layout: &Layout, left: Sorted, right: &Trace, output: &mut Output<'_>) -> Result<()> {
-        let [left_lens, right_lens] = &self.lenses;
-        let mut left = left_lens.net(layout, left);
+        let [left_filter_project, right_filter_project] = &self.filter_projects;
+        let mut left = left_filter_project.net(layout, left);
         // NULL keys match nothing, and are not even looked up: a shared arrangement may have very many.
         if let Some(has_key) = not_null(left.changes(), &layout.key_columns()) {
             if self.kind != JoinKind::Inner {
                 let keyless = left.filter(&BooleanArray::from(!has_key.values()));
-                let keyless = Left::new(layout, left_lens.narrow(Found::of(layout, &keyless).1));
+                let keyless = Left::new(layout, left_filter_project.narrow(Found::of(layout, &keyless).1));
                 output.emit(&self.verdicts(&keyless, vec![false; keyless.rows.keys.len()], right)).await;
             }
             left = left.filter(&has_key);
         }
         let (keys, rows) = Found::of(layout, &left);
-        let left = Left::new(layout, left_lens.narrow(rows));
+        let left = Left::new(layout, left_filter_project.narrow(rows));
         let mut matched = vec![false; left.rows.keys.len()];
         if self.kind == JoinKind::Mark && self.condition.is_none() {
             matched = self.has_match(&left, &keys, right, output).await?;
         } else {
             let mut parts = matches(output.host, right, &keys);
-            while let Some(part) = parts.next(right_lens.wanted(right.layout()).as_deref()).await? {
-                self.emit_matches(&left, &right_lens.show(part, output), &mut matched, output).await;
+            while let Some(part) = parts.next(right_filter_project.wanted(right.layout()).as_deref()).await? {
+                self.emit_matches(&left, &right_filter_project.show(part, output), &mut matched, output).await;
             }
         }
         if self.kind != JoinKind::Inner {
@@ -108,26 +108,27 @@ impl Join {
         region: &Region,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let ([left_lens, right_lens], layout, right_layout) = (&self.lenses, before[0].layout(), before[1].layout());
-        let mut right_changes = right_lens.select(changes[1].clone(), output);
+        let ([left_filter_project, right_filter_project], layout, right_layout) =
+            (&self.filter_projects, before[0].layout(), before[1].layout());
+        let mut right_changes = right_filter_project.select(changes[1].clone(), output);
         if let Some(has_key) = not_null(right_changes.changes(), &right_layout.key_columns()) {
             right_changes = right_changes.filter(&has_key);
         }
         let right_after = before[1].with(&right_changes);
-        let left_changes = left_lens.select(region.select(layout, &changes[0]), output);
+        let left_changes = left_filter_project.select(region.select(layout, &changes[0]), output);
         self.probe(layout, left_changes, &right_after, output).await?;
 
         let right_changes = self.that_matter(right_changes, &before[1], output.host).await?;
-        let (keys, right_changes) = Found::of(right_layout, &right_lens.net(right_layout, right_changes));
-        let right_changes = right_lens.narrow(right_changes);
-        // A position can lie between two rows that differ only in columns that the lens hides.
-        let wanted = left_lens.wanted(layout).filter(|_| region.is_everything());
+        let (keys, right_changes) = Found::of(right_layout, &right_filter_project.net(right_layout, right_changes));
+        let right_changes = right_filter_project.narrow(right_changes);
+        // A position can lie between two rows that differ only in columns that the filter and projection hides.
+        let wanted = left_filter_project.wanted(layout).filter(|_| region.is_everything());
         let mut parts = matches(output.host, &before[0], &keys);
         while let Some(rows) = parts.next(wanted.as_deref()).await? {
             let partitions = rows.partitions(&keys);
             let in_region =
                 region.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
-            let left = Left::new(layout, left_lens.show(rows.filter(&in_region), output));
+            let left = Left::new(layout, left_filter_project.show(rows.filter(&in_region), output));
             self.emit_matches(&left, &right_changes, &mut vec![false; left.rows.keys.len()], output).await;
             if self.kind != JoinKind::Inner && !left.rows.keys.is_empty() {
                 let was_matched = self.has_match(&left, &keys, &before[1], output).await?;
@@ -151,13 +152,14 @@ impl Join {
         }
         let mut rows = rows.filter(&BooleanArray::from(!matched.values()));
         let (types, count) = (right.layout().types(), rows.len());
-        rows.columns.extend(self.lenses[1].columns.iter().map(|&column| new_null_array(&types[column], count)));
+        rows.columns
+            .extend(self.filter_projects[1].columns.iter().map(|&column| new_null_array(&types[column], count)));
         rows
     }
 
     /// The changes to the right input that may change the output. A plain mark changes only as a key comes or goes.
     async fn that_matter(&self, changes: Sorted, right: &Trace, host: &Host) -> Result<Sorted> {
-        if self.kind != JoinKind::Mark || self.condition.is_some() || !self.lenses[1].filters.is_empty() {
+        if self.kind != JoinKind::Mark || self.condition.is_some() || !self.filter_projects[1].filters.is_empty() {
             return Ok(changes);
         }
         let (keys, rows) = Found::of(right.layout(), &changes);
@@ -184,14 +186,14 @@ impl Join {
 
     /// Says which left rows have a match in `right`. A condition's errors were counted when its pairs were emitted.
     async fn has_match(&self, left: &Left, keys: &Sorted, right: &Trace, output: &mut Output<'_>) -> Result<Vec<bool>> {
-        let (host, lens) = (output.host, &self.lenses[1]);
-        if self.condition.is_none() && lens.filters.is_empty() {
+        let (host, filter_project) = (output.host, &self.filter_projects[1]);
+        if self.condition.is_none() && filter_project.filters.is_empty() {
             let weights = right.weights(&host.store, keys, host.tuning.lookup_bytes()).await?;
             return Ok(left.rows.keys.iter().map(|&key| weights[key as usize] > 0).collect());
         }
         let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(host, right, keys));
-        while let Some(part) = parts.next(lens.wanted(right.layout()).as_deref()).await? {
-            let right = lens.show(part, output);
+        while let Some(part) = parts.next(filter_project.wanted(right.layout()).as_deref()).await? {
+            let right = filter_project.show(part, output);
             let Some(condition) = &self.condition else {
                 let is_there = |key| right.keys.binary_search(key).is_ok();
                 matched.iter_mut().zip(&left.rows.keys).for_each(|(matched, key)| *matched |= is_there(key));

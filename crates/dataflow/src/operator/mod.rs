@@ -7,8 +7,8 @@
 //! * [`Operator::update`] emits what some changes do to its output over a [`Region`].
 
 mod compare;
+mod filter_project;
 mod join;
-mod lens;
 mod pipeline;
 mod range_join;
 mod reduce;
@@ -25,8 +25,8 @@ use seamline_store::{ArrangementId, Cut, Key, Located, Page, Slices, Sorted, Tra
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compare::Compare;
+pub(crate) use self::filter_project::FilterProject;
 pub(crate) use self::join::Join;
-pub(crate) use self::lens::Lens;
 pub(crate) use self::pipeline::{Pipeline, Probed};
 pub(crate) use self::range_join::RangeJoin;
 pub(crate) use self::reduce::{Reading, Reduce};
@@ -208,7 +208,11 @@ impl Operator {
             Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
             Self::Window(window) => window.update(before, &added_up()?[0], region, output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
-                let seen = self.lenses().iter().zip(added_up()?).map(|(lens, changes)| lens.select(changes, output));
+                let seen = self
+                    .filter_projects()
+                    .iter()
+                    .zip(added_up()?)
+                    .map(|(filter_project, changes)| filter_project.select(changes, output));
                 let (changes, layout) = (Vec::from_iter(seen), layout.of_key());
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
@@ -231,15 +235,20 @@ impl Operator {
         if let Self::TopN(top_n) = self { top_n.winners.as_ref().map(|winners| winners.id) } else { None }
     }
 
-    /// The changes of an update, without those that can't affect the output of an operator with [lenses](Self::lenses):
-    /// those that fail its filters, and those that rank below a top-N's `winners`, which must be as old as its inputs.
+    /// The changes of an update, without those that can't affect the output of an operator with [filters and
+    /// projections](Self::filter_projects): those that fail its filters, and those that rank below a top-N's `winners`,
+    /// which must be as old as its inputs.
     pub async fn prune(
         &self,
         update: &Update,
         winners: Option<&Trace>,
         output: &mut Output<'_>,
     ) -> Result<Vec<Vec<Sorted>>> {
-        let seen = self.lenses().iter().zip(update.added_up()?).map(|(lens, changes)| lens.select(changes, output));
+        let seen = self
+            .filter_projects()
+            .iter()
+            .zip(update.added_up()?)
+            .map(|(filter_project, changes)| filter_project.select(changes, output));
         let mut changes = Vec::from_iter(seen);
         if let (Self::TopN(top_n), Some(winners)) = (self, winners) {
             changes[0] = top_n.prune(&update.before[0], &changes[0], winners, output.host).await?;
@@ -247,7 +256,8 @@ impl Operator {
         Ok(changes.into_iter().map(|changes| vec![changes]).collect())
     }
 
-    /// The keys that an operator with [lenses](Self::lenses) looks up in one input, for an update that has been pruned.
+    /// The keys that an operator with [filters and projections](Self::filter_projects) looks up in one input, for an
+    /// update that has been pruned.
     pub fn keys_looked_up(&self, update: &Update, input: usize) -> Sorted {
         // A join looks up each side's changes in the other side.
         let sources = (0..update.before.len()).filter(|&source| source != input || !matches!(self, Self::Join(_)));
@@ -257,11 +267,11 @@ impl Operator {
     }
 
     /// How it sees each input, if it can read any that was not made for it.
-    pub fn lenses(&self) -> &[Lens] {
+    pub fn filter_projects(&self) -> &[FilterProject] {
         match self {
-            Self::Join(join) => &join.lenses,
-            Self::Reduce(reduce) => &reduce.lenses,
-            Self::TopN(top_n) => std::slice::from_ref(&top_n.lens),
+            Self::Join(join) => &join.filter_projects,
+            Self::Reduce(reduce) => &reduce.filter_projects,
+            Self::TopN(top_n) => std::slice::from_ref(&top_n.filter_project),
             Self::Pass(_) | Self::Pipeline(_) | Self::Window(_) | Self::Compare(_) | Self::RangeJoin(_) => &[],
         }
     }

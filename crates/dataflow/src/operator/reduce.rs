@@ -12,14 +12,14 @@ use seamline_core::{Changes, Result};
 use seamline_store::{Located, Sorted};
 use serde::{Deserialize, Serialize};
 
-use super::lens::Lens;
+use super::filter_project::FilterProject;
 use crate::output::Output;
 
 /// One row for each key of its first input: that key, then the readings.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reduce {
     /// One for each input. Sums are never read through filters, and only the filters are used.
-    pub lenses: Vec<Lens>,
+    pub filter_projects: Vec<FilterProject>,
     /// Each with the input that it is read from.
     pub readings: Vec<(usize, Reading)>,
 }
@@ -57,18 +57,18 @@ impl Reduce {
         // instead, unless they are counted anyway.
         let is_counted = self.readings.iter().any(|reading| matches!(reading, (0, Reading::Weight)));
         let existence =
-            if is_counted || self.lenses[0].filters.is_empty() { Reading::Weight } else { Reading::Value(0) };
+            if is_counted || self.filter_projects[0].filters.is_empty() { Reading::Weight } else { Reading::Value(0) };
         let (mut weights, mut sums, mut firsts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for &(input, reading) in self.readings.iter().chain([&(0, existence)]) {
             match reading {
                 Reading::Weight if !weights.contains_key(&input) => {
-                    weights.insert(input, self.lenses[input].weights(&inputs[input], output).await?);
+                    weights.insert(input, self.filter_projects[input].weights(&inputs[input], output).await?);
                 }
                 Reading::Count(_) | Reading::Sum { .. } if !sums.contains_key(&input) => {
                     sums.insert(input, inputs[input].sums().await?);
                 }
                 Reading::Value(_) if !firsts.contains_key(&input) => {
-                    firsts.insert(input, self.lenses[input].first(&inputs[input], 1, output).await?);
+                    firsts.insert(input, self.filter_projects[input].first(&inputs[input], 1, output).await?);
                 }
                 _ => {}
             }

@@ -13,7 +13,7 @@ use seamline_core::{Changes, Result};
 use seamline_store::{ArrangementId, Found, Located, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
-use super::lens::Lens;
+use super::filter_project::FilterProject;
 use crate::output::Output;
 use crate::{Host, Tuning};
 
@@ -24,7 +24,7 @@ const MIN_ROWS_PER_WINNER: u64 = 4;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TopN {
     /// Only its filters are used.
-    pub lens: Lens,
+    pub filter_project: FilterProject,
     pub order: Vec<SortKey>,
     pub ranking: Ranking,
     pub limit: u64,
@@ -124,7 +124,7 @@ impl TopN {
         loop {
             let bytes = input.bytes_by_key(depth).into_iter().sum();
             output.meter.make_room(output.host, bytes, "the best rows of one group").await?;
-            let found = self.lens.first(input, depth, output).await?;
+            let found = self.filter_project.first(input, depth, output).await?;
             let partitions = found.partitions(keys);
             let order = Rows::new(&partitions, &found.changes.columns, &self.order);
             let mut ranked = Vec::new();

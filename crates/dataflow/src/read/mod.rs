@@ -4,7 +4,7 @@
 //! asked of the worker that wrote it only because its cache is warm: if it doesn't answer, they are read here.
 
 pub mod access;
-pub mod news;
+pub mod change_feed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
 use seamline_core::{Commit, RelationId, Result, SqlState, Upload};
-use seamline_store::persevere;
+use seamline_store::retry;
 use serde::{Deserialize, Serialize};
 
 use super::{Dataflow, clock_row};
@@ -48,7 +48,7 @@ impl Dataflow {
     /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
     pub(super) async fn resume(&mut self, commit: &Commit) -> Result<()> {
         let store = self.host.store.clone();
-        let catalog = persevere(|| store.catalog(&commit.catalog));
+        let catalog = retry(|| store.catalog(&commit.catalog));
         self.catalog = Arc::unwrap_or_clone(catalog.await?);
         for id in self.catalog.with_shadows().map(|(id, _)| id).collect::<Vec<_>>() {
             self.follow_catalog(id);
@@ -64,7 +64,7 @@ impl Dataflow {
         }
         let manifests = inherited.keys().map(|&owner| {
             let store = &store;
-            persevere(move || store.manifest(commit.members[owner].manifest))
+            retry(move || store.manifest(commit.members[owner].manifest))
         });
         let (mut made_by, mut places, mut distinct) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {

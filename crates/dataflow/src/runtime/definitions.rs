@@ -43,15 +43,15 @@ impl Dataflow {
                 self.swap(&[(view, shadow)], (!keeps_rows).then_some(epoch));
             }
             Definition::Drop(id) => self.remove(id),
-            Definition::Supply(view, want, _) => self.resupply(view, want, None),
+            Definition::Supply(view, index_candidate, _) => self.resupply(view, index_candidate, None),
             Definition::Unseed(view) => {
                 self.host.spending.forget_flows(view);
                 self.change_inputs(view);
             }
-            Definition::Publish(view, want) => {
+            Definition::Publish(view, index_candidate) => {
                 let index = RelationId(self.catalog.next_id().0 - 1);
                 self.follow_catalog(index);
-                self.resupply(view, want, Some(rows_of(index)));
+                self.resupply(view, index_candidate, Some(rows_of(index)));
             }
             Definition::SetSourceState(..)
             | Definition::DetachSource(..)
@@ -106,15 +106,15 @@ impl Dataflow {
             self.views.insert(id, View { made_by: graph.fingerprint, graph, build });
         }
         let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
-        build.has_had_room = definition.has_had_room();
+        build.has_had_capacity = definition.has_had_capacity();
         assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
         (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
     }
 
-    /// Has a view meet a want as the catalog now says. What it kept for that goes to `heir`, or else is dropped.
-    fn resupply(&mut self, id: RelationId, want: usize, heir: Option<ArrangementId>) {
+    /// Has a view meet an index candidate as the catalog now says. What it kept for that goes to `successor`, or else is dropped.
+    fn resupply(&mut self, id: RelationId, index_candidate: usize, successor: Option<ArrangementId>) {
         if let Some(view) = self.views.get(&id) {
-            self.state.hand_over(view.graph.wants[want].1, heir);
+            self.state.hand_over(view.graph.index_candidates[index_candidate].1, successor);
         }
         self.change_inputs(id);
     }

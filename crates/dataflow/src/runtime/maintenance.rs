@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use seamline_core::{Epoch, RelationId};
 
-/// A table changes steadily if it has in each of the last two spans of this length. Intakes come more often.
+/// A table changes steadily if it has in each of the last two spans of this length. Data epochs come more often.
 const SPAN: Duration = Duration::from_millis(2500);
 /// With fewer changes a second on a worker, a view is not measured. One that is costly even so overruns its budget.
 const MIN_RATE: f64 = 250.0;
 /// The most that a quick sample may find, for no full one to follow.
 const CHEAP: f64 = 0.05;
-/// A full sample has the changes of at least this many seconds: one intake of a busy cluster, or two of one at ease.
+/// A full sample has the changes of at least this many seconds: one data epoch of a busy cluster, or two of one at ease.
 const FULL_SECONDS: f64 = 1.5;
 /// How long a full sample stands. Meanwhile the view keeps up as closely as it can.
 const VALIDITY: Duration = Duration::from_secs(8);

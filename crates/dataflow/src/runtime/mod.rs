@@ -7,6 +7,7 @@
 pub mod scans;
 pub mod witness;
 
+pub(crate) mod bulk_shuffle;
 mod checkpoint;
 mod definitions;
 mod evolve;
@@ -16,7 +17,6 @@ mod rebuild;
 mod round;
 mod scheduler;
 mod shared_lookups;
-pub(crate) mod shipment;
 mod split;
 mod view;
 
@@ -40,17 +40,17 @@ use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
 
 use crate::backfill::ScanPositions;
-use crate::exchange::{Exchange, ShipmentStatus};
+use crate::exchange::{BulkShuffleStatus, Exchange};
 use crate::graph::{Graphs, errors_of, rows_of};
-use crate::host::budget::{Budget, Workload};
+use crate::host::budget::{EpochBudget, Workload};
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
 use crate::read::with_all_upstream;
+use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::maintenance::Traffic;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
-use crate::runtime::shipment::Shipper;
 use crate::runtime::view::View;
 use crate::write::{ByTable, Rest, Searches, Stages, Writer, Written};
 use crate::{Caller, Host, Peers, Witness};
@@ -103,7 +103,7 @@ pub struct Dataflow {
 }
 
 impl Dataflow {
-    /// Resumes from the assignment's commit. It reads manifests, and no rows. Epochs and shipments each have their own
+    /// Resumes from the assignment's commit. It reads manifests, and no rows. Epochs and bulk shuffles each have their own
     /// `peers`, in that order.
     pub async fn open(
         host: Host,
@@ -116,7 +116,7 @@ impl Dataflow {
         let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
-        let [exchange, for_shipments] =
+        let [exchange, for_bulk_shuffles] =
             peers.map(|peers| Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() });
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
@@ -131,7 +131,7 @@ impl Dataflow {
             views: BTreeMap::new(),
             failed: None,
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
-            shipper: Shipper::new(&host, for_shipments),
+            shipper: Shipper::new(&host, for_bulk_shuffles),
             traffic: Traffic::default(),
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
@@ -174,7 +174,7 @@ impl Dataflow {
         let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
-        self.advance_shipments(barrier).await?;
+        self.advance_bulk_shuffles(barrier).await?;
         if barrier.commit {
             self.keep_histories(barrier);
         }
@@ -201,7 +201,7 @@ impl Dataflow {
         tracing::debug!(
             epoch = barrier.epoch.0,
             commit = barrier.commit,
-            intake = barrier.intake,
+            data_epoch = barrier.data_epoch,
             changes = row_count,
             writes_ms = writes_took.as_millis(),
             flows_ms = flows_took.as_millis(),
@@ -257,7 +257,7 @@ impl Dataflow {
         self.catalog.iter().filter_map(size).collect()
     }
 
-    /// What this worker may let into the next intake, for each table.
+    /// What this worker may let into the next data epoch, for each table.
     pub fn quotas(&self) -> BTreeMap<RelationId, Quota> {
         self.pacing.quotas()
     }
@@ -298,7 +298,7 @@ impl Dataflow {
         let views = self.views.values().filter(|view| view.is_in_epoch()).count();
         let workload =
             Workload { changes: row_count, views, bulk_readers: self.pacing.bulk_readers(demands), puts_took };
-        let budget = &Arc::new(Budget::new(host, workload, barrier.allowance.is_enforced));
+        let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
         let outputs =
             self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {
                 let output = view.take_last_step(host, state, &exchange.ownership, budget);
@@ -348,19 +348,20 @@ impl Dataflow {
         Ok((stopped, view_times))
     }
 
-    /// Agrees with the other workers on whether to ingest a shipment in this epoch, and whether to begin one.
-    async fn advance_shipments(&mut self, barrier: &Barrier) -> Result<()> {
+    /// Agrees with the other workers on whether to ingest a bulk shuffle in this epoch, and whether to begin one.
+    async fn advance_bulk_shuffles(&mut self, barrier: &Barrier) -> Result<()> {
         if self.shipper.is_idle() && self.views.values().all(|view| view.build.is_none()) {
             return Ok(());
         }
         let context = || Context::from_waker(Waker::noop());
-        for news in [self.scheduler.poll(&mut self.views, &mut context()), self.shipper.poll(&mut context())] {
-            if let Poll::Ready(outcome) = news {
+        for change_feed in [self.scheduler.poll(&mut self.views, &mut context()), self.shipper.poll(&mut context())] {
+            if let Poll::Ready(outcome) = change_feed {
                 outcome?;
             }
         }
-        let is_wanted = self.scheduler.wants_shipment(&self.views, barrier.commit);
-        let all = self.exchange.agree(ShipmentStatus { is_under_way: self.shipper.is_under_way(), is_wanted }).await?;
+        let is_wanted = self.scheduler.wants_bulk_shuffle(&self.views, barrier.commit);
+        let all =
+            self.exchange.agree(BulkShuffleStatus { is_under_way: self.shipper.is_under_way(), is_wanted }).await?;
         self.shipper.advance(all, barrier.epoch, &self.scheduler.lags, &mut self.views, &mut self.state);
         Ok(())
     }

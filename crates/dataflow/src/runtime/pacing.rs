@@ -59,7 +59,7 @@ impl Pacing {
     }
 
     /// The views that read a table to which these demands make a bulk change. A large write that is nearly all of its epoch counts as
-    /// one whatever it is expected to cost: if it takes its readers longer than an intake, then it is one.
+    /// one whatever it is expected to cost: if it takes its readers longer than a data epoch, then it is one.
     pub fn bulk_readers(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
         let (mut bulk, rows) = (self.quotas.bulk_changes(demands), demands.iter().map(|it| it.rows).sum::<u64>());
         bulk.extend(
@@ -87,16 +87,16 @@ impl Pacing {
         for (table, &sample) in &samples {
             self.quotas.observe(*table, sample, absent.get(table).copied().unwrap_or(0), cut_short.contains(table));
         }
-        if barrier.intake || !epoch.demands.is_empty() {
+        if barrier.data_epoch || !epoch.demands.is_empty() {
             self.quotas.share_out(epoch.demands);
         }
         // Readers that trail already, as after a recovery, are not stopped again.
         for table in self.quotas.bulk_changes(epoch.demands).union(&cut_short).filter(|table| awaited.contains(table)) {
-            self.quotas.overwhelmed.entry(*table).or_insert(samples[table].rows);
+            self.quotas.backpressured.entry(*table).or_insert(samples[table].rows);
         }
         // Readers that the next bulk change detached again before a commit would never be read.
         if barrier.commit {
-            self.quotas.overwhelmed.retain(|table, _| awaited.contains(table));
+            self.quotas.backpressured.retain(|table, _| awaited.contains(table));
         }
     }
 

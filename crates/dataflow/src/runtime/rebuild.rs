@@ -11,7 +11,7 @@ use seamline_store::{State, Trace};
 use super::Dataflow;
 use super::view::View;
 use crate::backfill::Lags;
-use crate::graph::{ERRORS, Flow, list_wants, rows_of};
+use crate::graph::{ERRORS, Flow, list_index_candidates, rows_of};
 use crate::operator::{Operator, Probed};
 use crate::{Host, Tuning};
 
@@ -48,8 +48,8 @@ impl Dataflow {
                 self.catalog.get(id).filter(|it| it.is_ready())?.view().filter(|it| !it.keeps_broadcasts)?;
             let key = view.graph.layout().key_columns();
             let mut new = Some(definition.without_broadcasts(key.clone())).filter(|new| new.plan != definition.plan)?;
-            list_wants(&self.catalog, &mut new);
-            Some(Outgrown { view: id, key, wants: new.wants })
+            list_index_candidates(&self.catalog, &mut new);
+            Some(Outgrown { view: id, key, index_candidates: new.index_candidates })
         };
         self.views.iter().filter_map(outgrown).collect()
     }

@@ -8,7 +8,7 @@
 //!
 //! An unfinished or trailing view does no work here.
 //!
-//! A worker that stops a view for overrunning its [`Budget`] says so in that round's frames. All workers then discard
+//! A worker that stops a view for overrunning its [`EpochBudget`] says so in that round's frames. All workers then discard
 //! all that the view, and the views that read it, have emitted in this epoch, which leaves them as of the one before.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,12 +19,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use seamline_core::memory::{self, Reservation};
 use seamline_core::{Overrun, RelationId, Result, SqlState, batches};
-use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
+use seamline_store::{ArrangementId, Block, Sorted, State, retry};
 
 use crate::broadcast::SharedRescans;
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus};
 use crate::graph::Flow;
-use crate::host::budget::{Budget, Budgeted, Given};
+use crate::host::budget::{Budgeted, EpochBudget, Given};
 use crate::host::meter::Meter;
 use crate::host::panics::contain;
 use crate::host::run_on;
@@ -54,7 +54,7 @@ pub(crate) struct Rounds<'a> {
     pub exchange: &'a Exchange,
     pub state: &'a State,
     pub views: &'a BTreeMap<RelationId, View>,
-    pub budget: &'a Arc<Budget>,
+    pub budget: &'a Arc<EpochBudget>,
     /// The views that this worker has stopped, and has yet to tell the others of.
     pub overruns: Vec<(RelationId, Overrun)>,
     /// Is given the view whose work has failed in a way that ends the generation.
@@ -301,7 +301,7 @@ impl Rounds<'_> {
             let work = async {
                 if winners.is_some() || !lookups.is_empty() {
                     let prune = || async { flow.operator.prune(&update, winners.as_ref(), &mut output()).await };
-                    update.changes = persevere(prune).await?;
+                    update.changes = retry(prune).await?;
                     lookups.look_up(&flow, &mut update).await;
                 }
                 let run = || async {
@@ -310,7 +310,7 @@ impl Rounds<'_> {
                     flow.operator.update(&update, &mut output).await?;
                     output.finish()
                 };
-                persevere(run).await
+                retry(run).await
             };
             let outcome = budget.run(&host, flow.view(), &meter, given, Box::pin(work)).await;
             let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();

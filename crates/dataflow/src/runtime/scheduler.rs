@@ -4,7 +4,7 @@
 //! behind scans no further, so one that can't keep up makes no progress, and is refused before its backlog is large.
 //!
 //! Steps run at the lowest priority. Two things hold them back: the governor, which limits the processor time of scans, or
-//! stops new views altogether; and the output that waits for a [shipment](super::shipment), which is bounded.
+//! stops new views altogether; and the output that waits for a [bulk shuffle](super::bulk_shuffle), which is bounded.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
@@ -32,11 +32,11 @@ use crate::{Caller, Host, Tuning};
 
 type Views = BTreeMap<RelationId, View>;
 
-/// A shipment is wanted once this many flushes' worth of output waits, or a 32nd of the memory, so that its runs are large.
-const FLUSHES_PER_SHIPMENT: u64 = 4;
-/// Steps go on until this many shipments' worth waits, which gives the shipment before it time to arrive.
-const MAX_WAITING_SHIPMENTS: u64 = 2;
-/// Output of less than a shipment's worth over this is shipped at every commit. More may wait for up to two seconds.
+/// A bulk shuffle is wanted once this many flushes' worth of output waits, or a 32nd of the memory, so that its runs are large.
+const FLUSHES_PER_BULK_SHUFFLE: u64 = 4;
+/// Steps go on until this many bulk shuffles' worth waits, which gives the bulk shuffle before it time to arrive.
+const MAX_WAITING_BULK_SHUFFLES: u64 = 2;
+/// Output of less than a bulk shuffle's worth over this is shipped at every commit. More may wait for up to two seconds.
 const SMALL_PART: u64 = 128;
 /// The most steps that run at once, with scanners. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
 const MAX_CONCURRENT_STEPS: usize = 16;
@@ -59,7 +59,7 @@ pub(crate) struct Scheduler {
     processor: RateLimiter,
     running: Vec<Running>,
     next_ticket: Ticket,
-    /// The last epoch at whose end no output waited for a shipment.
+    /// The last epoch at whose end no output waited for a bulk shuffle.
     shipped_through: Epoch,
     /// The view that last had a turn.
     turn: RelationId,
@@ -131,7 +131,7 @@ impl Scheduler {
         let is_paused = |view: &View| view.build.as_ref().is_some_and(|build| build.limiter.is_paused());
         let may_step = |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || is_paused(&views[id]);
         let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
-        let is_full = output_bytes(views) >= Some(MAX_WAITING_SHIPMENTS * self.shipment_bytes());
+        let is_full = output_bytes(views) >= Some(MAX_WAITING_BULK_SHUFFLES * self.bulk_shuffle_bytes());
         if self.allowance.share == 0.0 || is_full {
             return;
         }
@@ -199,20 +199,21 @@ impl Scheduler {
 
     /// Whether the finished steps are to be shipped now: they are enough, or no more will follow soon, or the epoch commits
     /// and they are few or have waited long. The last bounds what a crash undoes.
-    pub fn wants_shipment(&self, views: &Views, is_commit: bool) -> bool {
+    pub fn wants_bulk_shuffle(&self, views: &Views, is_commit: bool) -> bool {
         let ends_scan = |view: &View| {
             view.backfills().any(|(_, it)| it.output_bytes().is_some())
                 && view.backfills().all(|(_, it)| it.has_stepped_through(Epoch::default()))
         };
         let is_enough = |bytes| {
-            bytes >= self.shipment_bytes()
-                || is_commit && (bytes < self.shipment_bytes() / SMALL_PART || self.shipped_through <= self.lags.ripe())
+            bytes >= self.bulk_shuffle_bytes()
+                || is_commit
+                    && (bytes < self.bulk_shuffle_bytes() / SMALL_PART || self.shipped_through <= self.lags.ripe())
                 || self.running.is_empty()
         };
         output_bytes(views).is_some_and(is_enough) || views.values().any(ends_scan)
     }
 
-    /// Whether a barrier now would bring the end of a stage nearer, or begin a full shipment.
+    /// Whether a barrier now would bring the end of a stage nearer, or begin a full bulk shuffle.
     pub fn wants_barrier(&self, views: &Views, state: &State) -> bool {
         let ends_stage = |view: &View| {
             let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
@@ -223,12 +224,13 @@ impl Scheduler {
             awaited.is_some_and(|epoch| view.has_stepped_through(state, epoch))
         };
         views.values().any(|view| ends_stage(view) || ends_sample(view))
-            || output_bytes(views) >= Some(self.shipment_bytes())
+            || output_bytes(views) >= Some(self.bulk_shuffle_bytes())
     }
 
-    /// The output that is worth a shipment, in bytes. Each shipment is a run, which later stages must merge with all others.
-    fn shipment_bytes(&self) -> u64 {
-        (FLUSHES_PER_SHIPMENT * self.host.tuning.sizes.flush_bytes).min(self.host.tuning.output_bytes / 32)
+    /// The output that is worth a bulk shuffle, in bytes. Each bulk shuffle is a run, which later stages must merge
+    /// with all others.
+    fn bulk_shuffle_bytes(&self) -> u64 {
+        (FLUSHES_PER_BULK_SHUFFLE * self.host.tuning.sizes.flush_bytes).min(self.host.tuning.output_bytes / 32)
     }
 
     /// Twice as many as threads, as none is started during an epoch; but no more than half of the memory holds, as the rest
@@ -258,17 +260,17 @@ impl Scheduler {
             return None;
         }
         let is_scanning = build.backfills.values().flat_map(Backfill::unscanned).next().is_some();
-        let awaits_shipment = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
-        let due = match (is_scanning, awaits_shipment) {
+        let awaits_bulk_shuffle = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
+        let due = match (is_scanning, awaits_bulk_shuffle) {
             (true, _) => self.lags.ripe(),
             (false, true) => self.lags.stale().max(build.pass.as_ref().map(|pass| pass.through).unwrap_or_default()),
             (false, false) => self.lags.sealed(),
         };
         let behind = build.backfills.iter().filter_map(|(&index, backfill)| {
             let needed = view.graph.flows[index].needed_epoch(state, due);
-            // A sweep has to be finished even if it has come here from another worker with no changes left to apply.
-            let behind = backfill.behind(if backfill.is_sweeping_ahead() { due } else { needed });
-            let behind = behind.filter(|(_, it)| it.is_sweeping() || it.epoch() < needed);
+            // A chunked catch-up has to be finished even if it has come here from another worker with no changes left to apply.
+            let behind = backfill.behind(if backfill.is_chunked_catch_up_ahead() { due } else { needed });
+            let behind = behind.filter(|(_, it)| it.is_in_chunked_catch_up() || it.epoch() < needed);
             let mut behind: Vec<_> = behind.map(|(partition, progress)| (progress.epoch(), partition)).collect();
             behind.sort();
             let (epoch, flow) = (behind.first()?.0, &view.graph.flows[index]);
@@ -282,11 +284,11 @@ impl Scheduler {
         let shards = view.graph.flows[flow].catch_up_shards(&self.host, state, epoch);
         let count = partitions_with(self.host.tuning.step_rows, rows, backfill)
             .min(backfill.progress().partitions().len().div_ceil(shards));
-        // A partition that is being swept has a step to itself.
-        let is_swept = |partition: &Partition| backfill.ahead().get(*partition).is_sweeping();
-        let partitions = match behind.next_if(is_swept) {
-            Some(swept) => [swept].into(),
-            None => behind.filter(|it| !is_swept(it)).take(count).collect(),
+        // A partition that is in a chunked catch-up has a step to itself.
+        let is_chunked = |partition: &Partition| backfill.ahead().get(*partition).is_in_chunked_catch_up();
+        let partitions = match behind.next_if(is_chunked) {
+            Some(chunked) => [chunked].into(),
+            None => behind.filter(|it| !is_chunked(it)).take(count).collect(),
         };
         Some(Choice { flow, partitions, max_rows: 0, is_split: false })
     }
@@ -303,7 +305,7 @@ impl Scheduler {
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
-            let unscanned = || backfill.unscanned().filter(|(_, it)| !it.is_sweeping());
+            let unscanned = || backfill.unscanned().filter(|(_, it)| !it.is_in_chunked_catch_up());
             unscanned().next()?;
             let input = state.trace(flow.inputs[0]);
             let all_rows = input.stored_rows();
@@ -422,7 +424,7 @@ fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {
     views.iter().filter(|(_, view)| view.build.is_some()).map(|(id, _)| *id)
 }
 
-/// The bytes that wait for a shipment, if any steps do.
+/// The bytes that wait for a bulk shuffle, if any steps do.
 fn output_bytes(views: &Views) -> Option<u64> {
     views.values().flat_map(View::backfills).filter_map(|(_, it)| it.output_bytes()).reduce(|sum, bytes| sum + bytes)
 }

@@ -79,7 +79,7 @@ impl Handles {
 
 /// The inputs in which a flow looks keys up, and which other views may read too.
 fn shared_inputs(flow: &Flow) -> impl Iterator<Item = (usize, ArrangementId)> {
-    let looked_up = flow.inputs.iter().copied().enumerate().take(flow.operator.lenses().len());
+    let looked_up = flow.inputs.iter().copied().enumerate().take(flow.operator.filter_projects().len());
     looked_up.filter(|(_, id)| id.relation != flow.view())
 }
 

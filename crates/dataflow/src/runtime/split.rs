@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use seamline_core::{Result, Scanner};
-use seamline_store::{Cut, Trace, persevere};
+use seamline_store::{Cut, Trace, retry};
 
 use crate::backfill::step::{Leg, Step, Stepped};
 use crate::request::start_step;
@@ -25,7 +25,7 @@ pub(super) async fn run(host: &Host, step: Step, part_rows: usize, places: Vec<P
     for cut in input.cuts(&uncovered, part_rows).into_iter().take(places.len()) {
         // The bound of a segment may be cut short. A part is to begin with a row.
         let rest = cut..uncovered.end.clone();
-        bounds.push(persevere(|| input.page(&host.store, &rest, 1, Cut::Anywhere)).await?.end);
+        bounds.push(retry(|| input.page(&host.store, &rest, 1, Cut::Anywhere)).await?.end);
     }
     bounds.extend((bounds.len() <= places.len()).then(|| uncovered.end.clone()));
     bounds.dedup();
@@ -38,7 +38,7 @@ pub(super) async fn run(host: &Host, step: Step, part_rows: usize, places: Vec<P
         let part = Step {
             flow: step.flow.clone(),
             inputs: step.inputs.clone(),
-            legs: vec![Leg { uncovered: vec![(partition, uncovered)], backlogs, sweep: None }],
+            legs: vec![Leg { uncovered: vec![(partition, uncovered)], backlogs, chunked_catch_up: None }],
             ownership: step.ownership.clone(),
             stop: Some(range[1].clone()),
             max_rows: 4 * part_rows,

@@ -23,7 +23,7 @@ use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
 use crate::exchange::Piece;
 use crate::graph::{Fingerprint, Flow, Graph, rows_of};
-use crate::host::budget::{Budget, Budgeted};
+use crate::host::budget::{Budgeted, EpochBudget};
 use crate::host::run_on;
 use crate::operator::Pipeline;
 use crate::runtime::maintenance::Maintenance;
@@ -53,9 +53,9 @@ pub(crate) struct Build {
     stopped_in: Epoch,
     /// Whether the last report said that the stage is done.
     pub was_done: bool,
-    /// While the shipment that is under way is to be ingested for it: whether its steps had caught up as that began.
+    /// While the bulk shuffle that is under way is to be ingested for it: whether its steps had caught up as that began.
     pub shipped: Option<bool>,
-    /// The same, of the last shipment that was ingested.
+    /// The same, of the last bulk shuffle that was ingested.
     was_caught_up: bool,
     /// The pass that is under way, once its last stage has been scanned.
     pub pass: Option<Pass>,
@@ -67,8 +67,8 @@ pub(crate) struct Build {
     pub backlog: (u64, u64),
     /// Whether it takes no steps, in favour of a shadow.
     pub is_held: bool,
-    /// See [`seamline_core::catalog::View::has_had_room`].
-    pub has_had_room: bool,
+    /// See [`seamline_core::catalog::View::has_had_capacity`].
+    pub has_had_capacity: bool,
 }
 
 /// One catch-up of all a view's flows and partitions, to a fixed epoch. Its cost is about what joining would add to an epoch.
@@ -83,13 +83,13 @@ impl Build {
         Self { limiter, placement, ..Self::default() }
     }
 
-    /// Counts the shipment that was under way as emitted.
+    /// Counts the bulk shuffle that was under way as emitted.
     pub fn ingest(&mut self) {
         self.was_caught_up = self.shipped.take().unwrap_or_default();
         self.backfills.values_mut().for_each(Backfill::ingest);
     }
 
-    /// Goes back to what has been emitted. Every worker must do so in the same epoch, as it recalls a shipment.
+    /// Goes back to what has been emitted. Every worker must do so in the same epoch, as it recalls a bulk shuffle.
     pub fn abandon_steps(&mut self) {
         (self.shipped, self.was_caught_up, self.pass) = (None, false, None);
         self.maintenance = Maintenance::default();
@@ -135,7 +135,7 @@ impl View {
 
     /// Whether it is being built, and no reader of a ready view waits for that.
     pub fn is_new(&self) -> bool {
-        self.build.as_ref().is_some_and(|build| build.overrun.is_none() && !build.has_had_room)
+        self.build.as_ref().is_some_and(|build| build.overrun.is_none() && !build.has_had_capacity)
     }
 
     /// Why it trails, if it does.
@@ -174,7 +174,8 @@ impl View {
     /// Whether its attached flows have seen all changes through `epoch`.
     pub fn has_seen(&self, state: &State, epoch: Epoch) -> bool {
         self.backfills().all(|(flow, backfill)| {
-            !backfill.is_sweeping() && backfill.epoch().is_none_or(|it| it >= flow.needed_epoch(state, epoch))
+            !backfill.is_in_chunked_catch_up()
+                && backfill.epoch().is_none_or(|it| it >= flow.needed_epoch(state, epoch))
         })
     }
 
@@ -188,7 +189,7 @@ impl View {
         self.build.as_ref().is_some_and(|build| build.stage + 1 == self.stages())
     }
 
-    /// Hands its finished steps' output to a shipment.
+    /// Hands its finished steps' output to a bulk shuffle.
     ///
     /// The steps have *caught up* if they lack only the latest epochs, or if they have just finished a [`Pass`] that took no
     /// more than `spare_time`. A busy worker has too little idle time for the first, however cheap the view is.
@@ -211,12 +212,12 @@ impl View {
         host: &Host,
         state: &State,
         ownership: &Arc<Ownership>,
-        budget: &Arc<Budget>,
+        budget: &Arc<EpochBudget>,
     ) -> Budgeted<Vec<(u32, Vec<Piece>)>> {
         let Some(build) = &mut self.build else { return Ok(Ok(Vec::new())) };
         // With no output pending, there is nothing to undo if the view is stopped.
         build.abandon_steps();
-        if build.backfills.values().any(Backfill::is_sweeping) {
+        if build.backfills.values().any(Backfill::is_in_chunked_catch_up) {
             return Ok(Err(build.overrun.unwrap_or(Overrun::Time)));
         }
         let steps = build.backfills.iter().flat_map(|(&index, backfill)| {
@@ -244,7 +245,7 @@ impl View {
     /// The report of the epoch that has just run.
     pub fn report(&mut self, view: RelationId, state: &State, lags: &Lags) -> Option<BuildProgress> {
         let is_scanned = self.build.as_ref()?.is_scanned();
-        // Behind long epochs, what is emitted always lags by the time that a shipment takes.
+        // Behind long epochs, what is emitted always lags by the time that a bulk shuffle takes.
         let must_be_close = self.is_built() && !self.build.as_ref()?.was_caught_up;
         let due = if must_be_close { lags.settled() } else { lags.stale() };
         let is_behind = !self.has_seen(state, due.max(self.build.as_ref()?.stopped_in));
@@ -273,9 +274,9 @@ impl View {
             later_rows,
             wanted_rows: self
                 .graph
-                .wants
+                .index_candidates
                 .iter()
-                .map(|(want, copy)| (rows(*copy), rows(rows_of(want.index.on))))
+                .map(|(index_candidate, copy)| (rows(*copy), rows(rows_of(index_candidate.index.on))))
                 .collect(),
             stored_bytes: arrangements.map(|id| state.trace(id).bytes_in_bucket()).sum(),
             ..progress

@@ -14,7 +14,7 @@ use seamline_store::{ArrangementId, Block, Cut, Key, State, Trace};
 
 use crate::Host;
 use crate::backfill::Progress;
-use crate::backfill::sweep::Cursor;
+use crate::backfill::chunked_catch_up::Cursor;
 use crate::exchange::Exchange;
 use crate::graph::Flow;
 use crate::host::meter::Meter;
@@ -25,9 +25,9 @@ use crate::runtime::view::View;
 pub struct Witness {
     /// How many workers have a part.
     pub workers: usize,
-    /// How many partitions are being swept, and how many of those are in the middle of a row.
-    pub sweeps: (usize, usize),
-    /// Whether a shipment has begun and is not yet ingested.
+    /// How many partitions are in a chunked catch-up, and how many of those are in the middle of a row.
+    pub chunked_catch_ups: (usize, usize),
+    /// Whether a bulk shuffle has begun and is not yet ingested.
     pub is_shipping: bool,
     /// What their arrangements hold.
     pub held: BTreeMap<ArrangementId, Trace>,
@@ -50,7 +50,8 @@ struct Standing {
 fn parts(partition: Partition, progress: &Progress) -> Vec<(Range<Key>, Range<Key>, Epoch)> {
     let (start, end, own) = (Key::start_of(partition), Key::start_of(partition + 1), progress.epoch);
     let whole = || start.clone()..end.clone();
-    let Some((goal, Cursor { position, within })) = progress.sweep.clone().map(|(goal, it)| (goal, *it)) else {
+    let Some((goal, Cursor { position, within })) = progress.chunked_catch_up.clone().map(|(goal, it)| (goal, *it))
+    else {
         return vec![(whole(), whole(), own)];
     };
     let (row_end, partner) = within.unwrap_or((position.clone(), start.clone()));
@@ -69,7 +70,7 @@ impl Witness {
         exchange: &Exchange,
         is_shipping: bool,
     ) -> Self {
-        let (mut held, mut flows, mut sweeps) = (BTreeMap::new(), Vec::new(), (0, 0));
+        let (mut held, mut flows, mut chunked_catch_ups) = (BTreeMap::new(), Vec::new(), (0, 0));
         for view in views.filter(|view| view.build.is_some()) {
             for flow in &view.graph.flows {
                 let targets = flow.sinks.iter().map(|sink| sink.target.id).chain([flow.errors.id]);
@@ -77,8 +78,9 @@ impl Witness {
             }
             for (flow, backfill) in view.backfills() {
                 let positions = Vec::from_iter(backfill.progress().iter().map(|(it, progress)| (it, progress.at(it))));
-                for (_, cursor) in positions.iter().flat_map(|(_, progress)| &progress.sweep) {
-                    sweeps = (sweeps.0 + 1, sweeps.1 + usize::from(cursor.within.is_some()));
+                for (_, cursor) in positions.iter().flat_map(|(_, progress)| &progress.chunked_catch_up) {
+                    chunked_catch_ups =
+                        (chunked_catch_ups.0 + 1, chunked_catch_ups.1 + usize::from(cursor.within.is_some()));
                 }
                 let standings = positions.iter().flat_map(|(partition, progress)| {
                     parts(*partition, progress).into_iter().map(|(range, partners, epoch)| {
@@ -89,7 +91,14 @@ impl Witness {
                 flows.push((flow.clone(), standings.collect()));
             }
         }
-        Self { workers: exchange.workers, sweeps, is_shipping, held, flows, ownership: exchange.ownership.clone() }
+        Self {
+            workers: exchange.workers,
+            chunked_catch_ups,
+            is_shipping,
+            held,
+            flows,
+            ownership: exchange.ownership.clone(),
+        }
     }
 
     /// The attached flows' output over this worker's covered rows, each as of its partition's epoch, computed afresh.

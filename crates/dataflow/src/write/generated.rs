@@ -7,7 +7,7 @@
 use arrow::array::{BooleanArray, new_null_array};
 use seamline_core::write::Put;
 use seamline_core::{Changes, Result};
-use seamline_store::{Layout, Store, Trace, persevere};
+use seamline_store::{Layout, Store, Trace, retry};
 use tokio::sync::Mutex;
 
 use super::put::one_for_each_key;
@@ -44,7 +44,7 @@ pub(super) async fn refused(
     let first = first.filter(&first.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
     let keys = first.keys(layout);
     let slices = Mutex::new(table.slices(store, &keys, read_bytes));
-    while let Some((slice, stored)) = persevere(|| async { slices.lock().await.next().await }).await? {
+    while let Some((slice, stored)) = retry(|| async { slices.lock().await.next().await }).await? {
         let own = &first.changes().weights[slice];
         tickets.extend(own.iter().zip(stored.weights()).filter(|(_, held)| *held > 0).map(|(ticket, _)| ticket));
     }

@@ -1,15 +1,16 @@
 //! From writes, whose order matters, to changes, which add.
 //!
-//! An epoch's writes have one order that all workers know: the puts, then those with [`generated`] keys, then the edits,
-//! each by the worker that admitted them and then as it did; but edits that have been postponed are [fitted in](rest::in_turn) by how
-//! long they have waited. A key's owner applies them in that order, looking up the rows that they replace.
+//! An epoch's writes have one order that all workers know: the puts, then those with [`generated`] keys, then the DML
+//! statements, each by the worker that admitted them and then as it did; but DML statements that have been postponed
+//! are [fitted in](rest::in_turn) by how long they have waited. A key's owner applies them in that order, looking up
+//! the rows that they replace.
 //!
 //! No size of a write, or of what it replaces, takes a worker past its memory. Puts are sent in passes ([`outbox`]), old rows
-//! are read in slices, and changes that are too large are stored as they come ([`spill`]). An edit is refused instead.
+//! are read in slices, and changes that are too large are stored as they come ([`spill`]). A DML statement is refused instead.
 
 pub mod offsets;
 
-mod edit;
+mod dml;
 mod generated;
 mod outbox;
 mod put;
@@ -25,12 +26,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
-use seamline_core::write::{Action, Edit, Put, Replay, Write};
+use seamline_core::write::{Action, Dml, Put, Replay, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
-use seamline_store::{Sorted, State, Trace, persevere};
+use seamline_store::{Sorted, State, Trace, retry};
 use tokio::time::Instant;
 
-use self::edit::Editor;
+use self::dml::DmlExecutor;
 use self::outbox::{Outbox, Pass};
 pub(crate) use self::rest::Rest;
 use self::rest::Turn;
@@ -69,7 +70,7 @@ pub(crate) struct Written {
     pub outcomes: Vec<Result<u64>>,
     /// The tables whose copy begins anew. Nothing reads their old rows, so those are dropped instead of undone.
     pub restarted: Vec<RelationId>,
-    /// Those of all workers' puts, and one for each edit.
+    /// Those of all workers' puts, and one for each DML statement.
     pub demands: Vec<Demand>,
     /// The time until all puts had become changes.
     pub puts_took: Duration,
@@ -79,14 +80,14 @@ pub(crate) struct Written {
 
 /// One worker's writes, on their way out.
 struct Dispatched<'a> {
-    /// With its edits, truncations and demands.
+    /// With its DML statements, truncations and demands.
     frames: Vec<Frame>,
     outbox: Outbox<'a>,
     /// The puts with generated keys, each with its place in `outcomes`.
     deferred: Vec<(usize, Put)>,
-    /// Those of the edits, at `edit_places`, are yet to come.
+    /// Those of the DML statements, at `dml_places`, are yet to come.
     outcomes: Vec<Result<u64>>,
-    edit_places: Vec<usize>,
+    dml_places: Vec<usize>,
 }
 
 /// What an epoch's puts have done so far to this worker's partitions.
@@ -100,17 +101,17 @@ struct Resolved {
 impl<'a> Writer<'a> {
     pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches, rest: &mut Rest) -> Result<Written> {
         let began = Instant::now();
-        let Dispatched { mut frames, mut outbox, deferred, mut outcomes, edit_places } = self.dispatch(writes);
+        let Dispatched { mut frames, mut outbox, deferred, mut outcomes, dml_places } = self.dispatch(writes);
         self.propose(&deferred, &mut frames).await?;
         let waiting = self.offer(&mut outbox, &mut frames).await?;
         let mut frames = self.exchange.peers.exchange(frames).await?;
-        let (mut truncated, mut proposed, mut edits) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut truncated, mut proposed, mut dmls) = (Vec::new(), Vec::new(), Vec::new());
         let mut demands = Vec::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.demands)));
         let staging = Staging::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.staging)));
         for (sender, frame) in frames.iter_mut().enumerate() {
             truncated.append(&mut frame.truncated);
             proposed.append(&mut frame.proposed);
-            edits.extend(frame.edits.drain(..).enumerate().map(|(index, edit)| (sender, index, edit)));
+            dmls.extend(frame.dmls.drain(..).enumerate().map(|(index, dml)| (sender, index, dml)));
         }
 
         let mut resolved = Resolved { truncated, changes: ByTable::new(), spill: Spill::new(self.host, self.state) };
@@ -134,27 +135,27 @@ impl<'a> Writer<'a> {
         self.forget_offsets_of_dropped(&mut changes).await?;
         changes.iter().filter(|(_, it)| it.is_bulk()).for_each(|(&table, _)| searches.forget_table(table));
 
-        let (edits_began, count, mut edited_bytes, mut is_overdue) = (Instant::now(), edits.len(), 0, false);
-        for (sender, index, edit) in rest::in_turn(edits, |(.., edit)| edit.postponements) {
-            let (changes, turn) = (changes.entry(edit.table).or_default(), rest.turn(count, is_overdue));
-            let outcome = match self.selectors(&edit, turn, changes, searches).await? {
-                Ok(selectors) => self.edit(&edit, turn, selectors, changes, &mut edited_bytes).await?,
+        let (dmls_began, count, mut dml_changed_bytes, mut is_overdue) = (Instant::now(), dmls.len(), 0, false);
+        for (sender, index, dml) in rest::in_turn(dmls, |(.., dml)| dml.postponements) {
+            let (changes, turn) = (changes.entry(dml.table).or_default(), rest.turn(count, is_overdue));
+            let outcome = match self.selectors(&dml, turn, changes, searches).await? {
+                Ok(selectors) => self.dml(&dml, turn, selectors, changes, &mut dml_changed_bytes).await?,
                 Err(error) => Err(error),
             };
-            if let Action::Delete(selection) | Action::Update(selection, _) = &edit.action {
-                searches.conclude(edit.table, &selection.filter, &outcome, self.barrier.at);
+            if let Action::Delete(selection) | Action::Update(selection, _) = &dml.action {
+                searches.conclude(dml.table, &selection.filter, &outcome, self.barrier.at);
             }
-            demands.extend(outcome.iter().map(|&rows| Demand { table: edit.table, rows, largest: rows }));
+            demands.extend(outcome.iter().map(|&rows| Demand { table: dml.table, rows, largest: rows }));
             if sender == self.exchange.me {
-                outcomes[edit_places[index]] = outcome;
+                outcomes[dml_places[index]] = outcome;
             }
-            is_overdue = edits_began.elapsed() > self.host.tuning.patience;
+            is_overdue = dmls_began.elapsed() > self.host.tuning.timeout;
         }
         rest.end_epoch(self.barrier.commit, is_overdue);
         searches.follow(self.host, self.barrier, &changes);
         // No view works on staged rows, so their time says nothing of what the table can take.
         demands.retain(|demand| self.catalog.get(demand.table).is_some() && !staging.contains_key(&demand.table));
-        Ok(Written { changes, outcomes, restarted, demands, staging, puts_took: edits_began - began })
+        Ok(Written { changes, outcomes, restarted, demands, staging, puts_took: dmls_began - began })
     }
 
     /// Applies all workers' puts, given the `first` frame of each. One that has more sends the rest, a pass in each round,
@@ -269,7 +270,7 @@ impl<'a> Writer<'a> {
                 let (rows, mut changed) = (Changes::concat(&{ parts }), Changed::default());
                 let changes = match latest {
                     None => Sorted::new(&layout, &{ rows }, partition_count),
-                    Some(table) if is_bag => persevere(|| put::add(&host, &table, &rows, partition_count)).await?,
+                    Some(table) if is_bag => retry(|| put::add(&host, &table, &rows, partition_count)).await?,
                     Some(table) => {
                         // All shards of all tables read at once.
                         let read_bytes = host.tuning.put_bytes / all_rows.div_ceil(rows.len()).min(MAX_SHARES);
@@ -315,7 +316,7 @@ impl<'a> Writer<'a> {
     async fn forget_offsets_of_dropped(&self, changes: &mut ByTable) -> Result<()> {
         if self.barrier.definitions.iter().any(|definition| matches!(definition, Definition::Drop(_))) {
             let offsets = self.state.trace(rows_of(RelationId::OFFSETS));
-            match persevere(|| offsets::of_dropped(&self.host.store, &offsets, self.catalog)).await {
+            match retry(|| offsets::of_dropped(&self.host.store, &offsets, self.catalog)).await {
                 // A drop must get through damage.
                 Err(error) if error.is_damage() => {}
                 removal => changes.entry(RelationId::OFFSETS).or_default().held.push(removal?),
@@ -324,21 +325,22 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// What finds an edit's rows here without a long scan, once all workers have one. The inner result is the statement's.
+    /// What finds a DML statement's rows here without a long scan, once all workers have one. The inner result is the
+    /// statement's.
     async fn selectors(
         &self,
-        edit: &Edit,
+        dml: &Dml,
         turn: Turn,
         changes: &Changed,
         searches: &mut Searches,
     ) -> Result<Result<Vec<Selector>>> {
-        let (table, before) = (edit.table, self.state.trace(rows_of(edit.table)).plus(&changes.spilled));
+        let (table, before) = (dml.table, self.state.trace(rows_of(dml.table)).plus(&changes.spilled));
         let (layout, partition_count) = (before.layout().clone(), self.exchange.ownership.partition_count());
-        if let Action::DeleteAmong { keys, selection } = &edit.action {
+        if let Action::DeleteAmong { keys, selection } = &dml.action {
             let selector = Selector::new(selection, &layout, partition_count);
             return Ok(Ok(vec![selector.among(Some(Changes::of(keys, 1)), &layout, partition_count)]));
         }
-        let (Action::Delete(selection) | Action::Update(selection, _)) = &edit.action else {
+        let (Action::Delete(selection) | Action::Update(selection, _)) = &dml.action else {
             return Ok(Ok(Vec::new()));
         };
         let (selector, filter) = (Selector::new(selection, &layout, partition_count), &selection.filter);
@@ -368,26 +370,26 @@ impl<'a> Writer<'a> {
         })
     }
 
-    /// Adds an edit's changes to the table's, and their size to `edited_bytes`.
-    async fn edit(
+    /// Adds a DML statement's changes to the table's, and their size to `dml_changed_bytes`.
+    async fn dml(
         &self,
-        edit: &Edit,
+        dml: &Dml,
         turn: Turn,
         selectors: Vec<Selector>,
         changes: &mut Changed,
-        edited_bytes: &mut usize,
+        dml_changed_bytes: &mut usize,
     ) -> Result<Result<u64>> {
-        let editor = Editor {
+        let executor = DmlExecutor {
             turn,
             selectors,
-            earlier_bytes: *edited_bytes,
+            earlier_bytes: *dml_changed_bytes,
             host: self.host,
             exchange: self.exchange,
-            table: self.catalog.get(edit.table).expect("checked by its sender"),
-            id: rows_of(edit.table),
-            latest: changes.applied_to(&self.state.trace(rows_of(edit.table))),
+            table: self.catalog.get(dml.table).expect("checked by its sender"),
+            id: rows_of(dml.table),
+            latest: changes.applied_to(&self.state.trace(rows_of(dml.table))),
         };
-        let outcome = editor.apply(&edit.action).await?.and_then(|outcome| match edit.promised {
+        let outcome = executor.apply(&dml.action).await?.and_then(|outcome| match dml.promised {
             Some(promised) if promised != outcome.0 => Err(SqlState::CONFLICT.error(format!(
                 "the statement was to write {promised} rows, but other writes have made that {}; try again",
                 outcome.0
@@ -395,20 +397,21 @@ impl<'a> Writer<'a> {
             _ => Ok(outcome),
         });
         Ok(outcome.map(|(row_count, mut edited)| {
-            *edited_bytes += edited.bytes();
-            // Parts of like sizes are merged, so that many small edits leave few, and a large part isn't copied for each.
+            *dml_changed_bytes += edited.bytes();
+            // Parts of like sizes are merged, so that many small DML statements leave few, and a large part isn't
+            // copied for each.
             let limit = self.host.tuning.batch_bytes;
             while let Some(last) = changes.held.pop_if(|last| last.len() <= 2 * edited.len() && last.bytes() <= limit) {
-                edited = Sorted::merge(editor.latest.layout(), &[last, edited]);
+                edited = Sorted::merge(executor.latest.layout(), &[last, edited]);
             }
             changes.held.push(edited);
             row_count
         }))
     }
 
-    /// Puts go to their keys' owners, and edits to everyone.
+    /// Puts go to their keys' owners, and DML statements to everyone.
     fn dispatch(&self, writes: Vec<Write>) -> Dispatched<'a> {
-        let (mut frames, mut outcomes, mut edit_places) = (self.exchange.frames(), Vec::new(), Vec::new());
+        let (mut frames, mut outcomes, mut dml_places) = (self.exchange.frames(), Vec::new(), Vec::new());
         // Keys that no committed row has: the epoch, the worker, and a count.
         let first_key = i128::from(self.barrier.epoch.0) << 64 | (self.exchange.me as i128) << 40;
         let mut outbox = Outbox::new(self.catalog, self.state, first_key, self.host.tuning.put_bytes);
@@ -454,17 +457,17 @@ impl<'a> Writer<'a> {
                     }
                     outbox.push(replay);
                 }
-                Write::Edit(edit) => {
-                    let edit = Edit { binding: Default::default(), ..edit };
-                    edit_places.push(outcomes.len());
+                Write::Dml(dml) => {
+                    let dml = Dml { binding: Default::default(), ..dml };
+                    dml_places.push(outcomes.len());
                     outcomes.push(Ok(0));
-                    frames.iter_mut().for_each(|frame| frame.edits.push(edit.clone()));
+                    frames.iter_mut().for_each(|frame| frame.dmls.push(dml.clone()));
                 }
             }
         }
         frames.iter_mut().for_each(|frame| frame.demands.extend(demands.values()));
         frames.iter_mut().for_each(|frame| frame.staging.extend(staging.clone()));
-        Dispatched { frames, outbox, deferred, outcomes, edit_places }
+        Dispatched { frames, outbox, deferred, outcomes, dml_places }
     }
 
     /// Adds the next pass to the frames. If it lacks stored values, it asks for those instead, and returns the pass.
@@ -495,11 +498,11 @@ impl<'a> Writer<'a> {
             let trace = self.latest(*table, resolved);
             let keys = Sorted::new(trace.layout(), wanted, self.exchange.ownership.partition_count());
             let keys = keys.keys(trace.layout());
-            let located = persevere(|| trace.locate_within(&self.host.store, &keys, max_bytes)).await?;
+            let located = retry(|| trace.locate_within(&self.host.store, &keys, max_bytes)).await?;
             let Some(located) = located.filter(|it| keys.len() <= 1 || it.bytes() <= max_bytes) else {
                 return Ok(None);
             };
-            found.push((*table, persevere(|| located.all(None)).await?.changes));
+            found.push((*table, retry(|| located.all(None)).await?.changes));
         }
         Ok(Some(found))
     }
@@ -551,6 +554,6 @@ fn too_many_rows(host: &Host) -> Error {
     SqlState::LIMIT_EXCEEDED.error(format!(
         "one statement can change at most {} MiB of rows on a worker with this --memory, counting the old and the new; \
          split it by a condition",
-        host.tuning.edit_bytes >> 20
+        host.tuning.dml_bytes >> 20
     ))
 }

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray, BinaryArray, Int64Array, StringArray};
 use arrow::datatypes::Int64Type;
 use seamline_core::cluster::Read;
 use seamline_core::expr::{Pin, Selection};
-use seamline_core::inlet::Offset;
+use seamline_core::source_writer::Offset;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Partition, RelationId, Result, ipc};
 use seamline_store::{Cut, Key, Sorted, Store, Trace};
@@ -23,7 +23,7 @@ pub fn home(table: RelationId, producer: &str, partition_count: usize) -> Partit
 pub fn put(table: RelationId, producer: &str, offset: &Offset) -> Put {
     let mut columns = key(table, producer).to_vec();
     columns.push(Arc::new(Int64Array::from(vec![offset.last as i64])));
-    columns.push(Arc::new(BinaryArray::from_iter_values([&offset.witness])));
+    columns.push(Arc::new(BinaryArray::from_iter_values([&offset.history_token])));
     Put::new(RelationId::OFFSETS, ipc::batch_of(columns, 1))
 }
 

@@ -2,7 +2,7 @@
 
 use arrow::array::BooleanArray;
 use seamline_core::{Changes, Result, batches};
-use seamline_store::{Layout, Sorted, Trace, persevere, sort};
+use seamline_store::{Layout, Sorted, Trace, retry, sort};
 use tokio::sync::Mutex;
 
 use super::spill::{Changed, Spill};
@@ -23,10 +23,10 @@ pub(super) async fn resolve(
     let last = one_for_each_key(layout, &{ puts }, partition_count, |rows| rows[rows.len() - 1]);
     let (keys, mut changed) = (last.keys(layout), Changed::default());
     let slices = Mutex::new(table.slices(&host.store, &keys, read_bytes));
-    while let Some((slice, stored)) = persevere(|| async { slices.lock().await.next().await }).await? {
+    while let Some((slice, stored)) = retry(|| async { slices.lock().await.next().await }).await? {
         for keys in batches::cut(stored.bytes_by_key(usize::MAX), host.tuning.batch_bytes) {
             let (last, stored) = (last.slice(slice.clone()).slice(keys.clone()), stored.slice(keys));
-            let old = persevere(|| stored.all(None)).await?;
+            let old = retry(|| stored.all(None)).await?;
             let old = Sorted::in_partitions(layout, &old.partitions(&last), &old.changes.negated());
             let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
             spill.add(layout, &mut changed, Sorted::merge(layout, &[old, new])).await?;

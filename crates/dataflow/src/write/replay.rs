@@ -9,7 +9,7 @@ use std::cell::LazyCell;
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use seamline_core::{Changes, Result};
-use seamline_store::{Cut, Key, Layout, Sorted, Trace, persevere, sort};
+use seamline_store::{Cut, Key, Layout, Sorted, Trace, retry, sort};
 
 use crate::Host;
 
@@ -72,7 +72,7 @@ pub(super) async fn undo(host: &Host, table: &Trace) -> Result<Option<Sorted>> {
         return Ok(None);
     }
     let everything = Key::everything();
-    let rows = match persevere(|| table.page(&host.store, &everything, usize::MAX, Cut::Anywhere)).await {
+    let rows = match retry(|| table.page(&host.store, &everything, usize::MAX, Cut::Anywhere)).await {
         Err(error) if error.is_damage() => return Ok(None),
         page => page?.sorted(None),
     };

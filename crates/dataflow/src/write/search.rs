@@ -22,9 +22,9 @@ use parking_lot::Mutex;
 use seamline_core::cancel::Cancel;
 use seamline_core::expr::Expr;
 use seamline_core::{Barrier, Changes, RelationId, Result, SqlState};
-use seamline_store::{Cut, Key, Layout, Sorted, Trace, persevere};
+use seamline_store::{Cut, Key, Layout, Sorted, Trace, retry};
 
-use super::rest::MAX_EDIT_WORK;
+use super::rest::MAX_DML_WORK;
 use super::spill::ByTable;
 use super::too_many_rows;
 use crate::Host;
@@ -36,7 +36,7 @@ const PAGE_BYTES: usize = 4 << 20;
 const KEPT_FOR: Duration = Duration::from_secs(3);
 const KEPT_COMMITS: u32 = 4;
 /// The most work that all searches together do to follow one epoch, and that one does for its statement: about half a second.
-const MAX_EPOCH_WORK: usize = MAX_EDIT_WORK / 4;
+const MAX_EPOCH_WORK: usize = MAX_DML_WORK / 4;
 
 /// The weights of a sieve's keys. The scan finds a key once at most, so its sum is positive only if it has never been left untested.
 const PASSED: i64 = 1;
@@ -64,7 +64,7 @@ struct Sieve {
     keys: Arc<Mutex<Vec<Changes>>>,
 }
 
-/// The keys of the rows that an edit is to look at. None is in both.
+/// The keys of the rows that a DML statement is to look at. None is in both.
 pub(super) struct Found {
     /// Those that its filter is known to pass.
     pub passed: Changes,
@@ -143,7 +143,7 @@ impl Searches {
             let held = changes.get(table).map_or(&[][..], |changed| &changed.held);
             sieve.keys_within(host, held, MAX_EPOCH_WORK / self.0.len()).into_iter().for_each(|keys| sieve.add(keys));
         }
-        if self.0.iter().map(|search| search.sieve.bytes()).sum::<usize>() > host.tuning.edit_bytes {
+        if self.0.iter().map(|search| search.sieve.bytes()).sum::<usize>() > host.tuning.dml_bytes {
             let largest = self.0.iter_mut().max_by_key(|search| search.sieve.bytes()).expect("one that has keys");
             let crowded = SqlState::OUT_OF_MEMORY.error("too many large updates and deletes at once; try again");
             largest.scan = std::future::ready(Err(crowded)).boxed().shared();
@@ -163,11 +163,11 @@ impl Sieve {
         let wanted = [&self.layout.key_columns()[..], self.filter.as_ref().map_or(&[][..], Expr::columns)].concat();
         let (mut range, mut found) = (Key::everything(), 0);
         while !range.is_empty() {
-            let page = persevere(|| table.page(&host.store, &range, table.rows_in(PAGE_BYTES), Cut::Anywhere)).await?;
+            let page = retry(|| table.page(&host.store, &range, table.rows_in(PAGE_BYTES), Cut::Anywhere)).await?;
             let keys = self.keys_of(&host, &page.present(Some(&wanted)));
             found += keys.len();
             self.add(keys);
-            if found > table.rows_in(host.tuning.edit_bytes) {
+            if found > table.rows_in(host.tuning.dml_bytes) {
                 return Err(too_many_rows(&host));
             }
             range.start = page.end;

@@ -314,7 +314,7 @@ fn no_commit_waits_for_the_upload_of_a_backfills_output() {
             cluster.commit().await;
         }
         assert!(start.elapsed() <= 10 * BARRIER_INTERVAL, "the commits took {:?}", start.elapsed());
-        assert_eq!(cluster.rows_scanned[&view], 0, "its first shipment is still under way");
+        assert_eq!(cluster.rows_scanned[&view], 0, "its first bulk shuffle is still under way");
         sleep(Duration::from_secs(3_600)).await;
         cluster.finish_backfills().await;
     });

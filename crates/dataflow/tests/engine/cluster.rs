@@ -124,8 +124,8 @@ impl Cluster {
         self.ownership = Ownership::new((0..self.partition_count).map(|_| self.rng.random_range(0..workers)).collect());
         self.network = Arc::new(Network { hosts: (0..workers).map(|_| self.host()).collect(), ..Network::default() });
 
-        let [for_epochs, for_shipments] = [(); 2].map(|()| Link::mesh(&self.network, workers));
-        for (me, links) in for_epochs.into_iter().zip(for_shipments).enumerate() {
+        let [for_epochs, for_bulk_shuffles] = [(); 2].map(|()| Link::mesh(&self.network, workers));
+        for (me, links) in for_epochs.into_iter().zip(for_bulk_shuffles).enumerate() {
             let assignment = Assignment {
                 generation: self.generation,
                 me,
@@ -157,7 +157,7 @@ impl Cluster {
 
     pub fn create_view(&mut self, plan: Plan, rate_limit: Option<u64>, placement: Placement) -> RelationId {
         let mut view = View { rate_limit, placement, ..View::new(Default::default(), plan) };
-        seamline_dataflow::list_wants(&self.catalog, &mut view);
+        seamline_dataflow::list_index_candidates(&self.catalog, &mut view);
         self.create(view.plan.width(), Kind::View(view))
     }
 
@@ -358,7 +358,7 @@ impl Cluster {
             at,
             uptime: Default::default(),
             commit,
-            intake: true,
+            data_epoch: true,
             congested: false,
             definitions,
             rejoining,

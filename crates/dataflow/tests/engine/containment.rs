@@ -103,7 +103,7 @@ fn a_join_that_would_never_end_fails_its_view() {
 }
 
 #[test]
-fn live_changes_that_pair_too_many_rows_for_a_step_are_swept_in_the_middle_of_a_scan() {
+fn live_changes_that_pair_too_many_rows_for_a_step_are_caught_up_in_chunks_in_the_middle_of_a_scan() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 16_000, 1 << 30).await;
         slow_the_steps(&mut cluster).await;
@@ -114,7 +114,7 @@ fn live_changes_that_pair_too_many_rows_for_a_step_are_swept_in_the_middle_of_a_
         }
         assert_eq!(state(&cluster, view), ViewState::Backfilling { stage: 1 });
         write(&mut cluster, table, 1010..1400);
-        assert!(commit_until_swept(&mut cluster).await.0 > 0);
+        assert!(commit_until_chunks_end(&mut cluster).await.0 > 0);
         cluster.define(Definition::SetRateLimit(view, None));
         cluster.finish_backfills().await;
     });
@@ -127,30 +127,30 @@ fn so_are_live_changes_with_too_much_output() {
         slow_the_steps(&mut cluster).await;
         let view = pause_at_the_join(&mut cluster, table).await;
         write(&mut cluster, table, 1000..1060);
-        assert!(commit_until_swept(&mut cluster).await.0 > 0);
+        assert!(commit_until_chunks_end(&mut cluster).await.0 > 0);
         cluster.define(Definition::SetRateLimit(view, None));
         cluster.finish_backfills().await;
     });
 }
 
-/// Lets only a few steps run between two epochs, so that commits fall in the middle of sweeps.
+/// Lets only a few steps run between two epochs, so that commits fall in the middle of chunked catch-ups.
 async fn slow_the_steps(cluster: &mut Cluster) {
     cluster.tuning.sizes.flush_bytes = 300;
     cluster.restart(3).await;
 }
 
-/// Commits, with a restart now and then, until the sweeps that begin are over. Returns the most that were under way at
+/// Commits, with a restart now and then, until the chunked catch-ups that begin are over. Returns the most that were under way at
 /// a commit, and the most that were in the middle of a row.
-async fn commit_until_swept(cluster: &mut Cluster) -> (usize, usize) {
+async fn commit_until_chunks_end(cluster: &mut Cluster) -> (usize, usize) {
     let mut most = (0, 0);
     for commit in 1..1000 {
         cluster.commit().await;
-        let sweeps = cluster.workers.iter().map(|worker| worker.witness().sweeps);
-        let sweeps = sweeps.fold((0, 0), |all, own| (all.0 + own.0, all.1 + own.1));
-        if sweeps.0 == 0 && most.0 > 0 {
+        let chunked_catch_ups = cluster.workers.iter().map(|worker| worker.witness().chunked_catch_ups);
+        let chunked_catch_ups = chunked_catch_ups.fold((0, 0), |all, own| (all.0 + own.0, all.1 + own.1));
+        if chunked_catch_ups.0 == 0 && most.0 > 0 {
             break;
         }
-        most = (most.0.max(sweeps.0), most.1.max(sweeps.1));
+        most = (most.0.max(chunked_catch_ups.0), most.1.max(chunked_catch_ups.1));
         if commit % 7 == 0 {
             cluster.restart(1 + commit % 3).await;
         }
@@ -162,7 +162,7 @@ async fn commit_until_swept(cluster: &mut Cluster) -> (usize, usize) {
 fn a_view_that_is_too_slow_trails_with_the_views_on_it_and_rejoins_across_restarts() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
-        cluster.tuning.patience = Duration::ZERO;
+        cluster.tuning.timeout = Duration::ZERO;
         cluster.restart(3).await;
         let slow = Plan::Project(scan(table), vec![Op::Slow(1).of(&[0]), Op::Integer.of(&[1])]);
         let slow = cluster.create_view(slow, None, Placement::Owner);
@@ -187,7 +187,7 @@ fn a_view_that_is_too_slow_trails_with_the_views_on_it_and_rejoins_across_restar
 fn a_stopped_view_holds_up_no_second_epoch_with_the_same_changes() {
     for_seeds(4, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
-        cluster.tuning.patience = Duration::ZERO;
+        cluster.tuning.timeout = Duration::ZERO;
         cluster.restart(3).await;
         cluster.create_view(Plan::Project(scan(table), vec![Op::Slow(1).of(&[0])]), None, Placement::Owner);
         cluster.finish_backfills().await;
@@ -207,7 +207,7 @@ fn a_stopped_view_holds_up_no_second_epoch_with_the_same_changes() {
 }
 
 #[test]
-fn a_change_to_a_row_that_joins_with_many_is_swept_on_whichever_side_it_is() {
+fn a_change_to_a_row_that_joins_with_many_is_caught_up_in_chunks_on_whichever_side_it_is() {
     for_seeds(12, |seed| async move {
         let (mut cluster, facts) = bounded(seed, 0, 1 << 30, 64 << 10).await;
         slow_the_steps(&mut cluster).await;
@@ -233,8 +233,8 @@ fn a_change_to_a_row_that_joins_with_many_is_swept_on_whichever_side_it_is() {
             cluster.commit().await;
             assert_eq!(cluster.trailing, [(view, Overrun::Memory)].into());
             write(&mut cluster, facts, 990..1010);
-            let (sweeps, within_rows) = commit_until_swept(&mut cluster).await;
-            assert_eq!((sweeps, within_rows), (1, usize::from(is_first)));
+            let (chunked_catch_ups, within_rows) = commit_until_chunks_end(&mut cluster).await;
+            assert_eq!((chunked_catch_ups, within_rows), (1, usize::from(is_first)));
             cluster.finish_backfills().await;
         }
     });

@@ -36,7 +36,8 @@ fn positions_of_over_64_kib_lose_no_row() {
     for_seeds(2, |seed| history(seed, [40_000, 66_000][seed as usize % 2], 64 << 10, &SHAPES[2..3]));
 }
 
-/// A backfill and then a truncation, under writes and restarts, with so few pairs for a step that changes are swept.
+/// A backfill and then a truncation, under writes and restarts, with so few pairs for a step that changes are caught up
+/// in chunks.
 async fn history(seed: u64, key_prefix: usize, position_bytes: usize, shapes: &[Shape]) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::start(seed, 2, rng.random_range(1..4)).await;

@@ -7,7 +7,7 @@ use seamline_core::catalog::{Definition, Placement};
 use seamline_core::cluster::Read;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::plan::Plan;
-use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Replay, Write};
+use seamline_core::write::{Action, ConflictUpdate, Dml, Put, Replay, Write};
 use seamline_core::{RelationId, SqlState};
 use seamline_dataflow::offsets;
 use seamline_model::{Op, Row, batch_of};
@@ -27,11 +27,11 @@ async fn ten_rows(seed: u64) -> (Cluster, RelationId) {
     (cluster, table)
 }
 
-fn edit(cluster: &mut Cluster, table: RelationId, action: Action) {
-    cluster.write(Write::Edit(Edit::new(table, Default::default(), action)));
+fn dml(cluster: &mut Cluster, table: RelationId, action: Action) {
+    cluster.write(Write::Dml(Dml::new(table, Default::default(), action)));
 }
 
-/// Commits, and checks the edits' outcomes and the table's rows.
+/// Commits, and checks the DML statements' outcomes and the table's rows.
 async fn expect(mut cluster: Cluster, table: RelationId, outcomes: &[Result<u64, SqlState>], expected: Vec<Row>) {
     cluster.tables.insert(table, expected.into_iter().map(|row| (row.clone(), row)).collect());
     let actual: Vec<_> =
@@ -40,36 +40,36 @@ async fn expect(mut cluster: Cluster, table: RelationId, outcomes: &[Result<u64,
 }
 
 #[test]
-fn edits_in_one_epoch_each_see_those_before() {
+fn dmls_in_one_epoch_each_see_those_before() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = ten_rows(seed).await;
         for _ in 0..3 {
-            edit(&mut cluster, table, Action::Update(Selection::default(), vec![Expr::Column(0), Op::Add.of(&[1, 1])]));
+            dml(&mut cluster, table, Action::Update(Selection::default(), vec![Expr::Column(0), Op::Add.of(&[1, 1])]));
         }
         let pins = vec![Pin { column: 0, values: batch_of(&[vec![Some(0)], vec![Some(77)]], 1) }];
-        edit(&mut cluster, table, Action::Delete(Selection { pins, ..Selection::default() }));
+        dml(&mut cluster, table, Action::Delete(Selection { pins, ..Selection::default() }));
         expect(cluster, table, &[Ok(10), Ok(10), Ok(10), Ok(1)], rows((1..10).map(|key| (key, key * 8)))).await;
     });
 }
 
 #[test]
-fn an_edit_that_has_been_postponed_goes_ahead_of_newer_ones() {
+fn a_dml_that_has_been_postponed_goes_ahead_of_newer_ones() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = ten_rows(seed).await;
         for postponements in 0..2 {
             let set =
                 Action::Update(Selection::default(), vec![Expr::Column(0), Op::Constant(postponements.into()).of(&[])]);
-            cluster.write(Write::Edit(Edit { postponements, ..Edit::new(table, Default::default(), set) }));
+            cluster.write(Write::Dml(Dml { postponements, ..Dml::new(table, Default::default(), set) }));
         }
         expect(cluster, table, &[Ok(10); 2], rows((0..10).map(|key| (key, 0)))).await;
     });
 }
 
 #[test]
-fn an_edit_that_fails_on_one_row_changes_none() {
+fn a_dml_that_fails_on_one_row_changes_none() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = ten_rows(seed).await;
-        edit(&mut cluster, table, Action::Update(Selection::default(), vec![Expr::Column(0), Op::Divide.of(&[1, 0])]));
+        dml(&mut cluster, table, Action::Update(Selection::default(), vec![Expr::Column(0), Op::Divide.of(&[1, 0])]));
         expect(cluster, table, &[Err(SqlState::new("22012"))], rows((0..10).map(|key| (key, key)))).await;
     });
 }
@@ -78,8 +78,8 @@ fn an_edit_that_fails_on_one_row_changes_none() {
 fn keys_may_move_but_not_collide() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = ten_rows(seed).await;
-        edit(&mut cluster, table, Action::Update(Selection::default(), vec![Op::Add.of(&[0, 0]), Expr::Column(1)]));
-        edit(&mut cluster, table, Action::Update(Selection::default(), vec![Op::Constant(1).of(&[]), Expr::Column(1)]));
+        dml(&mut cluster, table, Action::Update(Selection::default(), vec![Op::Add.of(&[0, 0]), Expr::Column(1)]));
+        dml(&mut cluster, table, Action::Update(Selection::default(), vec![Op::Constant(1).of(&[]), Expr::Column(1)]));
         expect(cluster, table, &[Ok(10), Err(SqlState::UNIQUE_VIOLATION)], rows((0..10).map(|key| (key * 2, key))))
             .await;
     });
@@ -95,7 +95,7 @@ fn a_conflict_is_skipped_or_updates_its_row_once() {
             (rows([(10, 90), (11, 11)]), Some(add.clone())),
             (rows([(12, 1), (12, 2)]), Some(add)),
         ] {
-            edit(&mut cluster, table, Action::Insert { rows: batch_of(&proposed, 2), on_conflict });
+            dml(&mut cluster, table, Action::Insert { rows: batch_of(&proposed, 2), on_conflict });
         }
         let expected = rows((0..10).map(|key| (key, key)).chain([(10, 100), (11, 11)]));
         expect(cluster, table, &[Ok(1), Ok(2), Err(SqlState::CARDINALITY_VIOLATION)], expected).await;
@@ -117,7 +117,7 @@ fn a_table_without_a_key_keeps_equal_rows_apart() {
 }
 
 #[test]
-fn no_epoch_waits_for_the_scan_of_an_edit_which_then_sees_the_rows_that_changed_meanwhile() {
+fn no_epoch_waits_for_the_scan_of_a_dml_which_then_sees_the_rows_that_changed_meanwhile() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = ten_rows(seed).await;
         cluster.put(table, rows((10..100).map(|key| (key, key))).into_iter().map(|row| (row, false)).collect());
@@ -128,7 +128,7 @@ fn no_epoch_waits_for_the_scan_of_an_edit_which_then_sees_the_rows_that_changed_
         let delete = Action::Delete(Selection { filter: Some(Op::Less.of(&[0, 1])), ..Selection::default() });
 
         let began = Instant::now();
-        edit(&mut cluster, table, delete.clone());
+        dml(&mut cluster, table, delete.clone());
         assert_eq!(cluster.epoch().await[0].clone().unwrap_err().state, SqlState::POSTPONED);
         assert!(began.elapsed() < Duration::from_secs(1), "the epoch waited for the store");
         cluster.slow_reads(Duration::ZERO);
@@ -138,7 +138,7 @@ fn no_epoch_waits_for_the_scan_of_an_edit_which_then_sees_the_rows_that_changed_
         }
         tokio::time::sleep(Duration::from_secs(60)).await;
         cluster.put(table, vec![(vec![Some(5), Some(6)], false)]);
-        edit(&mut cluster, table, delete);
+        dml(&mut cluster, table, delete);
         expect(cluster, table, &[Ok(4)], rows((0..100).filter(|key| ![1, 3, 5].contains(key)).map(|key| (key, key))))
             .await;
     });

@@ -28,13 +28,13 @@ const HEADER_BYTES: usize = 5;
 
 /// The memory for all streams' batches that the cluster has not yet admitted.
 #[derive(Clone)]
-pub struct Budget {
+pub struct StreamBudget {
     queue: Arc<Queue>,
     /// What a producer may send beyond what was read. The most allows 4 GB/s at a round trip of a millisecond.
     pub window_bytes: u32,
 }
 
-impl Budget {
+impl StreamBudget {
     pub fn within(memory_bytes: u64) -> Self {
         // A batch may wait for as long as the cluster pushes back, so its turn has no end.
         let queue = Arc::new(Queue::new((memory_bytes / 16).min(1 << 30) as usize, Duration::MAX));
@@ -45,7 +45,7 @@ impl Budget {
 
 /// The body of one call of `DoPut`.
 pub struct Messages {
-    budget: Budget,
+    budget: StreamBudget,
     body: BodyDataStream,
     unread: Bytes,
     /// What the last message holds of the budget, and the bytes that this is for.
@@ -53,7 +53,7 @@ pub struct Messages {
 }
 
 impl Messages {
-    pub fn new(budget: Budget, body: Body) -> Self {
+    pub fn new(budget: StreamBudget, body: Body) -> Self {
         Self { budget, body: body.into_data_stream(), unread: Bytes::new(), turn: Default::default() }
     }
 

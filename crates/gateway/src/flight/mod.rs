@@ -9,7 +9,7 @@ mod arrivals;
 mod decode;
 mod mapping;
 mod messages;
-mod turnstile;
+mod read_throttle;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -43,8 +43,8 @@ use tonic::{Code, Request, Response, Status, Streaming};
 
 use self::arrivals::Arrivals;
 use self::decode::{Batch, Decoder};
-use self::messages::{Budget, Messages};
-use self::turnstile::Turnstile;
+use self::messages::{Messages, StreamBudget};
+use self::read_throttle::ReadThrottle;
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::{joined, on_own_account};
@@ -63,13 +63,13 @@ const MAX_PRODUCER_NAME_BYTES: usize = 1024;
 /// How long an idle stream may outlast its user's right to write.
 const RECHECK_EVERY: Duration = Duration::from_secs(4);
 /// How long a worker that is left out tries each step of opening a stream, which it would pass on to a member.
-const PATIENCE_IF_LEFT_OUT: Duration = Duration::from_millis(500);
+const TIMEOUT_IF_LEFT_OUT: Duration = Duration::from_millis(500);
 /// Ends the connection of a producer that has vanished, within twice this.
 const PING_EVERY: Duration = Duration::from_secs(300);
 
 /// Takes producers' streams until dropped.
 pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
-    let (budget, lobby) = (Budget::within(gateway.memory_bytes), Lobby::within(gateway.memory_bytes));
+    let (budget, lobby) = (StreamBudget::within(gateway.memory_bytes), Lobby::within(gateway.memory_bytes));
     let arrivals = Arrivals::new();
     let _ticking = AbortOnDropHandle::new(tokio::spawn(arrivals.clone().tick()));
     port.serve("h2", lobby, move |socket, tls, visit| {
@@ -84,15 +84,15 @@ async fn serve(
     tls: Tls,
     visit: Visit,
     gateway: Arc<Gateway>,
-    budget: Budget,
+    budget: StreamBudget,
     arrivals: Arrivals,
 ) {
     let Ok(socket) = tls.secure(socket).await else { return };
     let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
     let ingest = TowerToHyperService::new(ingest);
-    let turnstile = Turnstile::new(visit.clone());
+    let read_throttle = ReadThrottle::new(visit.clone());
     let service = service_fn(|mut call: hyper::Request<Incoming>| {
-        let (gateway, budget, ingest, turn) = (gateway.clone(), budget.clone(), ingest.clone(), turnstile.enter());
+        let (gateway, budget, ingest, turn) = (gateway.clone(), budget.clone(), ingest.clone(), read_throttle.enter());
         call.extensions_mut().insert(arrivals.earliest());
         async move {
             match unless_left_out(&*gateway.cluster, gateway.gate.admit(call.headers())).await {
@@ -115,7 +115,7 @@ async fn serve(
         .initial_stream_window_size(budget.window_bytes)
         .initial_connection_window_size(budget.window_bytes * MAX_STREAMS)
         .max_concurrent_streams(MAX_STREAMS)
-        .serve_connection(TokioIo::new(turnstile.guard(socket)), service);
+        .serve_connection(TokioIo::new(read_throttle.guard(socket)), service);
     tokio::select! {
         _ = connection => {}
         Err(_) = timeout(LOGIN_TIMEOUT, visit.ended()) => {}
@@ -126,7 +126,7 @@ async fn serve(
 async fn unless_left_out<T>(cluster: &dyn Cluster, step: impl Future<Output = Result<T>>) -> Result<T> {
     let mut step = std::pin::pin!(step);
     loop {
-        match timeout(PATIENCE_IF_LEFT_OUT, &mut step).await {
+        match timeout(TIMEOUT_IF_LEFT_OUT, &mut step).await {
             Ok(outcome) => return outcome,
             Err(_) => cluster.check_included()?,
         }

@@ -36,7 +36,7 @@ use crate::guard::on_own_account;
 use crate::lobby::{Lobby, Visit};
 use crate::port::Port;
 
-/// A probe or a scraper should hear "no" before its own patience ends.
+/// A probe or a scraper should hear "no" before its own timeout ends.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_BODY_BYTES: usize = 1 << 20;

@@ -27,7 +27,7 @@ use crate::registry::Registry;
 use crate::session::{Notice, Settings, WARNING};
 
 /// How long a connection waits to learn whether the cluster is open.
-const OPEN_PATIENCE: Duration = Duration::from_millis(500);
+const OPEN_TIMEOUT: Duration = Duration::from_millis(500);
 const INVALID_AUTHORIZATION: SqlState = SqlState::new("28000");
 const OPEN: &str = "this cluster has no users, so anyone on its network is an admin: CREATE USER closes it, and so does \
     starting its workers with --admin-password-file";
@@ -111,7 +111,7 @@ async fn greet(wire: &mut Wire, tls: &Tls, registry: &Registry) -> Result<Startu
 async fn log_in(wire: &mut Wire, gateway: &Gateway, startup: &Startup) -> Result<Option<Login>, Failure> {
     let asking = gateway.gate.challenge(startup.parameters.get("user").map_or("", String::as_str));
     let challenge = if gateway.gate.may_be_open() {
-        let Ok(Ok(challenge)) = timeout(OPEN_PATIENCE, asking).await else { return Ok(None) };
+        let Ok(Ok(challenge)) = timeout(OPEN_TIMEOUT, asking).await else { return Ok(None) };
         challenge
     } else {
         asking.await?

@@ -12,7 +12,7 @@ use seamline_core::source::{Secret, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
-use super::create_view::{CANCEL_PATIENCE, persist, undone};
+use super::create_view::{CANCEL_TIMEOUT, persist, undone};
 use super::transaction::unless_refused;
 use super::{Interrupt, Session};
 
@@ -39,7 +39,7 @@ impl Session {
         let is_ready = relation.is_ready();
         let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists }.bound(binding);
         // Until this returns there is no id to drop, so an interrupt ends it only if commits stall.
-        let Some(&table) = self.command(command, &interrupt.delayed_by(CANCEL_PATIENCE)).await?.first() else {
+        let Some(&table) = self.command(command, &interrupt.delayed_by(CANCEL_TIMEOUT)).await?.first() else {
             let result = interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
             self.transaction().applied -= usize::from(result.is_err());
             return result;
@@ -53,7 +53,7 @@ impl Session {
             let outcome = persist(|| self.cluster.command(Command::Cancel(table))).await?;
             Result::<_>::Ok((outcome, persist(|| self.cluster.snapshot()).await?))
         };
-        let Ok(cancelled) = timeout(CANCEL_PATIENCE, cancel).await else {
+        let Ok(cancelled) = timeout(CANCEL_TIMEOUT, cancel).await else {
             let message = format!("{}, but the drop of table \"{name}\" is not confirmed", cause.message);
             return Err(SqlState::OUTCOME_UNKNOWN.error(message)).inspect_err(|error| self.uncount(error));
         };

@@ -21,7 +21,7 @@ use super::{Interrupt, Session};
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cancelled statement tries to drop its view: enough to see a recovery through.
-pub(super) const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const CANCEL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The errors that end the wait for a view, and have it dropped.
 const UNDOING: [SqlState; 3] = [SqlState::CANCELLED, SqlState::REFUSED, SqlState::OUT_OF_MEMORY];
 
@@ -32,7 +32,7 @@ impl Session {
         let (noun, bare_name) = (relation.noun(), relation.name.clone());
         let name = format!("{noun} \"{bare_name}\"");
         // Until this returns there is no id to drop, so an interrupt ends it only if commits stall.
-        let created = self.command(command, &interrupt.delayed_by(CANCEL_PATIENCE)).await?;
+        let created = self.command(command, &interrupt.delayed_by(CANCEL_TIMEOUT)).await?;
         let Some(&view) = created.first() else {
             let result = interrupt.guard(self.await_namesake(noun, &bare_name)).await;
             self.transaction().applied -= usize::from(result.is_err());
@@ -165,7 +165,7 @@ impl Session {
                 }
             }
         };
-        let Ok(committed) = timeout(CANCEL_PATIENCE, cancel).await else {
+        let Ok(committed) = timeout(CANCEL_TIMEOUT, cancel).await else {
             let message = format!("{}, but the drop of {name} is not confirmed", cause.message);
             return Err(SqlState::OUTCOME_UNKNOWN.error(message));
         };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::{TryStreamExt, stream};
 use seamline_control::{catalog_size, try_out};
 use seamline_core::cluster::{Command, Read};
-use seamline_core::write::{Action, Edit, Put, Write};
+use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState};
 use seamline_sql::{Claim, Parsed, Serials, Statement};
 
@@ -110,7 +110,7 @@ impl Held {
         }
         self.bytes += match &change {
             Change::Write(
-                Write::Put(Put { rows, .. }) | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. }),
+                Write::Put(Put { rows, .. }) | Write::Dml(Dml { action: Action::Insert { rows, .. }, .. }),
             ) => {
                 rows.columns()
                     .iter()
@@ -157,16 +157,16 @@ impl Session {
         self.transaction().held.serials.get_or_insert_with(|| Arc::new(workers.for_transaction())).clone()
     }
 
-    /// Holds a write, and returns how many rows it will write. An edit's count is as of now, and binds it: the client
+    /// Holds a write, and returns how many rows it will write. A DML statement's count is as of now, and binds it: the client
     /// may act on that, so the `COMMIT` fails if it has become another.
     pub(super) async fn hold(&mut self, mut write: Write) -> Result<u64> {
         let rows = match &mut write {
-            Write::Edit(edit) => {
-                let rows = self.forecast(edit).await?;
-                if edit.promised.is_some_and(|returned| returned != rows) {
+            Write::Dml(dml) => {
+                let rows = self.forecast(dml).await?;
+                if dml.promised.is_some_and(|returned| returned != rows) {
                     return Err(SqlState::CONFLICT.error("another write has changed the rows to return; try again"));
                 }
-                *edit.promised.insert(rows)
+                *dml.promised.insert(rows)
             }
             Write::Put(put) => put.rows.num_rows() as u64,
             Write::Replay(_) => unreachable!("only a source replays"),
@@ -174,15 +174,15 @@ impl Session {
         self.transaction().held.add(Change::Write(write)).await.map(|()| rows)
     }
 
-    async fn forecast(&mut self, edit: &Edit) -> Result<u64> {
-        match &edit.action {
+    async fn forecast(&mut self, dml: &Dml) -> Result<u64> {
+        match &dml.action {
             Action::Insert { rows, on_conflict: Some(update) } if update.filter.is_none() => Ok(rows.num_rows() as u64),
             Action::DeleteAmong { .. } => unreachable!("only a retention deletes by keys"),
             Action::Insert { .. } => Err(refusal("have an ON CONFLICT that may skip rows")),
             Action::Delete(selection) | Action::Update(selection, _) => {
-                let read = Read { relation: edit.table, selection: selection.clone(), columns: Vec::new() };
+                let read = Read { relation: dml.table, selection: selection.clone(), columns: Vec::new() };
                 let snapshot = self.snapshot().await?;
-                edit.binding.check(snapshot.catalog())?;
+                dml.binding.check(snapshot.catalog())?;
                 let batches = stream::select_all(snapshot.read(read).await?);
                 batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await
             }

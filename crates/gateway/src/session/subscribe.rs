@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Login;
-use seamline_core::subscription::{News, Retention};
+use seamline_core::subscription::{ChangeFeedEvent, Retention};
 use seamline_core::user::Role;
 use seamline_core::{Catalog, Changes, Epoch, RelationId, Result, SqlState, ipc};
 use seamline_sql::{Field, Subscription};
@@ -32,7 +32,7 @@ const MOST_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How many epochs a subscriber with outdated columns marks at once, as each mark takes a commit.
 const OUTDATED_EPOCHS: u64 = 32;
 
-type NewsStream = BoxStream<'static, Result<News>>;
+type ChangeFeed = BoxStream<'static, Result<ChangeFeedEvent>>;
 
 struct Subscriber {
     cluster: Arc<dyn Cluster>,
@@ -74,11 +74,11 @@ impl Session {
         let (first, epoch) = subscriber.catch_up(since).await?;
         let later = stream::try_unfold((subscriber, epoch), async |(mut subscriber, since)| {
             let _ = timeout(QUIET, subscriber.cluster.commit_after(since)).await;
-            let (news, epoch) = subscriber.catch_up(Some(since)).await?;
-            Result::<_>::Ok(Some((news, (subscriber, epoch))))
+            let (change_feed, epoch) = subscriber.catch_up(Some(since)).await?;
+            Result::<_>::Ok(Some((change_feed, (subscriber, epoch))))
         });
         let columns = fields[2..].to_vec();
-        let batches = first.chain(later.try_flatten()).map_ok(move |news| batch_of(news, &columns));
+        let batches = first.chain(later.try_flatten()).map_ok(move |change_feed| batch_of(change_feed, &columns));
         Ok(Rows::new(fields, batches.boxed(), None).live(true))
     }
 }
@@ -101,10 +101,10 @@ impl Subscriber {
         }
     }
 
-    /// The news from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
+    /// The change feed from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
     ///
     /// If the relation trails, that is the next commit to have it whole, and all its changes meanwhile come with that.
-    async fn catch_up(&mut self, since: Option<Epoch>) -> Result<(NewsStream, Epoch)> {
+    async fn catch_up(&mut self, since: Option<Epoch>) -> Result<(ChangeFeed, Epoch)> {
         let snapshot = loop {
             let snapshot = self.leased_snapshot().await?;
             if snapshot.trailing().is_none_or(|trailing| trailing.cause(self.relation).is_none()) {
@@ -115,15 +115,17 @@ impl Subscriber {
             let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
         };
         let (epoch, relation, columns) = (snapshot.epoch(), self.relation, self.columns.clone());
-        let news = match self.delivered.take().filter(|it| it.relation != relation) {
-            Some(replaced) => {
-                replaced.retraction(epoch).await?.chain(project(snapshot.news(relation, None).await?, &columns)).boxed()
-            }
-            None => project(snapshot.news(relation, since).await?, &columns),
+        let change_feed = match self.delivered.take().filter(|it| it.relation != relation) {
+            Some(replaced) => replaced
+                .retraction(epoch)
+                .await?
+                .chain(project(snapshot.change_feed(relation, None).await?, &columns))
+                .boxed(),
+            None => project(snapshot.change_feed(relation, since).await?, &columns),
         };
         self.mark_if_outdated(&*snapshot).await?;
         self.delivered = self.successor.map(|_| Delivered { snapshot, relation, columns });
-        Ok((news, epoch))
+        Ok((change_feed, epoch))
     }
 
     /// Marks the epoch of `snapshot` as outdated, unless a new subscriber would get the same columns as this one.
@@ -191,31 +193,31 @@ impl Subscriber {
 
 impl Delivered {
     /// The changes that take all of them away at `epoch`.
-    async fn retraction(self, epoch: Epoch) -> Result<NewsStream> {
-        let rows = project(self.snapshot.news(self.relation, None).await?, &self.columns);
-        let negate = move |news| match news {
-            News::Changes(_, rows) => Some(News::Changes(epoch, rows.negated())),
-            News::Progress(_) => None,
+    async fn retraction(self, epoch: Epoch) -> Result<ChangeFeed> {
+        let rows = project(self.snapshot.change_feed(self.relation, None).await?, &self.columns);
+        let negate = move |change_feed| match change_feed {
+            ChangeFeedEvent::Changes(_, rows) => Some(ChangeFeedEvent::Changes(epoch, rows.negated())),
+            ChangeFeedEvent::Progress(_) => None,
         };
-        Ok(rows.try_filter_map(move |news| std::future::ready(Ok(negate(news)))).boxed())
+        Ok(rows.try_filter_map(move |change_feed| std::future::ready(Ok(negate(change_feed)))).boxed())
     }
 }
 
-/// The same news, of just these `columns`.
-fn project(news: NewsStream, columns: &[usize]) -> NewsStream {
+/// The same change feed, of just these `columns`.
+fn project(change_feed: ChangeFeed, columns: &[usize]) -> ChangeFeed {
     let columns = columns.to_vec();
-    let project = move |news| match news {
-        News::Changes(epoch, changes) => News::Changes(epoch, changes.project(&columns)),
+    let project = move |change_feed| match change_feed {
+        ChangeFeedEvent::Changes(epoch, changes) => ChangeFeedEvent::Changes(epoch, changes.project(&columns)),
         progress => progress,
     };
-    news.map_ok(project).boxed()
+    change_feed.map_ok(project).boxed()
 }
 
 /// Progress is a row of NULLs with the weight 0, so a client that only adds up needn't know it from a change.
-fn batch_of(news: News, columns: &[Field]) -> RecordBatch {
-    let (epoch, changes) = match news {
-        News::Changes(epoch, changes) => (epoch, changes),
-        News::Progress(epoch) => {
+fn batch_of(change_feed: ChangeFeedEvent, columns: &[Field]) -> RecordBatch {
+    let (epoch, changes) = match change_feed {
+        ChangeFeedEvent::Changes(epoch, changes) => (epoch, changes),
+        ChangeFeedEvent::Progress(epoch) => {
             let nulls = columns.iter().map(|column| new_null_array(&column.ty.data_type(), 1));
             (epoch, Changes { columns: nulls.collect(), weights: vec![0].into() })
         }

@@ -18,7 +18,7 @@ use seamline_core::cluster::{
     Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, Subject,
     ViewStatus,
 };
-use seamline_core::subscription::News;
+use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
 use seamline_gateway::{Gateway, Port};
@@ -174,7 +174,11 @@ struct FakeSnapshot {
 
 #[async_trait]
 impl Snapshot for FakeSnapshot {
-    async fn news(&self, _: RelationId, _: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>> {
+    async fn change_feed(
+        &self,
+        _: RelationId,
+        _: Option<Epoch>,
+    ) -> Result<BoxStream<'static, Result<ChangeFeedEvent>>> {
         Err(SqlState::NOT_SUPPORTED.error("it keeps no history"))
     }
 

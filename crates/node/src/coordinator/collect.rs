@@ -29,7 +29,7 @@ const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
 /// The time from one listing to the next, for each object in it. S3 lists a thousand in a request, so that is one a second.
 const PAUSE_PER_OBJECT: Duration = Duration::from_millis(1);
 const DELETES_AT_ONCE: usize = 64;
-/// In a folder each takes two threads, for the object and its spare, and some must be left for the log.
+/// In a folder each takes two threads, for the object and its metadata replica, and some must be left for the log.
 const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
 
 pub(super) struct Collector {
@@ -44,7 +44,8 @@ impl Collector {
         mut published: watch::Receiver<Option<Arc<Published>>>,
         reads: watch::Receiver<Reads>,
     ) -> Infallible {
-        let (mut garbage, mut chapters, mut next_listing) = (Garbage::default(), BTreeMap::new(), Instant::now());
+        let (mut garbage, mut changelog_segments, mut next_listing) =
+            (Garbage::default(), BTreeMap::new(), Instant::now());
         let (mut judged_by, mut horizons) = (Epoch::default(), BTreeMap::new());
         loop {
             sleep(PAUSE).await;
@@ -52,7 +53,7 @@ impl Collector {
                 let started = Instant::now();
                 if started >= next_listing && published.has_changed().unwrap_or(false) {
                     let latest = published.borrow_and_update().clone().expect("a commit has been published");
-                    let objects = self.objects_outside(latest.1.chapters(), &mut chapters).await?;
+                    let objects = self.objects_outside(latest.1.changelog_segments(), &mut changelog_segments).await?;
                     next_listing = started + PAUSE_PER_OBJECT * objects.len() as u32;
                     let earlier = self.earlier_horizons(&latest.0, &mut horizons).await?;
                     garbage.condemn(&latest.0, &earlier, &latest.1, objects);
@@ -67,16 +68,16 @@ impl Collector {
         }
     }
 
-    /// Lists the bucket, but for what these chapters need. Each is read only once, into `known`.
+    /// Lists the bucket, but for what these changelog segments need. Each is read only once, into `known`.
     async fn objects_outside(
         &self,
-        chapters: BTreeSet<Extent>,
+        changelog_segments: BTreeSet<Extent>,
         known: &mut BTreeMap<Extent, Vec<ObjectName>>,
     ) -> Result<Vec<ObjectName>> {
-        known.retain(|chapter, _| chapters.contains(chapter));
-        for chapter in chapters {
-            if let Entry::Vacant(unread) = known.entry(chapter) {
-                unread.insert(Manifest::objects_of_chapter(&self.bucket, chapter).await?);
+        known.retain(|changelog_segment, _| changelog_segments.contains(changelog_segment));
+        for changelog_segment in changelog_segments {
+            if let Entry::Vacant(unread) = known.entry(changelog_segment) {
+                unread.insert(Manifest::objects_of_changelog_segment(&self.bucket, changelog_segment).await?);
             }
         }
         let needed = BTreeSet::from_iter(known.values().flatten());

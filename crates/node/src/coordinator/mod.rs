@@ -12,7 +12,7 @@ use seamline_control::Settings;
 use seamline_control::message::{Introduction, Role};
 use seamline_core::{Addresses, ClusterId, Error, Generation, Result, SqlState, Timeline};
 use seamline_store::log::{Entry, Incumbent, Mirror};
-use seamline_store::{Bucket, Catalogs, persevere};
+use seamline_store::{Bucket, Catalogs, retry};
 use tokio::time::sleep;
 
 use crate::Environment;
@@ -68,7 +68,7 @@ impl Coordinator {
                 };
                 // A leader that is only stuck for lack of room can take a drop itself, and then needs the reserve.
                 if self.bucket.may_need_reserve() && !self.has_live_rival(vacancy.as_ref()).await {
-                    return self.bucket.drawing_on_reserve(persevere(|| self.claim(vacancy.clone()))).await;
+                    return self.bucket.drawing_on_reserve(retry(|| self.claim(vacancy.clone()))).await;
                 }
                 self.claim(vacancy).await
             };

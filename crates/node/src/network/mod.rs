@@ -75,11 +75,11 @@ pub(crate) enum Purpose {
     HasLeader,
 }
 
-/// What frames are exchanged for. Each has links of its own, so that an epoch's frame never waits behind a shipment's.
+/// What frames are exchanged for. Each has links of its own, so that an epoch's frame never waits behind a bulk shuffle's.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Lane {
     Epochs,
-    Shipments,
+    BulkShuffles,
 }
 
 /// The peers with which a link has lately fallen silent.

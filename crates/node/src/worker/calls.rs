@@ -21,13 +21,13 @@ use tokio::time::{Instant, timeout};
 
 use super::exchange::grid_of;
 use super::peers::LivePeers;
-use super::{Seat, Shared, recovering};
+use super::{Shared, WorkerAssignment, recovering};
 use crate::Environment;
 use crate::network::{Link, Purpose};
 
 const KEEP_IDLE_FOR: Duration = Duration::from_secs(10);
 /// How long a worker that is left out tries to reach a member. What it needs for that may be just what has failed.
-const LINK_PATIENCE_IF_LEFT_OUT: Duration = Duration::from_millis(500);
+const LINK_TIMEOUT_IF_LEFT_OUT: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 enum Call {
@@ -35,7 +35,7 @@ enum Call {
     Dataflow(Box<Request>),
     /// Answered with a `Result<Vec<PartitionScan>>`.
     Scans,
-    /// From a worker without a seat. Answered with [`Passed`].
+    /// From a worker without an assignment. Answered with [`Passed`].
     Write(Write),
     /// Answered with a `Result<Costs>`, by this manifest of the worker's.
     Costs(Extent),
@@ -50,15 +50,15 @@ enum Call {
 /// What becomes of a write that was passed on.
 #[derive(Serialize, Deserialize)]
 enum Passed {
-    /// There is room for it. Answered with `true`, as its client is still waiting.
+    /// There is capacity for it. Answered with `true`, as its client is still waiting.
     IsItWanted,
     Done(Result<u64>),
 }
 
 /// Asks whether a write that was passed on is still wanted, and returns the commits before that. While it was on its way
 /// its client may have given up, flushed, and seen that nothing happened. A flush after the answer takes another commit.
-pub(super) async fn confirm(link: &mut Link, seat: &Seat) -> Result<u64> {
-    let commits = seat.inbox.commits();
+pub(super) async fn confirm(link: &mut Link, assignment: &WorkerAssignment) -> Result<u64> {
+    let commits = assignment.inbox.commits();
     link.sender.send(&Passed::IsItWanted).await?;
     link.receiver.recv::<bool>().await.map(|_| commits)
 }
@@ -168,7 +168,7 @@ impl Shared {
     }
 
     fn own_scans(&self) -> Result<Vec<PartitionScan>> {
-        let scans = self.seat()?.scans.lock().clone();
+        let scans = self.assignment()?.scans.lock().clone();
         Ok(scans.ok_or_else(recovering)?.rows())
     }
 
@@ -184,7 +184,7 @@ impl Shared {
     pub(super) async fn pass_on(&self, write: Write) -> Result<u64> {
         let (address, mut link) = match self.check_included() {
             Ok(()) => self.link_to_a_member().await?,
-            Err(why) => timeout(LINK_PATIENCE_IF_LEFT_OUT, self.link_to_a_member()).await.map_err(|_| why)??,
+            Err(why) => timeout(LINK_TIMEOUT_IF_LEFT_OUT, self.link_to_a_member()).await.map_err(|_| why)??,
         };
         link.sender.send(&Call::Write(write)).await?;
         let mut answer = link.receiver.recv().await?;
@@ -207,20 +207,24 @@ impl Shared {
             let is_whole = self.snapshots.latest().await?.generation == commit.generation;
             return if is_whole { Ok(scans.concat()) } else { Err(recovering()) };
         }
-        let seat = self.seat()?;
-        let others = (0..seat.terms.workers.len()).filter(|&member| member != seat.me);
-        let theirs = try_join_all(others.map(|member| self.scans_of(&seat, member))).await?;
+        let assignment = self.assignment()?;
+        let others = (0..assignment.terms.workers.len()).filter(|&member| member != assignment.me);
+        let theirs = try_join_all(others.map(|member| self.scans_of(&assignment, member))).await?;
         let scans = self.own_scans()?.into_iter().chain(theirs.into_iter().flatten()).collect();
         // Across a change of owners, partitions could be missing, listed twice, or behind what is committed.
-        if self.snapshots.latest().await?.generation == seat.terms.generation { Ok(scans) } else { Err(recovering()) }
+        if self.snapshots.latest().await?.generation == assignment.terms.generation {
+            Ok(scans)
+        } else {
+            Err(recovering())
+        }
     }
 
     /// No epoch notices a cut between two members that aren't neighbours, so the leader is told of that here.
-    async fn scans_of(&self, seat: &Seat, member: WorkerIndex) -> Result<Vec<PartitionScan>> {
-        let (name, address) = &seat.terms.workers[member];
+    async fn scans_of(&self, assignment: &WorkerAssignment, member: WorkerIndex) -> Result<Vec<PartitionScan>> {
+        let (name, address) = &assignment.terms.workers[member];
         let link = self.calls.link(address).await.inspect_err(|_| {
-            if !grid_of(seat, &self.environment).neighbours_of(seat.me).contains(&member) {
-                seat.leader.report(Progress::Unreachable(name.clone()));
+            if !grid_of(assignment, &self.environment).neighbours_of(assignment.me).contains(&member) {
+                assignment.leader.report(Progress::Unreachable(name.clone()));
             }
         })?;
         self.calls.ask_on(link, address, Call::Scans).await?

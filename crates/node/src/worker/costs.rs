@@ -12,7 +12,7 @@ use seamline_core::cluster::{Cost, Costs};
 use seamline_core::{Extent, Result};
 use tokio::time::{Instant, timeout};
 
-use super::{PATIENCE, Shared};
+use super::{Shared, TIMEOUT};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const WAIT_FOR_ANSWERS: Duration = Duration::from_millis(200);
@@ -30,7 +30,7 @@ impl Shared {
         if self.costs.is_due() {
             let this = self.clone();
             let asking = self.serving.spawn(async move {
-                if let Ok(Ok(costs)) = timeout(PATIENCE, this.ask_for_costs()).await {
+                if let Ok(Ok(costs)) = timeout(TIMEOUT, this.ask_for_costs()).await {
                     *this.costs.answer.lock() = Some((Instant::now(), Arc::new(costs)));
                 }
             });

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Seat;
+use super::WorkerAssignment;
 use super::grid::Grid;
 use crate::Environment;
 use crate::network::{Lane, Link, Origin, Purpose, Resumable};
@@ -23,8 +23,8 @@ use crate::network::{Lane, Link, Origin, Purpose, Resumable};
 /// Up to so many workers send each other their frames directly.
 const ONE_ROW: usize = 16;
 
-pub(super) fn grid_of(seat: &Seat, environment: &Environment) -> Grid {
-    Grid::new(seat.terms.workers.len(), if environment.hooks.relays_among_few { 1 } else { ONE_ROW })
+pub(super) fn grid_of(assignment: &WorkerAssignment, environment: &Environment) -> Grid {
+    Grid::new(assignment.terms.workers.len(), if environment.hooks.relays_among_few { 1 } else { ONE_ROW })
 }
 
 /// Hands the connections that other members have dialed to the [`Mesh`]. It has a queue for each member before this one.
@@ -52,17 +52,17 @@ pub(super) struct Mesh {
 impl Mesh {
     /// Dials the neighbours after this one, and is dialed by those before it. If one of those fails, the leader will know.
     pub(super) async fn connect(
-        seat: &Seat,
+        assignment: &WorkerAssignment,
         environment: &Environment,
         lane: Lane,
         arriving: Arriving,
     ) -> Result<Self> {
-        let (me, grid) = (seat.me, grid_of(seat, environment));
+        let (me, grid) = (assignment.me, grid_of(assignment, environment));
         let (before, after): (Vec<_>, Vec<_>) = grid.neighbours_of(me).into_iter().partition(|&other| other < me);
-        let purpose = Purpose::Exchange(seat.terms.generation, me, lane);
+        let purpose = Purpose::Exchange(assignment.terms.generation, me, lane);
         let dial = async |&member: &WorkerIndex| {
-            let link = seat.dial(environment, member, purpose.clone()).await?;
-            Ok((member, Origin::Dialed(link, seat.terms.workers[member].1.clone(), purpose.clone())))
+            let link = assignment.dial(environment, member, purpose.clone()).await?;
+            Ok((member, Origin::Dialed(link, assignment.terms.workers[member].1.clone(), purpose.clone())))
         };
         // All dials run to their end, so that the leader hears of each failure, and sees whom they have in common.
         let dialed: Vec<_> = join_all(after.iter().map(dial)).await.into_iter().collect::<Result<_>>()?;

@@ -1,6 +1,6 @@
 //! A worker's link to the leader, whom it finds through the log.
 //!
-//! A seat never outlives the link on which it was given. So both ends agree that a generation is over, without either
+//! An assignment never outlives the link on which it was given. So both ends agree that a generation is over, without either
 //! having to reach the other.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::snapshots::check_not_behind;
-use super::{Seat, Shared, recovering};
+use super::{Shared, WorkerAssignment, recovering};
 use crate::SUCCESSION_POLL;
 use crate::network::{Link, Sender, unavailable};
 
@@ -72,7 +72,7 @@ impl Shared {
                 Err(trouble) => trouble,
             };
             self.snapshots.hears_leader.store(false, Ordering::Relaxed);
-            self.take_seat(None);
+            self.take_assignment(None);
             if let Some(line) = self.leader.send_replace(None) {
                 line.sender.break_off();
                 line.askers.lock().clear();
@@ -165,15 +165,18 @@ impl Shared {
     }
 
     fn heard(self: &Arc<Self>, line: &LeaderLink, message: FromLeader) {
-        let seat_in = |generation| self.seat().ok().filter(|seat| seat.terms.generation == generation);
+        let assignment_in =
+            |generation| self.assignment().ok().filter(|assignment| assignment.terms.generation == generation);
         match message {
-            FromLeader::Start(terms) => self.take_seat(Some(Seat::start(self, terms, line.sender.clone()))),
+            FromLeader::Start(terms) => {
+                self.take_assignment(Some(WorkerAssignment::start(self, terms, line.sender.clone())))
+            }
             FromLeader::Barrier(generation, barrier) => {
-                if let Some(seat) = seat_in(generation) {
+                if let Some(assignment) = assignment_in(generation) {
                     if barrier.commit {
                         self.lease.hear_of_barrier(barrier.epoch);
                     }
-                    seat.queue(barrier);
+                    assignment.queue(barrier);
                 }
             }
             FromLeader::Committed(generation, epoch) => {
@@ -182,12 +185,12 @@ impl Shared {
                 self.announced.notify_waiters();
                 self.snapshots.hear_of(epoch);
                 self.snapshots.hears_leader.store(true, Ordering::Relaxed);
-                if let Some(seat) = seat_in(generation) {
+                if let Some(assignment) = assignment_in(generation) {
                     self.lease.hear_of_commit(generation, epoch);
-                    seat.hear_of(epoch);
+                    assignment.hear_of(epoch);
                 }
             }
-            FromLeader::Stop => self.take_seat(None),
+            FromLeader::Stop => self.take_assignment(None),
             FromLeader::Outcome(ticket, _) | FromLeader::Status(ticket, _) => {
                 if let Some(asker) = line.askers.lock().remove(&ticket) {
                     let _ = asker.send(message);
@@ -201,9 +204,9 @@ impl Shared {
                     leader.post(&ToLeader::Checked(outcomes));
                 });
             }
-            FromLeader::Probe(probe, patience) => {
+            FromLeader::Probe(probe, timeout) => {
                 let (this, leader) = (self.clone(), line.sender.clone());
-                tokio::spawn(async move { leader.post(&ToLeader::Probed(probe, this.probe(probe, patience).await)) });
+                tokio::spawn(async move { leader.post(&ToLeader::Probed(probe, this.probe(probe, timeout).await)) });
             }
             FromLeader::LeftOut(why) => drop(self.left_out.send_replace(why)),
             FromLeader::SecondHome(partitions) => drop(self.second_home.send_replace(partitions)),
@@ -213,9 +216,9 @@ impl Shared {
         }
     }
 
-    fn take_seat(&self, seat: Option<Arc<Seat>>) {
-        if let Some(old) = self.seat.send_replace(seat) {
-            *self.seat_ended_at.lock() = Instant::now();
+    fn take_assignment(&self, assignment: Option<Arc<WorkerAssignment>>) {
+        if let Some(old) = self.assignment.send_replace(assignment) {
+            *self.assignment_ended_at.lock() = Instant::now();
             old.end();
         }
         *self.warming.lock() = None;

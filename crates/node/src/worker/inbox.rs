@@ -1,8 +1,9 @@
 //! The writes that wait for a worker's next epoch, and then for the barrier that commits them.
 //!
-//! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits. So bounding the inbox
-//! bounds the epoch, and gives clients backpressure. Its [turnstile](super::turnstile) bounds the time, and its capacity the memory.
-//! Much of an epoch's cost is fixed, so it asks for no intake before a write has to wait for either.
+//! All that is admitted goes into one epoch: the next data epoch, or the very next if a statement waits. So bounding
+//! the inbox bounds the epoch, and gives clients backpressure. Its [credit gate](super::credit_gate) bounds the time,
+//! and its capacity the memory. Much of an epoch's cost is fixed, so it asks for no data epoch before a write has to
+//! wait for either.
 //!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
@@ -18,17 +19,17 @@ use arrow::array::RecordBatch;
 use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
-use seamline_core::inlet::{Batch, Offset};
-use seamline_core::write::{Action, Edit, Put, Replay, RowSizes, Write};
+use seamline_core::source_writer::{Batch, Offset};
+use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Write};
 use seamline_core::{Barrier, Epoch, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::credit_gate::{CreditGate, Ticket};
 use super::producers::Key;
 use super::recovering;
 use super::reporter::Reporter;
-use super::turnstile::{Ticket, Turnstile};
 
 /// The most bytes of writes in one worker's epoch, for each of its threads and for two at least, unless one write alone is
 /// larger. A 64th of the worker's memory bounds them too.
@@ -43,12 +44,12 @@ pub(super) type Receipt = (Result<u64>, Epoch);
 type Writer = (oneshot::Sender<Receipt>, usize);
 
 /// A share of the next epoch.
-pub(super) struct Room {
+pub(super) struct CapacityPermit {
     _bytes: OwnedSemaphorePermit,
     rows: Ticket,
 }
 
-/// A write's call for an early intake, for as long as it waits for one.
+/// A write's call for an early data epoch, for as long as it waits for one.
 struct Call<'a>(&'a AtomicUsize);
 
 impl Drop for Call<'_> {
@@ -61,10 +62,10 @@ pub(super) struct Inbox {
     /// As of the last epoch.
     pub(super) row_sizes: RowSizes,
     leader: Reporter,
-    room: Arc<Semaphore>,
+    free_capacity: Arc<Semaphore>,
     /// In bytes.
     pub(super) capacity: usize,
-    turnstile: Turnstile,
+    credit_gate: CreditGate,
     /// How many [`Call`]s there are.
     calls: AtomicUsize,
     closed: CancellationToken,
@@ -91,7 +92,7 @@ struct State {
 struct Admitted {
     writes: Vec<Write>,
     writers: Vec<Writer>,
-    rooms: Vec<Room>,
+    permits: Vec<CapacityPermit>,
     offsets: BTreeMap<Key, Offset>,
     is_awaited: bool,
     is_hurried: bool,
@@ -104,9 +105,9 @@ impl Inbox {
         Self {
             row_sizes: RowSizes::default(),
             leader,
-            room: Arc::new(Semaphore::new(capacity)),
+            free_capacity: Arc::new(Semaphore::new(capacity)),
             capacity,
-            turnstile: Turnstile::default(),
+            credit_gate: CreditGate::default(),
             calls: AtomicUsize::new(0),
             closed: CancellationToken::new(),
             congested: watch::Sender::new(true),
@@ -125,28 +126,28 @@ impl Inbox {
     }
 
     pub(super) fn set_quotas(&self, quotas: BTreeMap<RelationId, Quota>) {
-        self.turnstile.set(quotas);
+        self.credit_gate.set(quotas);
     }
 
-    pub(super) async fn room_for(&self, writes: &[Write]) -> Result<Room> {
+    pub(super) async fn capacity_for(&self, writes: &[Write]) -> Result<CapacityPermit> {
         let (mut rows_by_table, mut bytes) = (BTreeMap::new(), BYTES_PER_WRITE);
         for (table, rows) in writes.iter().filter_map(|write| Some((write.table(), rows_of(write)?))) {
             bytes += self.row_sizes.displaced_by(table, rows.num_rows()).max(batches::charge(rows, 0));
             *rows_by_table.entry(table).or_default() += rows.num_rows() as u64;
         }
         rows_by_table.retain(|_, rows| *rows > 0);
-        let passing = self.turnstile.pass(rows_by_table, || self.call_intake());
+        let passing = self.credit_gate.pass(rows_by_table, || self.call_data_epoch());
         let rows = self.closed.run_until_cancelled(passing).await.ok_or_else(recovering)?;
         let bytes = bytes.min(self.capacity) as u32;
-        let mut room = pin!(self.room.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
-        if let Poll::Ready(room) = poll!(&mut room) {
-            return Ok(Room { _bytes: room?, rows });
+        let mut capacity = pin!(self.free_capacity.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
+        if let Poll::Ready(capacity) = poll!(&mut capacity) {
+            return Ok(CapacityPermit { _bytes: capacity?, rows });
         }
         self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
-        Ok(Room { _bytes: room.await?, rows })
+        Ok(CapacityPermit { _bytes: capacity.await?, rows })
     }
 
-    fn call_intake(&self) -> Call<'_> {
+    fn call_data_epoch(&self) -> Call<'_> {
         self.calls.fetch_add(1, Relaxed);
         self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
         Call(&self.calls)
@@ -158,12 +159,17 @@ impl Inbox {
     }
 
     /// It is postponed if there have been more than so many `commits`.
-    pub(super) fn admit_statement(&self, room: Room, write: Write, commits: Option<u64>) -> Result<Pending> {
+    pub(super) fn admit_statement(
+        &self,
+        capacity: CapacityPermit,
+        write: Write,
+        commits: Option<u64>,
+    ) -> Result<Pending> {
         let mut state = self.state.lock();
         if state.as_ref().zip(commits).is_some_and(|(state, commits)| state.commits > commits) {
             return Err(SqlState::POSTPONED.error("a commit has overtaken the write"));
         }
-        Ok(self.admit(&mut state, room, vec![write], |next, epoch| self.await_commit(next, epoch)))
+        Ok(self.admit(&mut state, capacity, vec![write], |next, epoch| self.await_commit(next, epoch)))
     }
 
     /// Treats all that has been admitted as a statement is: it goes into the very next epoch, which commits early.
@@ -180,15 +186,15 @@ impl Inbox {
     }
 
     /// The receipt has the outcome of the batch's first write.
-    pub(super) fn admit_batch(&self, room: Room, Batch { writes, offsets }: Batch) -> Pending {
+    pub(super) fn admit_batch(&self, capacity: CapacityPermit, Batch { writes, offsets }: Batch) -> Pending {
         let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
-        self.admit(&mut self.state.lock(), room, writes, |next, _| next.offsets.extend(offsets))
+        self.admit(&mut self.state.lock(), capacity, writes, |next, _| next.offsets.extend(offsets))
     }
 
     fn admit(
         &self,
         state: &mut Option<State>,
-        room: Room,
+        capacity: CapacityPermit,
         writes: Vec<Write>,
         also: impl FnOnce(&mut Admitted, Epoch),
     ) -> Pending {
@@ -197,29 +203,29 @@ impl Inbox {
             let State { taken, next, .. } = state;
             next.writers.push((writer, writes.len()));
             next.writes.extend(writes);
-            next.rooms.push(room);
+            next.permits.push(capacity);
             also(next, taken.next());
             self.hurry_if_full(state);
         }
         Pending(receipt)
     }
 
-    /// A bulk load should be limited by the work that it causes, not by the timer. A write that waits for room has been
+    /// A bulk load should be limited by the work that it causes, not by the timer. A write that waits for capacity has been
     /// given what there was.
     fn hurry_if_full(&self, State { taken, next, .. }: &mut State) {
-        let is_full = self.room.available_permits() == 0 || self.calls.load(Relaxed) > 0;
+        let is_full = self.free_capacity.available_permits() == 0 || self.calls.load(Relaxed) > 0;
         if is_full && !next.writes.is_empty() && !replace(&mut next.is_hurried, true) {
-            self.leader.report(Progress::Needs(Need::Intake, taken.next()));
+            self.leader.report(Progress::Needs(Need::DataEpoch, taken.next()));
         }
     }
 
     /// The writes of the barrier's epoch. Those admitted from now on are a later one's.
     pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
-        let is_due = barrier.intake || state.next.is_awaited;
-        let Admitted { mut writes, writers, offsets, rooms, .. } =
+        let is_due = barrier.data_epoch || state.next.is_awaited;
+        let Admitted { mut writes, writers, offsets, permits, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
-        state.oversize = rooms.into_iter().map(|room| room.rows).find(|rows| rows.is_oversize);
+        state.oversize = permits.into_iter().map(|capacity| capacity.rows).find(|rows| rows.is_oversize);
         (state.taken, state.running) = (barrier.epoch, writers);
         state.commits += u64::from(barrier.commit);
         writes.extend(offsets.iter().map(|((table, name), offset)| Write::Put(offsets::put(*table, name, offset))));
@@ -246,7 +252,7 @@ impl Inbox {
     /// Turns away all who wait, and all who come.
     pub(super) fn close(&self) {
         let _waiting = self.state.lock().take();
-        self.room.close();
+        self.free_capacity.close();
         self.closed.cancel();
         self.congested.send_replace(false);
     }
@@ -257,8 +263,8 @@ fn rows_of(write: &Write) -> Option<&RecordBatch> {
     match write {
         Write::Put(Put { rows, .. })
         | Write::Replay(Replay { put: Put { rows, .. }, .. })
-        | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. }) => Some(rows),
-        Write::Edit(_) => None,
+        | Write::Dml(Dml { action: Action::Insert { rows, .. }, .. }) => Some(rows),
+        Write::Dml(_) => None,
     }
 }
 

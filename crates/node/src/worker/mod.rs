@@ -1,29 +1,29 @@
 //! A worker process, and the [`Cluster`] that it shows to clients.
 //!
-//! A worker [`follow`]s the leader, which gives it a [`seat`] in one generation after another. Writes go into the
-//! seat's [`inbox`], streams by way of their [`producers`]' homes, and connectors through its [`inlet`].
-//! Reads need neither leader nor seat: [`snapshots`]
-//! come from the log. A worker that is only for backfills never has a seat, and passes writes on to those that do.
+//! A worker [`follow`]s the leader, which gives it an [`assignment`] in one generation after another. Writes go into the
+//! assignment's [`inbox`], streams by way of their [`producers`]' homes, and connectors through its [`source_writer`].
+//! Reads need neither leader nor assignment: [`snapshots`]
+//! come from the log. A worker that is only for backfills never has an assignment, and passes writes on to those that do.
 
+mod assignment;
 mod calls;
 mod clock;
 mod costs;
+mod credit_gate;
 mod exchange;
 mod follow;
 mod grid;
 mod inbox;
-mod inlet;
 mod lease;
 mod peers;
 mod prefetch;
 mod probes;
 mod producers;
 mod reporter;
-mod seat;
 mod sessions;
 mod snapshots;
+mod source_writer;
 mod status;
-mod turnstile;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -50,16 +50,16 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
+use assignment::WorkerAssignment;
 use calls::Calls;
 use clock::WorkerClock;
 use costs::LatestCosts;
 use follow::LeaderLink;
 use lease::Lease;
-use seat::Seat;
 use snapshots::Snapshots;
 
 /// How long a client's call waits for a recovery to end.
-const PATIENCE: Duration = Duration::from_secs(6);
+const TIMEOUT: Duration = Duration::from_secs(6);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -77,11 +77,11 @@ struct Shared {
     /// Where peers' requests are decoded and answered.
     serving: Handle,
     leader: watch::Sender<Option<Arc<LeaderLink>>>,
-    seat: watch::Sender<Option<Arc<Seat>>>,
+    assignment: watch::Sender<Option<Arc<WorkerAssignment>>>,
     /// Why it is left out, if it is.
     left_out: watch::Sender<Option<String>>,
     /// When it last learnt that a generation of its own had ended; or else when it started, as its last process's may have.
-    seat_ended_at: Mutex<Instant>,
+    assignment_ended_at: Mutex<Instant>,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -90,7 +90,7 @@ struct Shared {
     costs: LatestCosts,
     /// Its own SQL sessions, once it has a gateway.
     sessions: OnceLock<Arc<dyn Sessions>>,
-    /// From the news of a join or a drain, until the next change of seat.
+    /// From the news of a join or a drain, until the next change of assignment.
     warming: Mutex<Option<AbortOnDropHandle<()>>>,
     /// Whether its path to the bucket has proved so slow that it fetches others' partitions from their owners.
     follows_owners: AtomicBool,
@@ -138,9 +138,9 @@ impl Worker {
             environment,
             serving: Handle::current(),
             leader: watch::Sender::new(None),
-            seat: watch::Sender::new(None),
+            assignment: watch::Sender::new(None),
             left_out: watch::Sender::new(None),
-            seat_ended_at: Mutex::new(Instant::now()),
+            assignment_ended_at: Mutex::new(Instant::now()),
             announced: Notify::new(),
             lease,
             calls,
@@ -161,7 +161,8 @@ impl Worker {
 
     /// Whether it is a member of a generation that has committed; or, if it is only for backfills, has a leader.
     pub fn is_serving(&self) -> bool {
-        self.0.seat().is_ok_and(|seat| seat.has_committed()) || self.0.is_scanner() && self.0.leader().is_ok()
+        self.0.assignment().is_ok_and(|assignment| assignment.has_committed())
+            || self.0.is_scanner() && self.0.leader().is_ok()
     }
 
     /// Waits for what only a restart of its process can put right.
@@ -197,9 +198,9 @@ impl Shared {
         self.me.role != Role::Worker
     }
 
-    /// Whether it has no seat, and none is about to come: it is a scanner, or warms its cache to join.
+    /// Whether it has no assignment, and none is about to come: it is a scanner, or warms its cache to join.
     fn is_outsider(&self) -> bool {
-        self.is_scanner() || self.warming.lock().is_some() && self.seat().is_err()
+        self.is_scanner() || self.warming.lock().is_some() && self.assignment().is_err()
     }
 
     fn check_included(&self) -> Result<()> {
@@ -209,16 +210,18 @@ impl Shared {
             .map_or(Ok(()), |why| Err(unavailable(format!("this worker is left out: {why}"))))
     }
 
-    fn seat(&self) -> Result<Arc<Seat>> {
-        self.seat.borrow().clone().ok_or_else(recovering)
+    fn assignment(&self) -> Result<Arc<WorkerAssignment>> {
+        self.assignment.borrow().clone().ok_or_else(recovering)
     }
 
-    /// The seat in a generation that a peer has named, and may have heard of first.
-    async fn seat_in(&self, generation: Generation) -> Result<Arc<Seat>> {
-        let mut seats = self.seat.subscribe();
-        let started = seats.wait_for(|seat| seat.as_ref().is_some_and(|seat| seat.terms.generation >= generation));
-        let _ = timeout(PATIENCE, started).await;
-        Some(self.seat()?).filter(|seat| seat.terms.generation == generation).ok_or_else(recovering)
+    /// The assignment in a generation that a peer has named, and may have heard of first.
+    async fn assignment_in(&self, generation: Generation) -> Result<Arc<WorkerAssignment>> {
+        let mut assignments = self.assignment.subscribe();
+        let started = assignments.wait_for(|assignment| {
+            assignment.as_ref().is_some_and(|assignment| assignment.terms.generation >= generation)
+        });
+        let _ = timeout(TIMEOUT, started).await;
+        Some(self.assignment()?).filter(|assignment| assignment.terms.generation == generation).ok_or_else(recovering)
     }
 
     fn leader(&self) -> Result<Arc<LeaderLink>> {
@@ -227,7 +230,7 @@ impl Shared {
 
     /// Repeats `attempt` for a while, as long as it says that nothing happened.
     async fn patiently<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             let may_retry = || Instant::now() < deadline && !self.draining.is_cancelled();
             match attempt().await {
@@ -241,7 +244,7 @@ impl Shared {
     async fn read_patiently<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
         let failure = Mutex::new(unavailable("the commit log or the store doesn't answer"));
         let attempt = || attempt().inspect_err(|error| *failure.lock() = error.clone());
-        timeout(PATIENCE, self.patiently(attempt)).await.unwrap_or_else(|_| Err(failure.lock().clone()))
+        timeout(TIMEOUT, self.patiently(attempt)).await.unwrap_or_else(|_| Err(failure.lock().clone()))
     }
 
     async fn listen(self: Arc<Self>) {
@@ -263,7 +266,7 @@ impl Shared {
     async fn serve(self: Arc<Self>, purpose: Purpose, link: Link) -> Result<()> {
         match purpose {
             Purpose::Exchange(generation, from, lane) => {
-                self.seat_in(generation).await?.arrivals[lane as usize].deliver(from, link)
+                self.assignment_in(generation).await?.arrivals[lane as usize].deliver(from, link)
             }
             Purpose::Produce(generation, table, name, age) => {
                 self.host_producer(generation, (table, name), age, link).await?
@@ -279,29 +282,32 @@ impl Shared {
 
     /// `sender` is the link to the worker that has passed the write on, if one has.
     async fn write(&self, write: Write, sender: Option<&mut Link>) -> Result<u64> {
-        let is_left_out = self.check_included().is_err() && self.seat().is_err() && self.leader().is_ok();
+        let is_left_out = self.check_included().is_err() && self.assignment().is_err() && self.leader().is_ok();
         if (self.is_outsider() || is_left_out) && sender.is_none() {
             return self.pass_on(write).await;
         }
-        let seat = self.seat()?;
+        let assignment = self.assignment()?;
         if let Write::Put(put) = &write
-            && seat.terms.suspects_damage
+            && assignment.terms.suspects_damage
         {
             self.snapshots.try_put(put).await?;
         }
-        seat.inbox.uncongested().await;
-        let room = seat.inbox.room_for(std::slice::from_ref(&write)).await?;
+        assignment.inbox.uncongested().await;
+        let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&write)).await?;
         let commits = match sender {
-            Some(link) => Some(calls::confirm(link, &seat).await?),
+            Some(link) => Some(calls::confirm(link, &assignment).await?),
             None => None,
         };
-        let (outcome, epoch) = seat.inbox.admit_statement(room, write, commits)?.receipt().await?;
-        if outcome.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) || seat.committed(epoch).await {
+        let (outcome, epoch) = assignment.inbox.admit_statement(capacity, write, commits)?.receipt().await?;
+        if outcome.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) || assignment.committed(epoch).await
+        {
             return outcome;
         }
         // The leader may have committed it without living to say so.
         match self.snapshots.latest().await {
-            Ok(latest) if latest.commit.generation == seat.terms.generation && latest.commit.epoch >= epoch => outcome,
+            Ok(latest) if latest.commit.generation == assignment.terms.generation && latest.commit.epoch >= epoch => {
+                outcome
+            }
             _ => Err(SqlState::OUTCOME_UNKNOWN.error("the cluster had to recover while the write was being committed")),
         }
     }
@@ -316,7 +322,7 @@ impl Shared {
             // Its plan can be lowered only against the relations that it was made for.
             let latest = self.snapshots.latest().await?;
             binding.check(&latest.catalog)?;
-            self.snapshots.list_wants(&latest.commit, &latest.catalog, view).await;
+            self.snapshots.list_index_candidates(&latest.commit, &latest.catalog, view).await;
             if relation.evolution.version > 0 {
                 seamline_dataflow::inherit_key(&latest.catalog, &relation.name, view);
             } else {
@@ -370,8 +376,8 @@ impl Cluster for Worker {
         loop {
             match self.0.patiently(|| self.0.write(write.clone(), None)).await {
                 Err(error) if error.state == SqlState::POSTPONED => {
-                    if let Write::Edit(edit) = &mut write {
-                        edit.postponements += 1;
+                    if let Write::Dml(dml) = &mut write {
+                        dml.postponements += 1;
                     }
                     sleep(RETRY_AFTER).await;
                 }

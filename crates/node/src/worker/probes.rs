@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use seamline_control::message::{Doubt, Probe, ToLeader};
+use seamline_control::message::{Probe, Suspicion, ToLeader};
 use seamline_core::{Error, ObjectName};
 use seamline_store::Symptom;
 use tokio::time::{Instant, sleep};
@@ -20,32 +20,32 @@ impl Shared {
     /// Tells the leader all that has lately been amiss.
     pub(super) fn report_symptoms(&self, leader: &Sender) {
         let store = &self.host.store;
-        let doubt = |probe, symptom: Symptom| Doubt { probe, why: symptom.why };
-        let doubts = [
-            store.disk_symptom().map(|it| doubt(Probe::Disk, it)),
-            store.bucket().symptom().map(|it| doubt(Probe::object(it.bytes), it)),
-            self.environment.log.symptom().map(|it| doubt(Probe::Log, it)),
-            store.bucket().failed_read().map(|(object, why)| Doubt { probe: Probe::Read(object), why }),
+        let suspicion = |probe, symptom: Symptom| Suspicion { probe, why: symptom.why };
+        let suspicions = [
+            store.disk_symptom().map(|it| suspicion(Probe::Disk, it)),
+            store.bucket().symptom().map(|it| suspicion(Probe::object(it.bytes), it)),
+            self.environment.log.symptom().map(|it| suspicion(Probe::Log, it)),
+            store.bucket().failed_read().map(|(object, why)| Suspicion { probe: Probe::Read(object), why }),
         ];
-        leader.post(&ToLeader::Doubts(doubts.into_iter().flatten().collect()));
+        leader.post(&ToLeader::Suspicions(suspicions.into_iter().flatten().collect()));
         leader.post(&ToLeader::Trouble(store.bucket().trouble()));
         self.environment.silences.take().into_iter().for_each(|peer| leader.post(&ToLeader::Silence(peer)));
     }
 
     /// Returns how long the probe took to pass, or why it has failed.
-    pub(super) async fn probe(&self, probe: Probe, patience: Duration) -> Result<Duration, String> {
+    pub(super) async fn probe(&self, probe: Probe, timeout: Duration) -> Result<Duration, String> {
         let (store, began) = (&self.host.store, Instant::now());
         let outcome = match probe {
-            Probe::Ping => store.bucket().ping(patience).await,
+            Probe::Ping => store.bucket().ping(timeout).await,
             Probe::Object(bytes) => {
                 // An object never changes, so each size has a name of its own.
                 let object = ObjectName::of_probe(self.me.addresses.peer.incarnation.0 ^ bytes as u64);
-                store.bucket().round_trip(object, bytes, patience).await
+                store.bucket().round_trip(object, bytes, timeout).await
             }
-            Probe::Read(object) => store.bucket().probe_read(object, patience).await,
-            Probe::Log => self.environment.log.probe(patience).await,
-            Probe::Disk => store.probe_disk(patience).await,
-            Probe::Wake => wake_often(began + patience).await,
+            Probe::Read(object) => store.bucket().probe_read(object, timeout).await,
+            Probe::Log => self.environment.log.probe(timeout).await,
+            Probe::Disk => store.probe_disk(timeout).await,
+            Probe::Wake => wake_often(began + timeout).await,
         };
         outcome.map(|()| began.elapsed()).map_err(|error| error.message)
     }

@@ -20,7 +20,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{Acknowledgement, Producer, Snapshot};
-use seamline_core::inlet::Batch;
+use seamline_core::source_writer::Batch;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Epoch, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;
@@ -29,12 +29,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::snapshots::{Pinned, Snapshots};
-use super::{Seat, Shared, recovering};
+use super::{Shared, WorkerAssignment, recovering};
 use crate::network::{Encoded, Link, Purpose};
 
 /// Batches that are further apart than this are taken to be new ones, and not a backlog that is being resent.
 const RESEND_GAP: Duration = Duration::from_millis(15);
-/// The longest that a generation's first intake waits for resent batches. Those that miss it wait for a whole epoch.
+/// The longest that a generation's first data epoch waits for resent batches. Those that miss it wait for a whole epoch.
 const MAX_RESEND_WAIT: Duration = Duration::from_millis(250);
 /// For how long before a generation's end an opening may have arrived, and still go on to the next: as long as a crash
 /// takes to be noticed, and less than a hang that could have been seen.
@@ -43,7 +43,7 @@ const MAX_OVERLAP: Duration = Duration::from_millis(400);
 /// A table, and a producer's name.
 pub(super) type Key = (RelationId, String);
 
-/// The producers whose home is one seat.
+/// The producers whose home is one assignment.
 #[derive(Default)]
 pub(super) struct Producers {
     streams_opened: AtomicU64,
@@ -93,8 +93,8 @@ impl Shared {
         let home_in =
             |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
         let peers = self.calls.live_peers.clone();
-        let (address, mut link) = if self.is_scanner() || self.seat().is_err() {
-            // Without a seat, it still passes streams on to a generation that is running without it.
+        let (address, mut link) = if self.is_scanner() || self.assignment().is_err() {
+            // Without an assignment, it still passes streams on to a generation that is running without it.
             let latest = self.snapshots.latest().await?;
             let commit = &latest.commit;
             if latest.generation != commit.generation || commit.members.iter().any(|it| it.name == self.me.name) {
@@ -104,14 +104,14 @@ impl Shared {
             let dialling = self.environment.dial(&home.address, purpose(commit.generation));
             (home.address.clone(), peers.unless_gone(&home.address, dialling).await?)
         } else {
-            let seat = self.seat()?;
-            let home = home_in(&seat.terms.ownership);
-            if home == seat.me {
-                return Ok(Box::new(self.open_at_home(seat, key, arrived).await?));
+            let assignment = self.assignment()?;
+            let home = home_in(&assignment.terms.ownership);
+            if home == assignment.me {
+                return Ok(Box::new(self.open_at_home(assignment, key, arrived).await?));
             }
-            let dialling = seat.dial(&self.environment, home, purpose(seat.terms.generation));
-            let link = seat.ended.run_until_cancelled(dialling).await.ok_or_else(recovering)??;
-            (seat.terms.workers[home].1.clone(), link)
+            let dialling = assignment.dial(&self.environment, home, purpose(assignment.terms.generation));
+            let link = assignment.ended.run_until_cancelled(dialling).await.ok_or_else(recovering)??;
+            (assignment.terms.workers[home].1.clone(), link)
         };
         let FromHome::Admitted(opened) = peers.unless_gone(&address, link.receiver.recv()).await? else {
             return Err(recovering());
@@ -125,7 +125,7 @@ impl Shared {
 
     /// Fails if a stream had `arrived` while a generation ran that has ended since.
     fn check_not_held_up(&self, key: &Key, arrived: Instant) -> Result<()> {
-        if arrived + MAX_OVERLAP < *self.seat_ended_at.lock() {
+        if arrived + MAX_OVERLAP < *self.assignment_ended_at.lock() {
             return Err(
                 SqlState::FENCED.error(format!("a stream of producer \"{}\" was held up through a recovery", key.1))
             );
@@ -133,16 +133,16 @@ impl Shared {
         Ok(())
     }
 
-    async fn open_at_home(&self, seat: Arc<Seat>, key: Key, arrived: Instant) -> Result<AtHome> {
+    async fn open_at_home(&self, assignment: Arc<WorkerAssignment>, key: Key, arrived: Instant) -> Result<AtHome> {
         self.check_not_held_up(&key, arrived)?;
-        let stream = StreamId { arrived, number: seat.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
-        let snapshot = confirm_home(&self.snapshots, &seat).await?;
+        let stream = StreamId { arrived, number: assignment.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
+        let snapshot = confirm_home(&self.snapshots, &assignment).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
         let found: Vec<_> =
             stream::iter(snapshot.read(offsets::read(key.0, &key.1)).await?).flatten().try_collect().await?;
         let found = found.iter().find(|batch| batch.num_rows() > 0);
         let offset = found.map_or(0, |row| row.column(0).as_primitive::<Int64Type>().value(0) as u64);
-        let newest = (seat.producers.positions.lock().entry(key.clone()))
+        let newest = (assignment.producers.positions.lock().entry(key.clone()))
             .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
             .or_insert(Position { newest_stream: stream, offset })
             .newest_stream;
@@ -150,8 +150,8 @@ impl Shared {
             let reason = format!("another stream of producer \"{}\" was opened while this one was held up", key.1);
             return Err(SqlState::FENCED.error(reason));
         }
-        seat.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
-        Ok(AtHome { seat, snapshots: self.snapshots.clone(), key, stream })
+        assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
+        Ok(AtHome { assignment, snapshots: self.snapshots.clone(), key, stream })
     }
 
     /// Is the home of a stream that came in at another worker.
@@ -163,7 +163,7 @@ impl Shared {
         link: Link,
     ) -> Result<()> {
         let (Link { sender, mut receiver }, arrived) = (link, Instant::now() - age);
-        let opened = async { self.open_at_home(self.seat_in(generation).await?, key, arrived).await }.await;
+        let opened = async { self.open_at_home(self.assignment_in(generation).await?, key, arrived).await }.await;
         sender.send(&FromHome::Admitted(opened.as_ref().map(drop).map_err(Clone::clone))).await?;
         let mut producer = opened?;
 
@@ -191,15 +191,15 @@ impl Shared {
     }
 }
 
-/// The latest commit, unless the seat has been replaced unawares. Then producers may have gone on at another home, and
+/// The latest commit, unless the assignment has been replaced unawares. Then producers may have gone on at another home, and
 /// this one can neither fence their streams nor tell a gap.
-pub(super) async fn confirm_home(snapshots: &Snapshots, seat: &Seat) -> Result<Arc<Pinned>> {
+pub(super) async fn confirm_home(snapshots: &Snapshots, assignment: &WorkerAssignment) -> Result<Arc<Pinned>> {
     let snapshot = snapshots.latest().await?;
-    if snapshot.generation == seat.terms.generation { Ok(snapshot) } else { Err(recovering()) }
+    if snapshot.generation == assignment.terms.generation { Ok(snapshot) } else { Err(recovering()) }
 }
 
 struct AtHome {
-    seat: Arc<Seat>,
+    assignment: Arc<WorkerAssignment>,
     snapshots: Arc<Snapshots>,
     key: Key,
     stream: StreamId,
@@ -209,15 +209,15 @@ struct AtHome {
 impl Producer for AtHome {
     async fn send(&mut self, offset: u64, mut batch: Put) -> Result<Acknowledgement> {
         // A change that this catalog lacks was not committed when the batch was sent, so the batch counts as before it.
-        let catalog = self.seat.catalog.lock().clone().expect("an open stream has set it");
+        let catalog = self.assignment.catalog.lock().clone().expect("an open stream has set it");
         std::mem::take(&mut batch.binding).check(&catalog).map_err(|error| SqlState::POSTPONED.error(error.message))?;
-        let is_next = self.seat.producers.positions.lock()[&self.key].offset + 1 == offset;
-        if self.seat.terms.suspects_damage && is_next {
+        let is_next = self.assignment.producers.positions.lock()[&self.key].offset + 1 == offset;
+        if self.assignment.terms.suspects_damage && is_next {
             self.snapshots.try_put(&batch).await?;
         }
         let admitted = self.admit(offset, batch).await;
         if admitted.as_ref().is_err_and(|error| error.state == SqlState::INVALID_ARGUMENT) {
-            confirm_home(&self.snapshots, &self.seat).await?;
+            confirm_home(&self.snapshots, &self.assignment).await?;
         }
         admitted
     }
@@ -225,13 +225,13 @@ impl Producer for AtHome {
 
 impl AtHome {
     async fn admit(&self, offset: u64, batch: Put) -> Result<Acknowledgement> {
-        let seat = self.seat.clone();
+        let assignment = self.assignment.clone();
         let nothing = Put::new(batch.table, batch.rows.slice(0, 0));
         let batch = Write::Put(batch);
-        seat.inbox.uncongested().await;
-        let room = seat.inbox.room_for(std::slice::from_ref(&batch)).await?;
+        assignment.inbox.uncongested().await;
+        let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&batch)).await?;
 
-        let mut positions = seat.producers.positions.lock();
+        let mut positions = assignment.producers.positions.lock();
         let position = positions.get_mut(&self.key).expect("an open stream has a position");
         let (name, next) = (&self.key.1, position.offset + 1);
         if position.newest_stream != self.stream {
@@ -245,13 +245,13 @@ impl AtHome {
         let batch = if offset == next { batch } else { Write::Put(nothing) };
         position.offset = position.offset.max(offset);
         let offsets = vec![(self.key.0, name.clone(), position.offset.into())];
-        let pending = seat.inbox.admit_batch(room, Batch { writes: vec![batch], offsets });
+        let pending = assignment.inbox.admit_batch(capacity, Batch { writes: vec![batch], offsets });
         drop(positions);
-        seat.producers.batch_count.fetch_add(1, Ordering::Relaxed);
+        assignment.producers.batch_count.fetch_add(1, Ordering::Relaxed);
 
         Ok(Box::pin(async move {
             let (outcome, epoch) = pending.receipt().await?;
-            if seat.committed(epoch).await { outcome.map(|_| epoch) } else { Err(recovering()) }
+            if assignment.committed(epoch).await { outcome.map(|_| epoch) } else { Err(recovering()) }
         }))
     }
 }

@@ -23,18 +23,18 @@ use seamline_core::catalog::Kind;
 use seamline_core::catalog::View;
 use seamline_core::clock::Uptime;
 use seamline_core::cluster::{Read, Sample, Snapshot, Stored, Subject};
-use seamline_core::index::Want;
+use seamline_core::index::IndexCandidate;
 use seamline_core::statistics::SAMPLE_ROWS;
-use seamline_core::subscription::News;
+use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, Lineage, RelationId, Result, SqlState, Trailing};
-use seamline_dataflow::{Caller, Host, explain, find_hot_keys, list_seeds, list_wants};
+use seamline_dataflow::{Caller, Host, explain, find_hot_keys, list_index_candidates, list_seeds};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use super::PATIENCE;
+use super::TIMEOUT;
 use crate::network::unavailable;
 
 const QUEUED_ASKERS: usize = 1024;
@@ -62,9 +62,10 @@ enum Wanted {
 }
 
 impl Snapshots {
-    /// Lists the wants of a view that is about to be created, with their hot keys. A relation that can't be sampled has none.
-    pub async fn list_wants(&self, commit: &Commit, catalog: &Catalog, view: &mut View) {
-        list_wants(catalog, view);
+    /// Lists the index candidates of a view that is about to be created, with their hot keys. A relation that can't be
+    /// sampled has none.
+    pub async fn list_index_candidates(&self, commit: &Commit, catalog: &Catalog, view: &mut View) {
+        list_index_candidates(catalog, view);
         let sample = |relation, columns| {
             seamline_dataflow::sample(&self.host, &self.caller, commit, relation, columns, SAMPLE_ROWS).map(Result::ok)
         };
@@ -131,7 +132,7 @@ impl Snapshots {
         if error.state != SqlState::MISSING {
             return Err(error);
         }
-        let latest = timeout(PATIENCE / 2, self.log.latest()).await.ok().and_then(|entry| entry.ok()??.commit);
+        let latest = timeout(TIMEOUT / 2, self.log.latest()).await.ok().and_then(|entry| entry.ok()??.commit);
         Err(match latest {
             Some(latest) if latest.epoch == epoch => error,
             _ => unavailable(format!("{}; epoch {epoch} may have been collected as garbage", error.message)),
@@ -142,7 +143,7 @@ impl Snapshots {
         let mut askers = Vec::new();
         while asking.recv_many(&mut askers, QUEUED_ASKERS).await > 0 {
             let mut learning = std::pin::pin!(self.learn());
-            let learnt = timeout(PATIENCE / 2, &mut learning).await;
+            let learnt = timeout(TIMEOUT / 2, &mut learning).await;
             let silent = if self.log.symptom().is_some() { "the commit log" } else { "the store" };
             let learnt = learnt.unwrap_or_else(|_| Err(unavailable(format!("{silent} doesn't answer"))));
             askers.drain(..).for_each(|asker| drop(asker.send(learnt.clone())));
@@ -291,9 +292,13 @@ impl Snapshot for Pinned {
         Ok(streams.into_iter().map(|stream| self.pinning(stream)).collect())
     }
 
-    async fn news(&self, relation: RelationId, since: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>> {
+    async fn change_feed(
+        &self,
+        relation: RelationId,
+        since: Option<Epoch>,
+    ) -> Result<BoxStream<'static, Result<ChangeFeedEvent>>> {
         let Snapshots { host, caller, .. } = &*self.pin.snapshots;
-        let reading = seamline_dataflow::news(host, caller, &self.commit, &self.catalog, relation, since);
+        let reading = seamline_dataflow::change_feed(host, caller, &self.commit, &self.catalog, relation, since);
         Ok(self.pinning(reading.or_else(|error| self.pin.snapshots.judge(self.commit.epoch, error)).await?))
     }
 
@@ -312,10 +317,13 @@ impl Snapshot for Pinned {
             Subject::Read(read) => Ok(vec![explain::read(catalog, &read, self.commit.ownership.partition_count())]),
             Subject::View(mut relation, figures) => {
                 if let Kind::View(view) = &mut relation.kind {
-                    self.pin.snapshots.list_wants(&self.commit, catalog, view).await;
+                    self.pin.snapshots.list_index_candidates(&self.commit, catalog, view).await;
                     list_seeds(catalog, view, &*host.compiler);
-                    let met = |want: &Want| Want { supply: indexes::choose(catalog, view, want), ..want.clone() };
-                    view.wants = view.wants.iter().map(met).collect();
+                    let met = |index_candidate: &IndexCandidate| IndexCandidate {
+                        supply: indexes::choose(catalog, view, index_candidate),
+                        ..index_candidate.clone()
+                    };
+                    view.index_candidates = view.index_candidates.iter().map(met).collect();
                 }
                 explain::view(host, caller, &self.commit, catalog, &relation, figures).await
             }

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// For how many looks they must starve, and for how many they are then raised.
-const PATIENCE: u32 = 2;
+const TIMEOUT: u32 = 2;
 const RAISED_FOR: u32 = 20;
 /// With less of one core than this, they starve.
 const STARVING: f64 = 0.05;
@@ -168,7 +168,7 @@ fn total_times(rank: Rank) -> (Duration, Duration) {
 
 #[derive(Default)]
 struct Judge {
-    /// Over the last few seconds, as intakes come in bursts.
+    /// Over the last few seconds, as data epochs come in bursts.
     busy: f64,
     starved_for: u32,
     raised_for: u32,
@@ -182,7 +182,7 @@ impl Judge {
         self.starved_for = if starves && busy < BUSY { self.starved_for + 1 } else { 0 };
         self.raised_for = match self.starved_for {
             _ if self.busy >= BUSY => 0,
-            PATIENCE.. => RAISED_FOR,
+            TIMEOUT.. => RAISED_FOR,
             _ => self.raised_for.saturating_sub(1),
         };
         (self.is_raised() != was_raised).then_some(!was_raised)
@@ -232,7 +232,7 @@ mod tests {
     }
 
     #[test]
-    fn but_not_over_an_intake_or_a_high_load() {
+    fn but_not_over_a_data_epoch_or_a_high_load() {
         assert_eq!(changes((0..40).map(|at| if at % 10 < 3 { (true, 1.0) } else { (false, 0.0) })), []);
         assert_eq!(changes((0..40).map(|at| (true, if at > 9 && at % 10 < 2 { 0.0 } else { 1.0 }))), []);
     }

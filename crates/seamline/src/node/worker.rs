@@ -95,7 +95,12 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         let mut terminate = signal(SignalKind::terminate())?;
         let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
         let worker = start(identity.name, addresses, host, environment);
-        sources.spawn(seamline_connectors::run(worker.inlets(), Arc::new(worker.clone()), vault.clone(), identity.dir));
+        sources.spawn(seamline_connectors::run(
+            worker.source_writers(),
+            Arc::new(worker.clone()),
+            vault.clone(),
+            identity.dir,
+        ));
         let gateway =
             Gateway::new(Arc::new(worker.clone()), queries.handle().clone(), admin_password, vault, resources.memory);
         let leave = async {

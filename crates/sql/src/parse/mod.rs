@@ -1,4 +1,4 @@
-//! Text to syntax. `sqlparser` reads queries, edits and column lists; the statements around them are read here, so that
+//! Text to syntax. `sqlparser` reads queries, DML statements and column lists; the statements around them are read here, so that
 //! a clause that we don't honour can't slip by in a field that we didn't look at.
 
 mod blame;

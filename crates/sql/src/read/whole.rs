@@ -35,7 +35,7 @@ const ROW_BYTES: usize = 96;
 /// How long other steps wait for a large one.
 const LEASE: Duration = Duration::from_secs(10);
 /// How long a step waits for the read whose turn came before to free its memory.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 static QUEUE: LazyLock<Queue> = LazyLock::new(|| Queue::new(memory::limit() / 16, LEASE));
 
@@ -79,7 +79,7 @@ fn gather(batches: Batches, calls: Vec<Arc<dyn WindowExpr>>, hold: impl FnOnce(T
     let end = async move {
         let (mut turn, bytes) = (Turn::default(), bytes.load(Relaxed));
         QUEUE.grow(&mut turn, bytes).await;
-        Account::current().check_within(bytes, PATIENCE).await.map_err(external)?;
+        Account::current().check_within(bytes, TIMEOUT).await.map_err(external)?;
         hold(turn);
         Ok(None)
     };

@@ -15,7 +15,7 @@ use crate::value::{Lists, Type};
 const FLOORS: [Comparison; 2] = [Comparison::Greater, Comparison::AtLeast];
 const CEILINGS: [Comparison; 2] = [Comparison::Less, Comparison::AtMost];
 
-/// Compiles the expressions in views, reads and edits.
+/// Compiles the expressions in views, reads and DML statements.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SqlCompiler;
 

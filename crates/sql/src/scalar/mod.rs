@@ -1,6 +1,6 @@
 //! Typed expressions over one row, and their evaluation a column at a time.
 //!
-//! Views, reads and edits all run this one evaluator, so they can't disagree. Every conversion is spelt out: a
+//! Views, reads and DML statements all run this one evaluator, so they can't disagree. Every conversion is spelt out: a
 //! function's arguments already have just the types that its kernel takes.
 
 mod arithmetic;

@@ -14,7 +14,7 @@ use seamline_core::catalog::{Column, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::user::Role;
-use seamline_core::write::{Action, Edit};
+use seamline_core::write::{Action, Dml};
 use seamline_core::{Catalog, Epoch, RelationId};
 
 use self::explain::Explain;
@@ -106,8 +106,8 @@ impl Statement {
     pub fn zone_to_add(&self, catalog: &Catalog, zone: &str) -> Option<Command> {
         let written = |mutation: &Mutation| match &mutation.0 {
             Change::Insert(target, ..) => Some(target.table),
-            Change::Edit(Edit { action: Action::Delete(_), .. }) => None,
-            Change::Edit(edit) => Some(edit.table),
+            Change::Dml(Dml { action: Action::Delete(_), .. }) => None,
+            Change::Dml(dml) => Some(dml.table),
         };
         let id = match self {
             Self::Mutation(mutation) => written(mutation)?,

@@ -1,7 +1,7 @@
 //! `RETURNING`. The cluster answers a write with a count alone, so the rows are computed beforehand.
 //!
 //! An `INSERT` has its rows at hand. An `UPDATE` or a `DELETE` is a compare-and-swap: it reads the rows that match, and then
-//! edits just the rows that still have those values, on condition that they are as many. Otherwise it has written nothing,
+//! changes just the rows that still have those values, on condition that they are as many. Otherwise it has written nothing,
 //! and fails with `CONFLICT`, for which its session plans it again. A serializable one also fails if another row has come to
 //! match, so that it does just what it would have done without `RETURNING`.
 
@@ -13,7 +13,7 @@ use futures::{TryStreamExt, stream};
 use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::ipc::batch_of;
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, Edit, Write};
+use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{Result, SqlState};
 
 use super::serial::Serials;
@@ -24,7 +24,7 @@ use crate::scalar::{Function, Id, Scalar, Var};
 use crate::value::Type;
 
 /// The most rows that an `UPDATE` or a `DELETE` may return. Its test lists them all, and an epoch waits for that.
-const MAX_EDITED_ROWS: usize = 20_000;
+const MAX_DML_ROWS: usize = 20_000;
 
 /// A write that returns rows. All its expressions are in terms of `row`.
 pub struct Returning {
@@ -69,8 +69,8 @@ impl Returning {
         let (mut write, mut claim) = self.mutation.into_write(cluster, snapshot.clone(), serials).await?;
         let written = match (&mut write, self.matching) {
             (Write::Put(put), _) => put.rows.clone(),
-            (Write::Edit(edit), Some(matching)) => {
-                matching.pin(edit, &self.row, &*snapshot, &mut claim, is_serializable).await?
+            (Write::Dml(dml), Some(matching)) => {
+                matching.pin(dml, &self.row, &*snapshot, &mut claim, is_serializable).await?
             }
             _ => unreachable!("`RETURNING` is refused with `ON CONFLICT`"),
         };
@@ -79,26 +79,26 @@ impl Returning {
 }
 
 impl Matching {
-    /// Restricts `edit` to the rows that it matches at `snapshot`. Returns those as it will leave them, or as it deletes them.
+    /// Restricts `dml` to the rows that it matches at `snapshot`. Returns those as it will leave them, or as it deletes them.
     async fn pin(
         self,
-        edit: &mut Edit,
+        dml: &mut Dml,
         row: &[Var],
         snapshot: &dyn Snapshot,
         claim: &mut Claim,
         is_serializable: bool,
     ) -> Result<RecordBatch> {
-        let (Action::Delete(selection) | Action::Update(selection, _)) = &mut edit.action else {
+        let (Action::Delete(selection) | Action::Update(selection, _)) = &mut dml.action else {
             unreachable!("only these have a `WHERE`")
         };
-        let read = Read { relation: edit.table, selection: selection.clone(), columns: (0..row.len()).collect() };
+        let read = Read { relation: dml.table, selection: selection.clone(), columns: (0..row.len()).collect() };
         let none = batch_of(row.iter().map(|var| arrow::array::new_empty_array(&var.ty.data_type())).collect(), 0);
         let (mut batches, mut parts) = (stream::select_all(snapshot.read(read).await?), Vec::new());
         let (mut count, mut bytes) = (0, 0);
         while let Some(batch) = batches.try_next().await? {
             (count, bytes) = (count + batch.num_rows(), bytes + batch.get_array_memory_size());
-            if count > MAX_EDITED_ROWS {
-                let message = format!("an UPDATE or a DELETE can return at most {MAX_EDITED_ROWS} rows");
+            if count > MAX_DML_ROWS {
+                let message = format!("an UPDATE or a DELETE can return at most {MAX_DML_ROWS} rows");
                 return Err(SqlState::LIMIT_EXCEEDED.error(message));
             }
             claim.grow_to(bytes).await?;
@@ -121,7 +121,7 @@ impl Matching {
         };
         // The others stay, so that keys are still looked up.
         let tests = self.tests.into_iter().filter(|test| !test.is_volatile()).chain([is_unchanged]);
-        (*selection, edit.promised) = (Scalar::selection(tests.collect(), row)?, Some(count as u64));
+        (*selection, dml.promised) = (Scalar::selection(tests.collect(), row)?, Some(count as u64));
         self.new_row.map_or(Ok(old.clone()), |new_row| evaluate(&new_row, row, &old))
     }
 }

@@ -22,7 +22,7 @@ use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Column;
 use seamline_core::cluster::{Cluster, Command, Read, Snapshot};
 use seamline_core::ipc::batch_of;
-use seamline_core::write::{Action, Edit, Put, Write};
+use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{RelationId, Result, SqlState};
 
 use crate::parse::quote_relation;
@@ -87,7 +87,7 @@ impl Serials {
         let (rows, binding, mut generated) = match write {
             Write::Put(Put { rows, binding, generated, .. }) => (rows, binding, Some(generated)),
             // `ON CONFLICT` says what becomes of any key that is taken.
-            Write::Edit(Edit { action: Action::Insert { rows, .. }, binding, .. }) => (rows, binding, None),
+            Write::Dml(Dml { action: Action::Insert { rows, .. }, binding, .. }) => (rows, binding, None),
             _ => return Ok(()),
         };
         let Some(relation) = snapshot.catalog().get(table) else {

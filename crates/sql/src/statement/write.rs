@@ -10,7 +10,7 @@ use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::ipc::batch_of;
-use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Write};
+use seamline_core::write::{Action, ConflictUpdate, Dml, Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
 
 use super::serial::{Serials, is_serial};
@@ -123,9 +123,9 @@ impl Target {
     }
 
     /// The write of an action that was planned for the table's present columns.
-    pub(crate) fn edit(&self, action: Action) -> Edit {
+    pub(crate) fn dml(&self, action: Action) -> Dml {
         let binding = self.binding.clone().with(Premise::columns(self.table, &self.relation));
-        Edit::new(self.table, binding, action)
+        Dml::new(self.table, binding, action)
     }
 
     /// The columns of the table's primary key.
@@ -143,7 +143,7 @@ impl Target {
 pub struct Mutation(pub(crate) Change);
 
 pub enum Change {
-    Edit(Edit),
+    Dml(Dml),
     Insert(Target, Query, OnConflict),
 }
 
@@ -169,7 +169,7 @@ impl Mutation {
     async fn without_serials(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<(Write, Claim)> {
         let mut claim = Claim::default();
         let (target, query, on_conflict) = match self.0 {
-            Change::Edit(edit) => return Ok((Write::Edit(edit), claim)),
+            Change::Dml(dml) => return Ok((Write::Dml(dml), claim)),
             Change::Insert(target, query, on_conflict) => (target, query, on_conflict),
         };
         let mut parts: Vec<_> = target.types().iter().map(|ty| vec![new_empty_array(&ty.data_type())]).collect();
@@ -187,7 +187,7 @@ impl Mutation {
             OnConflict::Skip => None,
             OnConflict::Update(update) => Some(update),
         };
-        Ok((Write::Edit(target.edit(Action::Insert { rows: put.rows, on_conflict })), claim))
+        Ok((Write::Dml(target.dml(Action::Insert { rows: put.rows, on_conflict })), claim))
     }
 }
 

@@ -21,8 +21,8 @@ use seamline_core::cluster::{
 use seamline_core::expr::{Compiler, Expr, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::plan::{Aggregate, JoinKind, Plan, RangeJoin, Ranking, SortKey};
-use seamline_core::subscription::News;
-use seamline_core::write::{Action, Edit, Write};
+use seamline_core::subscription::ChangeFeedEvent;
+use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState, terms};
 use seamline_sql::SqlCompiler;
 
@@ -48,7 +48,7 @@ impl Memory {
                 self.tables.insert(put.table, stack(&[self.tables[&put.table].clone(), put.rows]));
                 return Ok(());
             }
-            Write::Edit(Edit { table, action, .. }) => (table, action),
+            Write::Dml(Dml { table, action, .. }) => (table, action),
             Write::Replay(_) => panic!("no statement is a replay"),
         };
         let old = &self.tables[&table];
@@ -321,7 +321,11 @@ fn aggregate(rows: &RecordBatch, groups: &[Vec<usize>], call: Aggregate) -> Arra
 
 #[async_trait]
 impl Snapshot for Memory {
-    async fn news(&self, _: RelationId, _: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>> {
+    async fn change_feed(
+        &self,
+        _: RelationId,
+        _: Option<Epoch>,
+    ) -> Result<BoxStream<'static, Result<ChangeFeedEvent>>> {
         Err(SqlState::NOT_SUPPORTED.error("it keeps no history"))
     }
 

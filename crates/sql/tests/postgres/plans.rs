@@ -3,7 +3,7 @@
 use seamline_core::cluster::Command;
 use seamline_core::expr::Expr;
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan};
-use seamline_core::write::{Action, Edit, Write};
+use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{RelationId, SqlState};
 use seamline_sql::{Statement, Type, parse};
 use std::sync::Arc;
@@ -123,7 +123,7 @@ async fn tests_of_a_key_pin_it() {
     for (test, values) in tests {
         let Statement::Mutation(delete) = plan(&memory, &format!("DELETE FROM orders WHERE {test}")) else { panic!() };
         let (write, _) = delete.into_write(memory.clone(), memory.clone(), Arc::default()).await.unwrap();
-        let Write::Edit(Edit { action: Action::Delete(selection), .. }) = write else { panic!() };
+        let Write::Dml(Dml { action: Action::Delete(selection), .. }) = write else { panic!() };
         let pinned = selection.pins.iter().find(|pin| pin.column == 0);
         assert_eq!(pinned.map_or(0, |pin| pin.values.num_rows()), values, "{test}");
     }

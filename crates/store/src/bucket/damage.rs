@@ -2,7 +2,7 @@
 //!
 //! An outage is waited out. Damage is an error for whatever needs the object, and has views built anew. So:
 //!
-//! > A read reports damage only if the store has, time and again, singled the object out, and the object has no sound spare.
+//! > A read reports damage only if the store has, time and again, singled the object out, and the object has no sound metadata replica.
 //!
 //! It does so by its answers, or by [hanging](super::hangs) on that object alone. Broken connections and throttling are never damage.
 
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::hangs::is_hang;
 use super::hedge::{Attempt, Direction, unhedged};
-use super::{Bucket, FORMAT, OBJECTS, PROBE, SPARES, unavailable};
+use super::{Bucket, FORMAT, METADATA_REPLICAS, OBJECTS, PROBE, unavailable};
 
 /// How many reads must be wrong in the same way. A small block can be garbled alike a few times by chance.
 const READS_TO_SHOW_DAMAGE: usize = 6;
@@ -52,14 +52,16 @@ impl Unreadable {
 }
 
 impl Bucket {
-    /// The same, for a node of the cluster. Having read a spare, it repairs the object with that.
+    /// The same, for a node of the cluster. Having read a metadata replica, it repairs the object with that.
     pub fn repairing(self) -> Self {
         Self { repairs: true, ..self }
     }
 
     /// Reads part of an object, and verifies it.
     pub async fn get(&self, extent: Extent) -> Result<Bytes> {
-        self.or_spare(extent, |folder| self.get_from(folder, extent)).await.map_err(|error| self.noted(error))
+        self.or_metadata_replica(extent, |folder| self.get_from(folder, extent))
+            .await
+            .map_err(|error| self.noted(error))
     }
 
     /// The same for some extents of one object, in order, by one request. Any that it doesn't bring whole is got alone.
@@ -99,13 +101,14 @@ impl Bucket {
                 }
             }
         };
-        self.or_spare(extents[0], get_from).await
+        self.or_metadata_replica(extents[0], get_from).await
     }
 
-    /// Puts `sound` in the place of a vital object, or of its spare, if these `extents` can't be read from that. Says whether it did.
+    /// Puts `sound` in the place of a vital object, or of its metadata replica, if these `extents` can't be read from
+    /// that. Says whether it did.
     pub(crate) async fn mend_twins(&self, object: ObjectName, extents: &[Extent], sound: &Bytes) -> Result<bool> {
         let (name, mut has_mended) = (object.to_string(), false);
-        for folder in [OBJECTS, SPARES] {
+        for folder in [OBJECTS, METADATA_REPLICAS] {
             if !self.get_file(folder, &name).await.is_ok_and(|bytes| extents.iter().all(|it| holds(&bytes, it))) {
                 tracing::warn!("{folder}/{name} can't be read back, and is copied from its twin");
                 self.put_file(folder, &name, sound.clone()).await?;
@@ -115,16 +118,16 @@ impl Bucket {
         Ok(has_mended)
     }
 
-    /// What `get` finds in the folder of objects, or if that is damaged at `extent`, in that of spares.
-    async fn or_spare<F: Future<Output = Result<Bytes>>>(
+    /// What `get` finds in the folder of objects, or if that is damaged at `extent`, in that of metadata replicas.
+    async fn or_metadata_replica<F: Future<Output = Result<Bytes>>>(
         &self,
         extent: Extent,
         get: impl Fn(&'static str) -> F,
     ) -> Result<Bytes> {
         match get(OBJECTS).await {
-            Err(damage) if damage.is_damage() => match get(SPARES).await {
+            Err(damage) if damage.is_damage() => match get(METADATA_REPLICAS).await {
                 Ok(bytes) => {
-                    tracing::warn!("{}, so its spare is read", damage.message);
+                    tracing::warn!("{}, so its metadata replica is read", damage.message);
                     self.repair(extent, damage.state == SqlState::MISSING);
                     Ok(bytes)
                 }
@@ -134,28 +137,32 @@ impl Bucket {
         }
     }
 
-    /// Copies a spare to its object, in the background. Only `extent` can be verified, so the copy replaces nothing unless that is all
-    /// of it: an object that `is_missing` may be so only for this node. If the object has just been collected, it will be again.
+    /// Copies a metadata replica to its object, in the background. Only `extent` can be verified, so the copy replaces
+    /// nothing unless that is all of it: an object that `is_missing` may be so only for this node. If the object has
+    /// just been collected, it will be again.
     fn repair(&self, extent @ Extent { object, .. }: Extent, is_missing: bool) {
         if !self.repairs {
             return;
         }
         let bucket = self.clone();
         tokio::spawn(async move {
-            let Ok(spare) = bucket.get_file(SPARES, &object.to_string()).await else { return };
-            let is_whole = extent.len == spare.len() as u64;
-            if holds(&spare, &extent) && (is_whole || is_missing) {
+            let Ok(metadata_replica) = bucket.get_file(METADATA_REPLICAS, &object.to_string()).await else { return };
+            let is_whole = extent.len == metadata_replica.len() as u64;
+            if holds(&metadata_replica, &extent) && (is_whole || is_missing) {
                 let (path, mode) = (path(OBJECTS, object), if is_whole { PutMode::Overwrite } else { PutMode::Create });
-                match bucket.while_mounted(unhedged(bucket.objects.put_opts(&path, spare.into(), mode.into()))).await {
-                    Ok(_) => tracing::info!("object {object} has been repaired from its spare"),
+                match bucket
+                    .while_mounted(unhedged(bucket.objects.put_opts(&path, metadata_replica.into(), mode.into())))
+                    .await
+                {
+                    Ok(_) => tracing::info!("object {object} has been repaired from its metadata replica"),
                     Err(error) => tracing::warn!("object {object} can't be repaired: {error}"),
                 }
             }
         });
     }
 
-    /// [Downloads](Self::download) from the object of `extent` in `folder`. If that is refused, a spare that `is_sound` is taken at once:
-    /// only giving up needs proof of damage, which takes longer than some readers wait.
+    /// [Downloads](Self::download) from the object of `extent` in `folder`. If that is refused, a metadata replica that
+    /// `is_sound` is taken at once: only giving up needs proof of damage, which takes longer than some readers wait.
     async fn download_object(
         &self,
         folder: &str,
@@ -165,11 +172,11 @@ impl Bucket {
     ) -> object_store::Result<Bytes> {
         match self.download_unless_it_hangs(&path(folder, object), range.clone(), bytes).await {
             Err(error) if folder == OBJECTS && is_refusal(&error) => {
-                match self.download(&path(SPARES, object), range, bytes).await {
-                    Ok(spare) if is_sound(&spare) => {
-                        tracing::warn!("object {object} can't be read, so its spare is: {error}");
+                match self.download(&path(METADATA_REPLICAS, object), range, bytes).await {
+                    Ok(metadata_replica) if is_sound(&metadata_replica) => {
+                        tracing::warn!("object {object} can't be read, so its metadata replica is: {error}");
                         self.repair(extent, false);
-                        Ok(spare)
+                        Ok(metadata_replica)
                     }
                     _ => Err(error),
                 }
@@ -347,7 +354,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_document_outlives_either_copy_and_both_are_collected() {
-        for folder in [OBJECTS, SPARES] {
+        for folder in [OBJECTS, METADATA_REPLICAS] {
             let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
             let extent = bucket.put_document(OBJECT, &7).await.unwrap();
             bucket.delete_file(folder, &OBJECT.to_string()).await.unwrap();

@@ -21,16 +21,16 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::{Bucket, FORMAT, PROBE, unavailable};
-use crate::budget::Budget;
+use crate::budget::ByteBudget;
 
 /// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
 pub(super) const SMALL_BYTES: u64 = 16 << 10;
 /// The most bytes that hedges have in flight in one direction, unless there is only one.
 const MAX_HEDGED_BYTES: u64 = 1 << 20;
 /// The shortest silence after which a request is hedged.
-const MIN_PATIENCE: Duration = Duration::from_millis(300);
+const MIN_TIMEOUT: Duration = Duration::from_millis(300);
 /// The shortest silence after which a hedge is replaced by another.
-const MIN_HEDGE_PATIENCE: Duration = Duration::from_secs(2);
+const MIN_HEDGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The silence after which a small request fails.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a large request that is silent checks that the store still answers.
@@ -58,20 +58,20 @@ pub(super) struct Traffic {
     /// The rate that is expected of all requests together, in bytes per second.
     rate: Mutex<f64>,
     bytes_in_flight: AtomicU64,
-    hedges: Budget,
+    hedges: ByteBudget,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
         let (latency, bytes_in_flight) = Default::default();
-        Self { latency, rate: Mutex::new(MAX_RATE), bytes_in_flight, hedges: Budget::new(MAX_HEDGED_BYTES) }
+        Self { latency, rate: Mutex::new(MAX_RATE), bytes_in_flight, hedges: ByteBudget::new(MAX_HEDGED_BYTES) }
     }
 }
 
 impl Traffic {
     /// How long a request of `bytes` may be silent before it is hedged.
-    fn patience(&self, bytes: u64) -> Duration {
-        let latency = (*self.latency.lock() * 3).max(MIN_PATIENCE);
+    fn timeout(&self, bytes: u64) -> Duration {
+        let latency = (*self.latency.lock() * 3).max(MIN_TIMEOUT);
         latency + self.time_to_carry(bytes, *self.rate.lock())
     }
 
@@ -149,7 +149,7 @@ impl Bucket {
         let (hedge_began, is_large) = (watch::Sender::new(Instant::now()), bytes > SMALL_BYTES);
         let hedges = async {
             loop {
-                silence(&[&first.progress], || traffic.patience(bytes)).await;
+                silence(&[&first.progress], || traffic.timeout(bytes)).await;
                 // A folder has no connections to lose, and each attempt that hangs in it keeps a thread.
                 if self.unpooled.is_none() {
                     return make(&hedge).await;
@@ -159,7 +159,7 @@ impl Bucket {
                     let _reserved = if is_large { Some(traffic.hedges.reserve(bytes).await) } else { None };
                     while is_large && !self.is_worth_hedging(direction, bytes, &*hedge.objects).await {}
                     hedge_began.send_replace(Instant::now());
-                    let patience = || (traffic.patience(bytes) * BACKOFF).max(MIN_HEDGE_PATIENCE);
+                    let timeout = || (traffic.timeout(bytes) * BACKOFF).max(MIN_HEDGE_TIMEOUT);
                     let (signs, in_vain) = ([&hedge_began, &hedge.progress], InVain(traffic, bytes));
                     tokio::select! {
                         biased;
@@ -167,7 +167,7 @@ impl Bucket {
                             std::mem::forget(in_vain);
                             Some(answer)
                         }
-                        () = silence(&signs, patience) => None,
+                        () = silence(&signs, timeout) => None,
                     }
                 };
                 tokio::select! {
@@ -216,11 +216,11 @@ impl Bucket {
         if !is_answering || direction == Direction::Download || bytes <= SAMPLE_BYTES as u64 {
             return is_answering;
         }
-        let (began, patience) = (Instant::now(), self.traffic[direction as usize].patience(0));
+        let (began, timeout) = (Instant::now(), self.traffic[direction as usize].timeout(0));
         let is_stored = unhedged(unpooled.put(&PROBE.into(), vec![0; SAMPLE_BYTES].into())).await.is_ok();
-        let is_prompt = is_stored && began.elapsed() < patience;
+        let is_prompt = is_stored && began.elapsed() < timeout;
         if !is_prompt {
-            sleep(if is_stored { began.elapsed() * BACKOFF } else { patience }).await;
+            sleep(if is_stored { began.elapsed() * BACKOFF } else { timeout }).await;
         }
         is_prompt
     }
@@ -256,10 +256,10 @@ fn last_of(signs: &[&watch::Sender<Instant>]) -> Instant {
     signs.iter().map(|sign| *sign.borrow()).max().expect("a sign")
 }
 
-/// Returns once the last of the `signs` is older than `patience`, which may change meanwhile.
-async fn silence(signs: &[&watch::Sender<Instant>], patience: impl Fn() -> Duration) {
-    while let Some(left) = patience().checked_sub(last_of(signs).elapsed()).filter(|left| !left.is_zero()) {
-        sleep(left.min(MIN_PATIENCE)).await;
+/// Returns once the last of the `signs` is older than `timeout`, which may change meanwhile.
+async fn silence(signs: &[&watch::Sender<Instant>], timeout: impl Fn() -> Duration) {
+    while let Some(left) = timeout().checked_sub(last_of(signs).elapsed()).filter(|left| !left.is_zero()) {
+        sleep(left.min(MIN_TIMEOUT)).await;
     }
 }
 

@@ -8,8 +8,9 @@
 //! the node also [relies on](Bucket::rely_on) that of the last term that has committed. A node that has restarted
 //! [remembers](Bucket::remembered_in) enough to know the same.
 //!
-//! A few small objects lead to all others, or belong to no relation that could be dropped: manifests, catalogs and the rows of
-//! built-in tables. Each of these *vital* objects has a *spare*, a second copy in another folder, which is read if it is damaged, and then repairs it.
+//! A few small objects lead to all others, or belong to no relation that could be dropped: manifests, catalogs and the
+//! rows of built-in tables. Each of these *vital* objects has a *metadata replica*, a second copy in another folder,
+//! which is read if it is damaged, and then repairs it.
 
 mod damage;
 mod hangs;
@@ -43,14 +44,14 @@ use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
 pub use self::served::forget_store;
 use self::served::{Note, Served, term_label};
-use crate::budget::Budget;
+use crate::budget::ByteBudget;
 use crate::watch::Watch;
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
 pub(crate) const FORMAT: &[u8; 8] = b"SEAM0024";
 
 const OBJECTS: &str = "objects";
-const SPARES: &str = "spares";
+const METADATA_REPLICAS: &str = "spares";
 /// A path outside those folders, at which there is nothing of use.
 const PROBE: &str = "probe";
 /// A path outside those folders, of an object that is written once. See [`Bucket::fingerprint`].
@@ -97,7 +98,7 @@ pub struct Bucket {
     folder: Option<Arc<str>>,
     /// For each [`Direction`].
     traffic: Arc<[Traffic; 2]>,
-    uploads: Arc<Budget>,
+    uploads: Arc<ByteBudget>,
     unreadable: Arc<Unreadable>,
     /// See [`Self::repairing`].
     repairs: bool,
@@ -122,7 +123,7 @@ impl Bucket {
             location: Arc::default(),
             folder: None,
             traffic: Arc::default(),
-            uploads: Arc::new(Budget::new(MAX_UPLOAD_BYTES)),
+            uploads: Arc::new(ByteBudget::new(MAX_UPLOAD_BYTES)),
             unreadable: Arc::default(),
             repairs: false,
             hanging: Some(Arc::default()),
@@ -358,39 +359,44 @@ impl Bucket {
         Ok(format!("{} {} {}", self.location, marker.last_modified.timestamp(), marker.e_tag.unwrap_or_default()))
     }
 
-    /// The names of all objects, of which some may be left only as spares.
+    /// The names of all objects, of which some may be left only as metadata replicas.
     pub async fn list(&self) -> Result<Vec<ObjectName>> {
-        let (objects, spares) = try_join(self.list_files(OBJECTS), self.list_vital()).await?;
-        let all = BTreeSet::from_iter(objects.iter().filter_map(|name| name.parse().ok()).chain(spares));
+        let (objects, metadata_replicas) = try_join(self.list_files(OBJECTS), self.list_vital()).await?;
+        let all = BTreeSet::from_iter(objects.iter().filter_map(|name| name.parse().ok()).chain(metadata_replicas));
         Ok(all.into_iter().collect())
     }
 
-    /// The names of the objects that have spares.
+    /// The names of the objects that have metadata replicas.
     pub(crate) async fn list_vital(&self) -> Result<BTreeSet<ObjectName>> {
-        Ok(self.list_files(SPARES).await?.iter().filter_map(|name| name.parse().ok()).collect())
+        Ok(self.list_files(METADATA_REPLICAS).await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// Removes an object and its spare, if they are there.
+    /// Removes an object and its metadata replica, if they are there.
     pub async fn delete(&self, object: ObjectName) -> Result<()> {
         let name = object.to_string();
-        try_join(self.delete_file(OBJECTS, &name), self.delete_file(SPARES, &name)).await.map(drop)
+        try_join(self.delete_file(OBJECTS, &name), self.delete_file(METADATA_REPLICAS, &name)).await.map(drop)
     }
 
     /// The objects of which a folder has a half-written file: their writers are still at it, or have crashed.
     pub async fn list_half_written(&self) -> Result<Vec<ObjectName>> {
-        Ok(self.half_written(&[OBJECTS, SPARES]).await?.iter().filter_map(|(name, _)| name.parse().ok()).collect())
+        Ok(self
+            .half_written(&[OBJECTS, METADATA_REPLICAS])
+            .await?
+            .iter()
+            .filter_map(|(name, _)| name.parse().ok())
+            .collect())
     }
 
     /// Removes such files of `objects`.
     pub async fn delete_half_written(&self, objects: &[ObjectName]) -> Result<()> {
         let is_garbage = |name: &str, _: &std::path::Path| name.parse().is_ok_and(|object| objects.contains(&object));
-        self.delete_half_written_in(&[OBJECTS, SPARES], is_garbage).await
+        self.delete_half_written_in(&[OBJECTS, METADATA_REPLICAS], is_garbage).await
     }
 
     /// Removes such files of any objects, if nothing has been written to them for this `long`.
     pub(crate) async fn delete_abandoned(&self, long: Duration) -> Result<()> {
         let idle_for = |file: &std::path::Path| file.metadata().ok()?.modified().ok()?.elapsed().ok();
-        self.delete_half_written_in(&[OBJECTS, SPARES], |_, file| idle_for(file) > Some(long)).await
+        self.delete_half_written_in(&[OBJECTS, METADATA_REPLICAS], |_, file| idle_for(file) > Some(long)).await
     }
 
     /// Removes the half-written files in some `folders` that are garbage, by their final names and their paths. They must
@@ -440,9 +446,11 @@ impl Bucket {
         self.put_file(OBJECTS, &object.to_string(), bytes).await
     }
 
-    /// Stores an object, and a spare of it.
+    /// Stores an object, and a metadata replica of it.
     pub(crate) async fn put_vital(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
-        try_join(self.put(object, bytes.clone()), self.put_file(SPARES, &object.to_string(), bytes)).await.map(drop)
+        try_join(self.put(object, bytes.clone()), self.put_file(METADATA_REPLICAS, &object.to_string(), bytes))
+            .await
+            .map(drop)
     }
 
     /// The names of the files in one of the bucket's folders.

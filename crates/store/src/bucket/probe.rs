@@ -38,30 +38,30 @@ impl Bucket {
         }
     }
 
-    /// Fails unless it gets the first byte of `object` within `patience`, or is told that the object is gone.
-    pub async fn probe_read(&self, object: ObjectName, patience: Duration) -> Result<()> {
+    /// Fails unless it gets the first byte of `object` within `timeout`, or is told that the object is gone.
+    pub async fn probe_read(&self, object: ObjectName, timeout: Duration) -> Result<()> {
         let path = Path::from_iter([OBJECTS, &object.to_string()]);
         let get = |attempt| self.client_for(attempt).get_range(&path, 0..1).map_ok(drop).map(answered);
         let silence = || unavailable(format!("it doesn't serve object {object}"));
-        any_attempt(patience, false, get).await.map_err(|error| self.noted(error.map_or_else(silence, unavailable)))
+        any_attempt(timeout, false, get).await.map_err(|error| self.noted(error.map_or_else(silence, unavailable)))
     }
 
-    /// Fails unless the store answers the cheapest of requests within `patience`.
-    pub async fn ping(&self, patience: Duration) -> Result<()> {
+    /// Fails unless the store answers the cheapest of requests within `timeout`.
+    pub async fn ping(&self, timeout: Duration) -> Result<()> {
         let path = PROBE.into();
         let head = |attempt| self.while_mounted(self.client_for(attempt).head(&path)).map_ok(drop).map(answered);
-        any_attempt(patience, false, head).await.map_err(|error| self.failed_probe(error))
+        any_attempt(timeout, false, head).await.map_err(|error| self.failed_probe(error))
     }
 
-    /// Fails unless it can store an `object` of so many `bytes`, and read it back, each within `patience`.
-    pub async fn round_trip(&self, object: ObjectName, bytes: usize, patience: Duration) -> Result<()> {
+    /// Fails unless it can store an `object` of so many `bytes`, and read it back, each within `timeout`.
+    pub async fn round_trip(&self, object: ObjectName, bytes: usize, timeout: Duration) -> Result<()> {
         let (path, contents) = (Path::from_iter([OBJECTS, &object.to_string()]), Bytes::from(vec![0; bytes]));
         let put =
             |attempt| self.while_mounted(self.client_for(attempt).put(&path, contents.clone().into())).map_ok(drop);
         // The collector may have deleted it by now.
         let get = |attempt| self.client_for(attempt).get_range(&path, 0..bytes as u64).map_ok(drop).map(answered);
         let is_large = bytes as u64 > SMALL_BYTES;
-        let outcome = any_attempt(patience, is_large, put).and_then(|()| any_attempt(patience, is_large, get)).await;
+        let outcome = any_attempt(timeout, is_large, put).and_then(|()| any_attempt(timeout, is_large, get)).await;
         if !is_large {
             self.watch.probed(outcome.is_ok());
         }

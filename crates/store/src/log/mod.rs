@@ -119,10 +119,10 @@ impl CommitLog {
         self.watch.symptom("the commit log")
     }
 
-    /// Fails unless it can be read within `patience`.
-    pub async fn probe(&self, patience: Duration) -> Result<()> {
+    /// Fails unless it can be read within `timeout`.
+    pub async fn probe(&self, timeout: Duration) -> Result<()> {
         let read = |_| async { self.register.read().await.map(drop) };
-        any_attempt(patience, false, read).await.map_err(|error| error.unwrap_or(unavailable("it doesn't answer")))
+        any_attempt(timeout, false, read).await.map_err(|error| error.unwrap_or(unavailable("it doesn't answer")))
     }
 
     async fn watched<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {

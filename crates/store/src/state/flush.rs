@@ -20,7 +20,7 @@ use super::writer::{Errand, Writer};
 use super::{Arrangement, Shared};
 use crate::trace::manifest::ManifestWriter;
 use crate::trace::run::Run;
-use crate::{ArrangementId, History, Key, Manifest, Trace, persevere};
+use crate::{ArrangementId, History, Key, Manifest, Trace, retry};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -33,8 +33,8 @@ pub(super) struct Checkpoint {
     pub arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
     pub backlogs: BTreeMap<ArrangementId, Backlog>,
     pub histories: BTreeMap<ArrangementId, History>,
-    /// The new ones among their chapters.
-    pub chapters: Vec<(ObjectName, Bytes)>,
+    /// The new ones among their changelog segments.
+    pub changelog_segments: Vec<(ObjectName, Bytes)>,
     pub scans: Bytes,
     pub failing: Vec<RelationId>,
     pub done: oneshot::Sender<Upload>,
@@ -81,9 +81,9 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     };
     let (manifest, unheld) = written.manifest(&checkpoint);
     let (extent, documents) = manifests.write(&manifest, || objects.next_name());
-    let all = documents.iter().map(|(name, bytes)| (**name, bytes.clone())).chain(checkpoint.chapters);
+    let all = documents.iter().map(|(name, bytes)| (**name, bytes.clone())).chain(checkpoint.changelog_segments);
     let put = async |(name, bytes): (ObjectName, Bytes)| {
-        persevere(|| objects.store.bucket().put_vital(name, bytes.clone())).await
+        retry(|| objects.store.bucket().put_vital(name, bytes.clone())).await
     };
     let (mut stored, uploads): (Vec<_>, Vec<_>) = all.map(|document| (document.0, put(document))).unzip();
     try_join(writer.finish(), try_join_all(uploads)).await?;
@@ -92,12 +92,19 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (held, next_sequence) = objects.held();
     stored.extend(objects.stored.lock().drain(..).filter(|object| held.contains(object)));
-    let chapters = manifest.histories.values().flat_map(|history| &history.chapters).map(|it| it.manifest).collect();
+    let changelog_segments =
+        manifest.histories.values().flat_map(|history| &history.changelog_segments).map(|it| it.manifest).collect();
     objects.is_committing.send_replace(false);
     objects.store.keep_own(extent, Manifest { traces: unheld, ..manifest });
     let failing = checkpoint.failing;
-    let upload =
-        Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, stored, next_sequence };
+    let upload = Upload {
+        manifest: extent,
+        failing,
+        held: held.iter().copied().collect(),
+        changelog_segments,
+        stored,
+        next_sequence,
+    };
     let _ = checkpoint.done.send(upload);
     objects.store.sweep(&held);
     Ok(())

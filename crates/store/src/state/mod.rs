@@ -36,7 +36,7 @@ pub use self::fuel::RunningEpoch;
 pub use self::ingest::{Bulk, RunWriter};
 use self::writer::Objects;
 use crate::trace::run::{Layer, Merge, Run};
-use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone, Pool, Store, Trace, joined};
+use crate::{ArrangementId, Block, ChangelogSegment, History, Layout, Manifest, Milestone, Pool, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
@@ -53,8 +53,8 @@ pub struct Sizes {
     pub small_merge_rows: u64,
     /// A large merge is installed each time that it has read this many bytes of unpacked rows.
     pub slice_bytes: u64,
-    /// The commits in a [`Chapter`].
-    pub chapter_commits: usize,
+    /// The commits in a [`ChangelogSegment`].
+    pub changelog_segment_commits: usize,
 }
 
 impl Default for Sizes {
@@ -67,7 +67,7 @@ impl Default for Sizes {
             flush_bytes: 32 << 20,
             small_merge_rows: 1 << 19,
             slice_bytes: 256 << 20,
-            chapter_commits: 256,
+            changelog_segment_commits: 256,
         }
     }
 }
@@ -241,15 +241,15 @@ impl State {
         ids.into_iter().for_each(|id| self.hand_over(id, None));
     }
 
-    /// Puts an arrangement in the place of `heir`, which must be empty; or with none, removes it. Its backlog ends.
-    pub fn hand_over(&mut self, id: ArrangementId, heir: Option<ArrangementId>) {
+    /// Puts an arrangement in the place of `successor`, which must be empty; or with none, removes it. Its backlog ends.
+    pub fn hand_over(&mut self, id: ArrangementId, successor: Option<ArrangementId>) {
         self.backlogs.remove(&id);
         self.end_history(id);
         let mut arrangements = self.shared.arrangements.lock();
         let Some(arrangement) = arrangements.remove(&id) else { return };
-        if let Some(heir) = heir {
-            assert_eq!(arrangements[&heir].layout, arrangement.layout, "{heir:?} has another layout");
-            arrangements.insert(heir, arrangement);
+        if let Some(successor) = successor {
+            assert_eq!(arrangements[&successor].layout, arrangement.layout, "{successor:?} has another layout");
+            arrangements.insert(successor, arrangement);
         } else {
             let fresh_bytes = arrangement.fresh_bytes();
             self.fresh_bytes -= fresh_bytes;
@@ -390,9 +390,9 @@ impl State {
         let mut arrangements = self.shared.arrangements.lock().clone();
         arrangements.retain(|id, _| id.index != ArrangementId::TRANSIENT);
         self.shared.objects.is_committing.send_replace(true);
-        let chapters = self.close_chapters();
+        let changelog_segments = self.close_changelog_segments();
         let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());
-        self.flush(Some(Checkpoint { arrangements, backlogs, histories, chapters, scans, failing, done }));
+        self.flush(Some(Checkpoint { arrangements, backlogs, histories, changelog_segments, scans, failing, done }));
         upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()
     }
 
@@ -407,20 +407,21 @@ impl State {
         failure.unwrap_or_else(|| SqlState::UNAVAILABLE.error("the worker is stopping"))
     }
 
-    /// Moves the oldest commits of each long history to a chapter, unless a flow has yet to see them. None of them is the
-    /// commit that is under way, so their changes are stored.
-    fn close_chapters(&mut self) -> Vec<(ObjectName, Bytes)> {
+    /// Moves the oldest commits of each long history to a changelog segment, unless a flow has yet to see them. None of
+    /// them is the commit that is under way, so their changes are stored.
+    fn close_changelog_segments(&mut self) -> Vec<(ObjectName, Bytes)> {
         let (objects, mut closed) = (&self.shared.objects, Vec::new());
         for (&id, history) in &mut self.histories {
-            let size = objects.sizes.chapter_commits;
+            let size = objects.sizes.changelog_segment_commits;
             if history.commits.len() > size
                 && let Some((&first, _)) = history.commits.first_key_value()
                 && let Some((&last, &Milestone { at, .. })) = history.commits.iter().nth(size - 1)
                 && self.seen.get(&id).is_none_or(|&seen| seen >= last)
             {
                 let backlog = self.backlogs.get_mut(&id).expect("a history has one").take_through(last);
-                let (manifest, bytes) = Manifest::chapter(*objects.next_name(), id, history.split(last), backlog);
-                history.chapters.push(Chapter { manifest, first, last, at });
+                let (manifest, bytes) =
+                    Manifest::changelog_segment(*objects.next_name(), id, history.split(last), backlog);
+                history.changelog_segments.push(ChangelogSegment { manifest, first, last, at });
                 closed.push((manifest.object, bytes));
             }
         }

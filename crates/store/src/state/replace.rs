@@ -61,10 +61,10 @@ impl State {
             self.move_rows(new[0], rows, epoch);
         }
         for &id in &new[1..] {
-            let (heir, backlog) = (ArrangementId { relation: to, ..id }, self.backlogs.remove(&id));
-            self.create(heir, self.arrangement(id).layout.clone());
-            self.hand_over(id, Some(heir));
-            self.backlogs.extend(backlog.map(|backlog| (heir, backlog)));
+            let (successor, backlog) = (ArrangementId { relation: to, ..id }, self.backlogs.remove(&id));
+            self.create(successor, self.arrangement(id).layout.clone());
+            self.hand_over(id, Some(successor));
+            self.backlogs.extend(backlog.map(|backlog| (successor, backlog)));
         }
         self.remove(from);
     }

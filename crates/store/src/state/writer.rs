@@ -21,7 +21,7 @@ use super::fuel::Fuel;
 use crate::bucket::FORMAT;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Cut, Key, Page, Store, Trace, joined, persevere};
+use crate::{Cut, Key, Page, Store, Trace, joined, retry};
 
 const UPLOADS_AT_ONCE: usize = 4;
 /// Rows that agree in this many bytes of their keys are *alike*, and are kept in one segment if they are few.
@@ -159,7 +159,7 @@ impl Writer<'_> {
                 continue;
             }
             while !range.is_empty() {
-                let page = Arc::new(persevere(|| segment_page(store, &trace, &range, segment_rows)).await?);
+                let page = Arc::new(retry(|| segment_page(store, &trace, &range, segment_rows)).await?);
                 range.start = page.end.clone();
                 let (layout, bytes, row_bytes) =
                     (trace.layout.clone(), page.bytes(), page.bytes() / page.rows().max(1));
@@ -172,7 +172,7 @@ impl Writer<'_> {
                 // A page of one row may be far larger than a segment should be. Packing it takes several times as much
                 // again, with the places of its first and last rows, so the next is not even read meanwhile.
                 let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
-                // Each shard of a shipment has a writer, and so has each lane of merges.
+                // Each shard of a bulk shuffle has a writer, and so has each lane of merges.
                 let most = (3 * threads).min(flush_bytes as usize / segment_bytes).max(3);
                 let is_large = bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
                 let max_bytes = if is_large { 0 } else { 2 * most * segment_bytes };
@@ -239,7 +239,7 @@ impl Writer<'_> {
         let stored = self.objects.stored.clone();
         store.disk.heat(self.heats.then_some(name));
         self.uploads.spawn(async move {
-            let upload = persevere(|| async {
+            let upload = retry(|| async {
                 let (bucket, bytes) = (store.bucket(), bytes.clone());
                 if is_vital { bucket.put_vital(name, bytes).await } else { bucket.put(name, bytes).await }
             });

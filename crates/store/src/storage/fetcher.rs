@@ -18,7 +18,7 @@ use seamline_core::{Extent, ObjectName, Result};
 use tokio::sync::Semaphore;
 
 use crate::Bucket;
-use crate::budget::{Budget, detached};
+use crate::budget::{ByteBudget, detached};
 use crate::segment::{Part, Stored};
 use crate::storage::disk::DiskCache;
 use crate::storage::memory::MemoryCache;
@@ -40,7 +40,7 @@ pub(crate) struct Fetcher {
     disk: Arc<DiskCache>,
     memory: Arc<MemoryCache>,
     turns: Semaphore,
-    budget: Budget,
+    budget: ByteBudget,
     requests: Mutex<BTreeMap<Label, Request>>,
 }
 
@@ -64,7 +64,7 @@ impl Drop for Pending {
 impl Fetcher {
     /// Its requests in flight come to `max_bytes` at most, or else there is only one.
     pub fn new(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, max_bytes: u64) -> Self {
-        let (turns, budget) = (Semaphore::new(FETCHES_AT_ONCE), Budget::new(max_bytes));
+        let (turns, budget) = (Semaphore::new(FETCHES_AT_ONCE), ByteBudget::new(max_bytes));
         Self { bucket, disk, memory, turns, budget, requests: Mutex::default() }
     }
 

@@ -16,7 +16,7 @@ use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::budget::{Budget, detached};
+use crate::budget::{ByteBudget, detached};
 use crate::segment::{Address, Part, Stored};
 use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
@@ -73,7 +73,7 @@ pub(crate) enum Access {
 /// The readers of one priority, who wait only for each other.
 struct Lane {
     /// Bounds the parts that have been asked for and not yet handed to their readers.
-    reads: Budget,
+    reads: ByteBudget,
     fetcher: Arc<Fetcher>,
 }
 
@@ -109,7 +109,7 @@ impl Store {
         let lanes = [(lane_bytes, &bucket), (lane_bytes, &patient), (fetch_bytes, &bucket), (fetch_bytes, &bucket)];
         let [lane, background_lane, read_lane, long_read_lane] = lanes.map(|(lane_bytes, bucket)| {
             let fetcher = Arc::new(Fetcher::new(bucket.clone(), disk.clone(), memory.clone(), lane_bytes));
-            Arc::new(Lane { reads: Budget::new(lane_bytes), fetcher })
+            Arc::new(Lane { reads: ByteBudget::new(lane_bytes), fetcher })
         });
         Self {
             bucket,
@@ -222,9 +222,9 @@ impl Store {
         self.disk.watch.symptom("the disk of its cache")
     }
 
-    /// Fails unless that disk answers within `patience`.
-    pub async fn probe_disk(&self, patience: Duration) -> Result<()> {
-        let probed = tokio::time::timeout(patience, self.disk.probe()).await;
+    /// Fails unless that disk answers within `timeout`.
+    pub async fn probe_disk(&self, timeout: Duration) -> Result<()> {
+        let probed = tokio::time::timeout(timeout, self.disk.probe()).await;
         probed.map_err(|_| SqlState::UNAVAILABLE.error("the disk of its cache doesn't answer"))
     }
 
@@ -261,18 +261,18 @@ impl Store {
         .await
     }
 
-    /// An arrangement's history in a manifest, with all its commits that are later than `since`, and no chapters.
+    /// An arrangement's history in a manifest, with all its commits that are later than `since`, and no changelog segments.
     pub async fn history(&self, manifest: Extent, id: ArrangementId, since: Epoch) -> Result<Option<History>> {
         let manifest = self.manifest(manifest).await?;
         let Some(history) = manifest.histories.get(&id) else { return Ok(None) };
         let mut whole = History { trailed: history.trailed.clone(), ..History::starting_at(history.floor) };
         whole.add_commits(history, since);
-        let wanted = Vec::from_iter(history.chapters_within(since, Epoch(u64::MAX)).map(|it| it.manifest));
+        let wanted = Vec::from_iter(history.changelog_segments_within(since, Epoch(u64::MAX)).map(|it| it.manifest));
         // Past the cache, which so many would only empty.
-        let read = |chapter| Manifest::read(&self.bucket, chapter);
-        let mut chapters = stream::iter(wanted).map(read).buffered(FETCHES_AT_ONCE);
-        while let Some(chapter) = chapters.try_next().await? {
-            chapter.histories.values().for_each(|part| whole.add_commits(part, since));
+        let read = |changelog_segment| Manifest::read(&self.bucket, changelog_segment);
+        let mut changelog_segments = stream::iter(wanted).map(read).buffered(FETCHES_AT_ONCE);
+        while let Some(changelog_segment) = changelog_segments.try_next().await? {
+            changelog_segment.histories.values().for_each(|part| whole.add_commits(part, since));
         }
         Ok(Some(whole))
     }
@@ -287,8 +287,8 @@ impl Store {
         let manifest = self.manifest(manifest).await?;
         let Some(history) = manifest.histories.get(&id) else { return Ok(None) };
         let mut parts = Vec::from_iter(manifest.changes(id, after, through));
-        for chapter in Vec::from_iter(history.chapters_within(after, through)) {
-            parts.extend(self.manifest(chapter.manifest).await?.changes(id, after, through));
+        for changelog_segment in Vec::from_iter(history.changelog_segments_within(after, through)) {
+            parts.extend(self.manifest(changelog_segment.manifest).await?.changes(id, after, through));
         }
         Ok(parts.into_iter().reduce(|all, part| Trace { runs: [all.runs, part.runs].concat(), ..all }))
     }

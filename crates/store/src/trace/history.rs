@@ -4,7 +4,8 @@
 //! Commits that changed nothing here are left out, so an arrangement at rest costs nothing, and never loses its history.
 //!
 //! Each manifest spells all that out, and commits can come by the hundred a second. So the oldest are moved, with their
-//! changes, to a [`Chapter`], which is written once. A change is in the backlog or in one chapter, and never in both.
+//! changes, to a [`ChangelogSegment`], which is written once. A change is in the backlog or in one changelog segment,
+//! and never in both.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,10 +19,10 @@ use serde::{Deserialize, Serialize};
 pub struct History {
     /// The commit that it starts from.
     pub floor: Epoch,
-    /// The later ones that changed this worker's part, or that are doubtful; but for those in chapters.
+    /// The later ones that changed this worker's part, or that are doubtful; but for those in changelog segments.
     pub commits: BTreeMap<Epoch, Milestone>,
     /// They are only ever read whole, so they aren't split when partitions move: one of the new owners takes each.
-    pub chapters: Vec<Chapter>,
+    pub changelog_segments: Vec<ChangelogSegment>,
     /// When its view trailed, so that the stored rows were not the view's. Each period goes from a commit up to, and without,
     /// the one that has the view whole again, or [`STILL_TRAILING`].
     pub(crate) trailed: BTreeMap<Epoch, Epoch>,
@@ -32,7 +33,7 @@ const STILL_TRAILING: Epoch = Epoch(u64::MAX);
 
 /// Some commits of one worker's history, stored as a manifest that has only those and their backlog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Chapter {
+pub struct ChangelogSegment {
     /// Where that is.
     pub manifest: Extent,
     pub(crate) first: Epoch,
@@ -76,8 +77,14 @@ impl History {
     }
 
     /// Those that have commits later than `after` and through `through`.
-    pub(crate) fn chapters_within(&self, after: Epoch, through: Epoch) -> impl Iterator<Item = &Chapter> {
-        self.chapters.iter().filter(move |chapter| after < chapter.last && chapter.first <= through)
+    pub(crate) fn changelog_segments_within(
+        &self,
+        after: Epoch,
+        through: Epoch,
+    ) -> impl Iterator<Item = &ChangelogSegment> {
+        self.changelog_segments
+            .iter()
+            .filter(move |changelog_segment| after < changelog_segment.last && changelog_segment.first <= through)
     }
 
     /// Adds the commits of another, that are later than `after`.
@@ -87,27 +94,27 @@ impl History {
         }
     }
 
-    /// Adds that of other partitions, and its chapters if this is their `heir`.
-    pub(crate) fn join(&mut self, other: &Self, is_heir: bool) {
+    /// Adds that of other partitions, and its changelog segments if this is their `new_owner`.
+    pub(crate) fn join(&mut self, other: &Self, is_new_owner: bool) {
         self.add_commits(other, other.floor);
-        self.chapters.extend(other.chapters.iter().filter(|_| is_heir).cloned());
+        self.changelog_segments.extend(other.changelog_segments.iter().filter(|_| is_new_owner).cloned());
         for (&start, &end) in &other.trailed {
             self.trailed.entry(start).and_modify(|own| *own = end.max(*own)).or_insert(end);
         }
         self.raise_floor(other.floor);
     }
 
-    /// Forgets what is older than `span`. A chapter stays until all of it is.
+    /// Forgets what is older than `span`. A changelog segment stays until all of it is.
     pub(crate) fn trim(&mut self, now: Uptime, span: Duration) {
         let commits = self.commits.iter().take_while(|(_, it)| it.at + span < now).map(|(&epoch, _)| epoch);
-        let chapters = self.chapters.iter().filter(|it| it.at + span < now).map(|it| it.last);
-        self.raise_floor(commits.chain(chapters).max().unwrap_or_default());
+        let changelog_segments = self.changelog_segments.iter().filter(|it| it.at + span < now).map(|it| it.last);
+        self.raise_floor(commits.chain(changelog_segments).max().unwrap_or_default());
     }
 
     fn raise_floor(&mut self, floor: Epoch) {
         self.floor = self.floor.max(floor);
         self.commits = self.commits.split_off(&self.floor.next());
-        self.chapters.retain(|chapter| chapter.last > self.floor);
+        self.changelog_segments.retain(|changelog_segment| changelog_segment.last > self.floor);
         self.trailed.retain(|_, end| *end > self.floor);
     }
 

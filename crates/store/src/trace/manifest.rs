@@ -7,8 +7,8 @@
 //! Nor must a commit that changes one view cost what all views do. If few arrangements have changed since the last whole
 //! manifest, only those are written, with a pointer to it.
 //!
-//! A manifest has an object of its own, with a spare. In that of its commit's rows it would save a request, but losing those
-//! rows would then lose the way to all others.
+//! A manifest has an object of its own, with a metadata replica. In that of its commit's rows it would save a request,
+//! but losing those rows would then lose the way to all others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -141,8 +141,8 @@ impl Manifest {
         self
     }
 
-    /// That of a [`Chapter`](crate::Chapter), as it is to be stored. Its runs must be stored already.
-    pub(crate) fn chapter(
+    /// That of a [`ChangelogSegment`](crate::ChangelogSegment), as it is to be stored. Its runs must be stored already.
+    pub(crate) fn changelog_segment(
         name: ObjectName,
         id: ArrangementId,
         history: History,
@@ -153,13 +153,18 @@ impl Manifest {
         Bucket::document(name, &Abridged { short, long: Vec::new(), base: None })
     }
 
-    /// The objects that a stored chapter needs, its own among them.
-    pub async fn objects_of_chapter(bucket: &Bucket, chapter: Extent) -> Result<Vec<ObjectName>> {
-        let Self { backlogs, .. } = Self::read(bucket, chapter).await?;
-        Ok(backlogs.values().flatten().flat_map(|(_, trace)| trace.objects()).chain([chapter.object]).collect())
+    /// The objects that a stored changelog segment needs, its own among them.
+    pub async fn objects_of_changelog_segment(bucket: &Bucket, changelog_segment: Extent) -> Result<Vec<ObjectName>> {
+        let Self { backlogs, .. } = Self::read(bucket, changelog_segment).await?;
+        Ok(backlogs
+            .values()
+            .flatten()
+            .flat_map(|(_, trace)| trace.objects())
+            .chain([changelog_segment.object])
+            .collect())
     }
 
-    /// What the commits later than `after` and through `through` did to an arrangement with a history, chapters aside.
+    /// What the commits later than `after` and through `through` did to an arrangement with a history, changelog segments aside.
     pub(crate) fn changes(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Option<Trace> {
         let (after, backlog) = (self.histories.get(&id)?.last_through(after), self.backlogs.get(&id)?);
         let [first, end] = [after, through].map(|bound| backlog.partition_point(|(epoch, _)| *epoch <= bound));

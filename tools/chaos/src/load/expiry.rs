@@ -38,8 +38,8 @@ pub async fn run(load: Arc<Load>, mut rng: StdRng) -> Option<()> {
 }
 
 /// Once the clients have stopped: waits until all rows have expired.
-pub async fn await_end(load: &Load, patience: Duration) {
-    let (from, deadline, mut rng) = (load.history.now(), Instant::now() + patience, load.rng());
+pub async fn await_end(load: &Load, timeout: Duration) {
+    let (from, deadline, mut rng) = (load.history.now(), Instant::now() + timeout, load.rng());
     while read(load, &mut rng).await != Some(0) && Instant::now() < deadline {
         sleep(RETRY * 5).await;
     }

@@ -187,17 +187,17 @@ impl Load {
         self.workers.lock().extract_if(.., |(worker, _)| worker.name == name).for_each(|(_, stop)| stop.cancel());
     }
 
-    /// Returns once any worker has committed an epoch that ended after this call, or after `patience`.
-    pub async fn any_commit(self: &Arc<Self>, patience: Duration) -> bool {
-        let deadline = Instant::now() + patience;
+    /// Returns once any worker has committed an epoch that ended after this call, or after `timeout`.
+    pub async fn any_commit(self: &Arc<Self>, timeout: Duration) -> bool {
+        let deadline = Instant::now() + timeout;
         let attempt = |worker| self.tasks.spawn(self.clone().flush(worker, deadline));
-        let first = timeout(patience, select_all(self.workers().into_iter().map(attempt))).await;
+        let first = tokio::time::timeout(timeout, select_all(self.workers().into_iter().map(attempt))).await;
         matches!(first, Ok((Ok(true), ..)))
     }
 
     /// Waits until every worker serves and commits.
-    pub async fn await_service(self: &Arc<Self>, patience: Duration) -> bool {
-        let (from, deadline, workers) = (self.history.now(), Instant::now() + patience, self.workers());
+    pub async fn await_service(self: &Arc<Self>, timeout: Duration) -> bool {
+        let (from, deadline, workers) = (self.history.now(), Instant::now() + timeout, self.workers());
         let flushed = join_all(workers.iter().map(|worker| self.clone().flush(worker.clone(), deadline))).await;
         let silent: Vec<_> =
             workers.iter().zip(flushed).filter(|(_, ok)| !ok).map(|(worker, _)| &worker.name).collect();
@@ -205,7 +205,7 @@ impl Load {
     }
 
     /// Waits until no producer has a backlog from before this call.
-    pub async fn await_producers(&self, patience: Duration) -> bool {
+    pub async fn await_producers(&self, timeout: Duration) -> bool {
         let from = self.history.now();
         let caught_up = || self.acknowledged.lock().values().filter(|due| **due >= from).count() as i64 == PRODUCERS;
         let wait = async {
@@ -213,13 +213,13 @@ impl Load {
                 sleep(RETRY).await;
             }
         };
-        let reached = timeout(patience, wait).await.is_ok();
+        let reached = tokio::time::timeout(timeout, wait).await.is_ok();
         self.awaited(Goal::Service, "an acknowledgement for every producer".into(), from, reached)
     }
 
     /// Waits until every worker owns partitions, as far as there are enough.
-    pub async fn await_shares(&self, patience: Duration) {
-        let (from, deadline, workers) = (self.history.now(), Instant::now() + patience, self.workers());
+    pub async fn await_shares(&self, timeout: Duration) {
+        let (from, deadline, workers) = (self.history.now(), Instant::now() + timeout, self.workers());
         let (mut shares, mut reached) = (Vec::<usize>::new(), false);
         for worker in workers.iter().cycle().take_while(|_| Instant::now() < deadline) {
             let mut session = Session::new(self, worker);
@@ -271,8 +271,8 @@ impl Load {
     }
 
     /// Once the clients have stopped: lets the backfills finish, and reads everything on every worker.
-    pub async fn read_everything(&self, patience: Duration) {
-        let (from, deadline) = (self.history.now(), Instant::now() + patience);
+    pub async fn read_everything(&self, timeout: Duration) {
+        let (from, deadline) = (self.history.now(), Instant::now() + timeout);
         let mut unfinished = None;
         while unfinished.as_ref().is_none_or(|views: &Vec<_>| !views.is_empty()) && Instant::now() < deadline {
             sleep(RETRY * 5).await;
@@ -293,10 +293,10 @@ impl Load {
         self.awaited(Goal::Backfills, what, from, is_replaced && unfinished.as_ref().is_some_and(Vec::is_empty));
         for worker in self.workers() {
             let from = self.history.now();
-            let reached = reader::everything(self, &worker, Instant::now() + patience).await;
+            let reached = reader::everything(self, &worker, Instant::now() + timeout).await;
             self.awaited(Goal::Service, format!("a read of everything on {}", worker.name), from, reached);
         }
-        expiry::await_end(self, patience).await;
+        expiry::await_end(self, timeout).await;
     }
 
     async fn flush(self: Arc<Self>, worker: Worker, deadline: Instant) -> bool {

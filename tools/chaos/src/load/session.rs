@@ -15,7 +15,7 @@ use crate::history::{Call, Change, Ending, Event, Listed, Outcome, Recorder, Row
 use crate::model::{DIGITS, SLOTS, ViewId, note_rows};
 
 /// Longer than any pause, so that a waking worker's answer is heard.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Session<'a> {
     pub history: &'a Recorder,
@@ -43,7 +43,7 @@ impl<'a> Session<'a> {
 
     /// Runs SQL on the present connection, never on a new one: that would leave a transaction unnoticed.
     pub async fn query(&mut self, sql: &str) -> Result<Vec<SimpleQueryRow>, Outcome> {
-        let answer = timeout(PATIENCE, self.client()?.simple_query(sql)).await;
+        let answer = timeout(TIMEOUT, self.client()?.simple_query(sql)).await;
         let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
         Ok(self.interpret(answer)?.into_iter().filter_map(row).collect())
     }
@@ -71,7 +71,7 @@ impl<'a> Session<'a> {
         let cancel = async {
             sleep(delay).await;
             history.record(Event::Cancelled { worker, at: history.now() });
-            timeout(PATIENCE, token.cancel_query(NoTls)).await
+            timeout(TIMEOUT, token.cancel_query(NoTls)).await
         };
         let (outcome, _) = tokio::join!(self.record(statement), cancel);
         self.disconnect();
@@ -223,7 +223,7 @@ impl<'a> Session<'a> {
             sink.send(Bytes::from(lines)).await?;
             sink.finish().await
         };
-        let answer = timeout(PATIENCE, copy).await;
+        let answer = timeout(TIMEOUT, copy).await;
         self.interpret(answer).map(drop)
     }
 

@@ -65,8 +65,8 @@ impl Sources {
     }
 
     /// Once the clients have stopped: waits until the view of each copy has all that was sent, and the receiver all events.
-    pub async fn catch_up(&self, patience: Duration) {
-        let (load, deadline, mut rng) = (&self.load, Instant::now() + patience, self.load.rng());
+    pub async fn catch_up(&self, timeout: Duration) {
+        let (load, deadline, mut rng) = (&self.load, Instant::now() + timeout, self.load.rng());
         let copies = self.copies.lock().clone();
         for table in first_copies().chain(copies) {
             let (from, sent) = (load.history.now(), self.sent[table.system as usize].load(Relaxed));

@@ -21,7 +21,7 @@ use crate::model::Row;
 
 const TOPIC: &str = "steps";
 const KEYS_A_LANE: i64 = 100;
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// A mock broker keeps only the last 5 MiB of a partition, and new tables need it all.
 pub const MAX_STEPS: i64 = 25_000;
 /// One transaction in so many also rewrites all of its lane's notes twice, which is too much for one epoch.
@@ -139,7 +139,7 @@ impl Upstreams {
         }
         let mut partitions = TopicPartitionList::new();
         partitions.add_partition_range(TOPIC, 0, LANES as i32 - 1);
-        let committed = tokio::task::block_in_place(|| self.group.committed_offsets(partitions, PATIENCE));
+        let committed = tokio::task::block_in_place(|| self.group.committed_offsets(partitions, TIMEOUT));
         let row = |lane: i32, offset| {
             if let Offset::Offset(next) = offset { Some(vec![Some(lane.into()), Some(next)]) } else { None }
         };

@@ -39,10 +39,10 @@ impl Nemesis {
     /// One must succeed on the healed cluster, whatever became of the others.
     pub(super) async fn take_last_backup(&mut self) -> Result<()> {
         self.end_backup(Duration::ZERO).await;
-        let (from, deadline, mut has_ended_well) = (self.load.history.now(), Instant::now() + self.patience, false);
+        let (from, deadline, mut has_ended_well) = (self.load.history.now(), Instant::now() + self.timeout, false);
         while !has_ended_well && Instant::now() < deadline {
             self.backups.running = Some(self.cluster.back_up(&mut self.rng)?);
-            has_ended_well = self.end_backup(self.patience).await;
+            has_ended_well = self.end_backup(self.timeout).await;
         }
         self.load.awaited(Goal::Service, "a backup".into(), from, has_ended_well);
         Ok(())

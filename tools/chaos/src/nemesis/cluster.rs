@@ -312,9 +312,9 @@ impl Cluster {
     }
 
     /// Waits for a node that was told to end. Returns whether it did in time; if not, it is killed.
-    pub async fn reap(&mut self, name: &str, patience: Duration) -> Result<bool> {
+    pub async fn reap(&mut self, name: &str, timeout: Duration) -> Result<bool> {
         let Some(mut process) = self.node(name).process.take() else { return Ok(true) };
-        let ended = timeout(patience, process.wait()).await.is_ok();
+        let ended = tokio::time::timeout(timeout, process.wait()).await.is_ok();
         if !ended {
             process.kill().await?;
         }

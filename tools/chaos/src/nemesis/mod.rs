@@ -139,7 +139,7 @@ pub struct Nemesis {
     /// Whether every worker has served since the last fault.
     healthy: bool,
     /// How long the cluster is waited for before it counts as stuck.
-    patience: Duration,
+    timeout: Duration,
     has_kafka: bool,
 }
 
@@ -159,7 +159,7 @@ impl Nemesis {
         );
         ensure!(!full_deck.is_empty(), "no fault's name has \"{only}\". They are {DECK:?}");
         let (deck, remedies, backups, victims) = Default::default();
-        let patience = if is_timed { RECOVERY } else { 3 * RECOVERY };
+        let timeout = if is_timed { RECOVERY } else { 3 * RECOVERY };
         Ok(Self {
             cluster,
             load,
@@ -172,7 +172,7 @@ impl Nemesis {
             usual_workers,
             injected: 0,
             healthy: false,
-            patience,
+            timeout,
             has_kafka,
         })
     }
@@ -199,7 +199,7 @@ impl Nemesis {
                 self.episode().await?;
             }
         }
-        let serving = self.settle().await? && self.load.await_producers(self.patience).await;
+        let serving = self.settle().await? && self.load.await_producers(self.timeout).await;
         if serving {
             self.take_last_backup().await?;
         }
@@ -228,7 +228,7 @@ impl Nemesis {
 
     /// A time without failures, in which a worker may still join or drain.
     async fn calm(&mut self) -> Result<bool> {
-        if !self.settle().await? || !self.load.await_producers(self.patience).await {
+        if !self.settle().await? || !self.load.await_producers(self.timeout).await {
             return Ok(false);
         }
         let from = self.load.history.now();
@@ -237,7 +237,7 @@ impl Nemesis {
             self.inject(Fault::Resize).await?;
             self.heal().await?;
             // Partitions move only once caches are warm, and the calm must cover the move and what follows it.
-            self.load.await_shares(self.patience).await;
+            self.load.await_shares(self.timeout).await;
             sleep(AFTERMATH).await;
             anyhow::Ok(())
         };
@@ -247,7 +247,7 @@ impl Nemesis {
     }
 
     async fn settle(&mut self) -> Result<bool> {
-        let mut service = std::pin::pin!(self.load.await_service(self.patience));
+        let mut service = std::pin::pin!(self.load.await_service(self.timeout));
         self.healthy = loop {
             self.cluster.revive_crashed(&self.victims)?;
             if let Ok(serving) = timeout(Duration::from_secs(1), &mut service).await {
@@ -327,7 +327,7 @@ impl Nemesis {
         nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGKILL));
         self.announce(format!("kill {target:?} {nodes:?}{harmed}"), harm, &[]);
         for node in &nodes {
-            self.cluster.reap(node, self.patience).await?;
+            self.cluster.reap(node, self.timeout).await?;
             let dir = &self.cluster.nodes[node].dir;
             match damage {
                 Some(damage) => folder::damage(dir, damage, &mut StdRng::from_seed(self.rng.random()))?,
@@ -509,7 +509,7 @@ impl Nemesis {
         let is_prompt =
             self.cluster.ends_within(node, Duration::from_secs_f64(told.plus(DEPARTURE).seconds_since(now))).await;
         self.load.awaited(Goal::Departure, what.clone(), told, is_prompt);
-        let has_left = self.cluster.reap(node, self.patience).await?;
+        let has_left = self.cluster.reap(node, self.timeout).await?;
         self.load.awaited(Goal::Service, what, told, has_left);
         Ok(())
     }

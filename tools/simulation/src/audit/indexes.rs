@@ -11,19 +11,24 @@ pub(super) fn compare(last: &Catalog, next: &Catalog, has_recovered: bool) {
         assert!(view.donors().all(|donor| next.get(donor).is_some_and(|it| it.is_ready())), "{id:?} has lost a donor");
         let (is_seeded, was_seeded) = (!view.seeds.is_empty(), before.is_some_and(|it| !it.seeds.is_empty()));
         let is_ready = next.get(id).is_some_and(|view| view.is_ready());
-        Mark::HotKeySpread.hit_if(view.wants.iter().any(|want| !want.hot_keys.is_empty()));
+        Mark::HotKeySpread
+            .hit_if(view.index_candidates.iter().any(|index_candidate| !index_candidate.hot_keys.is_empty()));
         Mark::BackfilledFromSeed.hit_if(is_seeded);
         Mark::RecoveredAmidBackfillFromSeed.hit_if(is_seeded && was_seeded && has_recovered);
         Mark::DonorLost.hit_if(was_seeded && !is_seeded && !is_ready);
-        for (place, want) in view.wants.iter().enumerate() {
-            let Supply::Shared(shared) = want.supply else { continue };
+        for (place, index_candidate) in view.index_candidates.iter().enumerate() {
+            let Supply::Shared(shared) = index_candidate.supply else { continue };
             let index = next.get(shared).filter(|index| index.is_ready()).and_then(|index| index.index());
-            assert!(index.is_some_and(|it| it.covers(&want.index)), "{id:?} reads {index:?} for {want:?}");
-            let was = before.and_then(|before| Some(&before.wants.get(place)?.supply));
+            assert!(
+                index.is_some_and(|it| it.covers(&index_candidate.index)),
+                "{id:?} reads {index:?} for {index_candidate:?}"
+            );
+            let was = before.and_then(|before| Some(&before.index_candidates.get(place)?.supply));
             Mark::MovedToAnotherIndex.hit_if(matches!(was, Some(&Supply::Shared(other)) if other != shared));
             let is_backfilling = !next.get(id).is_some_and(|view| view.is_ready());
             Mark::BackfilledFromIndex.hit_if(is_backfilling);
-            Mark::RecoveredAmidBackfillFromIndex.hit_if(is_backfilling && has_recovered && was == Some(&want.supply));
+            Mark::RecoveredAmidBackfillFromIndex
+                .hit_if(is_backfilling && has_recovered && was == Some(&index_candidate.supply));
         }
     }
     for (id, index) in next.iter().filter(|(_, index)| !index.is_named()) {

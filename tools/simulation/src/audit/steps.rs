@@ -19,8 +19,8 @@ use crate::names::{REPLACED, SCANNER};
 #[derive(Default)]
 pub(super) struct Steps {
     /// The epochs that only some workers have ended: how many have, and their accounts.
-    open: BTreeMap<(Generation, Epoch), (usize, Accounts)>,
-    /// If a shipment was under way at the end of the last epoch: that epoch.
+    open: BTreeMap<(Generation, Epoch), (usize, ArrangementTallies)>,
+    /// If a bulk shuffle was under way at the end of the last epoch: that epoch.
     shipping: Option<(Generation, Epoch)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
@@ -42,9 +42,9 @@ pub(super) struct Steps {
     phase_counts: BTreeMap<Phase, u64>,
 }
 
-type Accounts = BTreeMap<ArrangementId, Account>;
+type ArrangementTallies = BTreeMap<ArrangementId, ArrangementTally>;
 
-struct Account {
+struct ArrangementTally {
     layout: Arc<Layout>,
     held: Vec<Sorted>,
     due: Vec<Sorted>,
@@ -133,8 +133,8 @@ impl Audit {
         self.steps.scans.entry((generation, epoch)).or_default().extend(scans);
 
         let witness = dataflow.witness();
-        Mark::PartitionSwept.hit_if(witness.sweeps.0 > 0);
-        Mark::RowSwept.hit_if(witness.sweeps.1 > 0);
+        Mark::PartitionChunked.hit_if(witness.chunked_catch_ups.0 > 0);
+        Mark::RowChunked.hit_if(witness.chunked_catch_ups.1 > 0);
         if !is_deposed {
             let present = witness.is_shipping.then_some((generation, epoch));
             let before = std::mem::replace(&mut self.steps.shipping, present);
@@ -143,7 +143,7 @@ impl Audit {
                 (Phase::Shipping, witness.is_shipping),
                 (Phase::Ingested, !witness.is_shipping && before == Some((generation, previous))),
                 (Phase::Overrun, was_trailing.is_some_and(|before| !trailing.is_subset(&before))),
-                (Phase::Sweeping, witness.sweeps.0 > 0),
+                (Phase::InChunkedCatchUp, witness.chunked_catch_ups.0 > 0),
                 (Phase::Rejoining, !barrier.rejoining.is_empty()),
             ];
             for (phase, _) in phases.into_iter().filter(|(_, is_shown)| *is_shown) {
@@ -162,7 +162,7 @@ impl Audit {
         }
         self.steps.ended_at = clock::now();
         Mark::StepChecked.hit_if(!accounts.is_empty());
-        for (id, Account { layout, held, due }) in accounts {
+        for (id, ArrangementTally { layout, held, due }) in accounts {
             let [held, due] = [held, due].map(|parts| Sorted::merge(&layout, &parts));
             assert!(
                 held == due,
@@ -173,9 +173,9 @@ impl Audit {
         }
     }
 
-    fn enter(&self, witness: &Witness, accounts: &mut Accounts) -> Result<()> {
+    fn enter(&self, witness: &Witness, accounts: &mut ArrangementTallies) -> Result<()> {
         for (id, trace) in &witness.held {
-            let blank = || Account { layout: trace.layout().clone(), held: Vec::new(), due: Vec::new() };
+            let blank = || ArrangementTally { layout: trace.layout().clone(), held: Vec::new(), due: Vec::new() };
             accounts.entry(*id).or_insert_with(blank).held.push(contents(&self.host.store, trace)?);
         }
         for (id, block) in at_once(witness.due(&self.host))? {

@@ -289,12 +289,12 @@ impl Session {
         let entered = Vec::from_iter(latest.catalog.iter().map(|(_, it)| it).filter(|it| is_entered(it)));
         let is_alive = |it: &&&Arc<Relation>| audit.ledger.is_alive(it);
         let views = Vec::from_iter(
-            entered.iter().filter(is_alive).filter_map(|it| it.view()).filter(|it| !it.wants.is_empty()),
+            entered.iter().filter(is_alive).filter_map(|it| it.view()).filter(|it| !it.index_candidates.is_empty()),
         );
         let view =
             (!views.is_empty() && entered.len() < Table::ALL.len() + 2 * MAX_VIEWS).then(|| dice::pick(&views))?;
         if dice::chance(0.25) {
-            let Index { on, key, .. } = dice::pick(&view.wants).index;
+            let Index { on, key, .. } = dice::pick(&view.index_candidates).index;
             return Some(Relation::of_index(name, Index::new(on, key, &[], 0..3), latest.catalog.get(on)?));
         }
         let twin = View::new(Default::default(), Plan::clone(&view.plan));

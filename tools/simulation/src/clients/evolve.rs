@@ -14,7 +14,7 @@ use seamline_core::catalog::{ColumnChange, Constant, Definition, Expiry, Kind, R
 use seamline_core::cluster::{Cluster, Command, Outcome, Read};
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::plan::{Aggregate, Plan};
-use seamline_core::write::{Action, Edit, Put, Write};
+use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_model::{Op, Row, rows_of};
 use tokio::time::sleep;
@@ -200,8 +200,8 @@ impl Session {
         let binding = Binding::from_iter([Premise::Expiry(id, retention.clone()), Premise::columns(id, &table)]);
         let index = self.world.audit().ledger.purges.len();
         self.world.audit().ledger.purges.push(Some(Purge { keys: named.clone(), retention }));
-        let edit = Edit::new(id, binding, Action::DeleteAmong { keys, selection });
-        let outcome = self.write(Write::Edit(edit)).await.map_err(lost_race);
+        let dml = Dml::new(id, binding, Action::DeleteAmong { keys, selection });
+        let outcome = self.write(Write::Dml(dml)).await.map_err(lost_race);
 
         let mut audit = self.world.audit();
         audit.ledger.purges[index].take_if(|_| outcome.as_ref().map_or_else(is_refusal, |_| true));

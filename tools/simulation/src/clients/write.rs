@@ -9,7 +9,7 @@ use futures::future::join_all;
 use seamline_core::catalog::Column;
 use seamline_core::cluster::Cluster;
 use seamline_core::expr::{Expr, Selection};
-use seamline_core::write::{Action, Edit, Put, Write};
+use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{RelationId, Result, SqlState, ipc};
 use seamline_model::{Op, Row, batch_of, texts_of};
 use tokio::time::sleep;
@@ -121,8 +121,8 @@ impl Session {
         }
         self.world.audit().ledger.increments_possible += 1;
         let row = vec![Expr::Column(0), Op::Add.of(&[1, 2]), Expr::Column(2)];
-        let edit = Edit::new(table, Default::default(), Action::Update(Selection::default(), row));
-        let outcome = self.write(Write::Edit(edit)).await;
+        let dml = Dml::new(table, Default::default(), Action::Update(Selection::default(), row));
+        let outcome = self.write(Write::Dml(dml)).await;
 
         let ledger = &mut self.world.audit().ledger;
         ledger.increments_acknowledged += i64::from(outcome.is_ok());

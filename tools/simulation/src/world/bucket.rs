@@ -125,7 +125,7 @@ impl ObjectStore for Objects {
     }
 }
 
-/// The object that is at `path`, or whose spare is; unless that is a probe or a copy of a log entry.
+/// The object that is at `path`, or whose metadata replica is; unless that is a probe or a copy of a log entry.
 fn name(path: &Path) -> Option<ObjectName> {
     let name = ["objects/", "spares/"].iter().find_map(|folder| path.as_ref().strip_prefix(folder))?;
     (name != "probe").then(|| name.parse().expect("an object's name"))

@@ -21,7 +21,7 @@ use crate::ownership::tag;
 use crate::postgres::connection::{Connection, Purpose, within};
 use crate::postgres::path::{on_trusted_path, on_users_path};
 use crate::postgres::settings::Database;
-use crate::postgres::{CONNECTOR, PATIENCE};
+use crate::postgres::{CONNECTOR, TIMEOUT};
 use crate::vault::Vault;
 
 const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
@@ -54,7 +54,7 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
         claim(&mut connection, &settings, sink, &others, &owner).await.map(|()| sealed)
     };
     // The receiver's own SQLSTATE would seem to the client to be about its session here.
-    let settings = within(PATIENCE, prepare).await.map_err(|error| invalid(error.message))?;
+    let settings = within(TIMEOUT, prepare).await.map_err(|error| invalid(error.message))?;
     sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
     Ok(())
 }

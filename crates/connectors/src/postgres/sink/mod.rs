@@ -59,7 +59,7 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, sink: RelationId) {
 
 /// Sends commit after commit over one connection.
 async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId, refusal: &mut Option<Refusal>) -> Result<()> {
-    let Some(sink) = job.inlet.snapshot().await?.catalog().get(id).cloned() else { return Ok(()) };
+    let Some(sink) = job.source_writer.snapshot().await?.catalog().get(id).cloned() else { return Ok(()) };
     let destination = sink.sink.as_deref().expect("a sink");
     if destination.owner != job.vault.owner().await? {
         return Err(
@@ -94,12 +94,14 @@ async fn advance(
 ) -> Result<bool> {
     let (relation, columns) = input(sink);
     let mut from = record.filter(|record| snapshot.lineage().contains(record.position));
-    let mut news = snapshot.news(relation, from.map(|record| record.position.epoch)).await;
-    if news.as_ref().is_err_and(|error| error.state == SqlState::SNAPSHOT_TOO_OLD) {
-        (from, news) = (None, snapshot.news(relation, None).await);
+    let mut change_feed = snapshot.change_feed(relation, from.map(|record| record.position.epoch)).await;
+    if change_feed.as_ref().is_err_and(|error| error.state == SqlState::SNAPSHOT_TOO_OLD) {
+        (from, change_feed) = (None, snapshot.change_feed(relation, None).await);
     }
-    match news {
-        Ok(news) => receiver.apply(from, news, &columns, snapshot.lineage().position().expect("a commit")).await,
+    match change_feed {
+        Ok(change_feed) => {
+            receiver.apply(from, change_feed, &columns, snapshot.lineage().position().expect("a commit")).await
+        }
         Err(error) => receiver.roll_back(&error).await.map(|()| false),
     }
 }

@@ -16,7 +16,7 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use seamline_core::Position;
 use seamline_core::catalog::Relation;
-use seamline_core::subscription::News;
+use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_sql::Type;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 use super::statements::{self, CascadeCheck, POSITIONS, Statements};
 use super::{Settings, claim};
 use crate::job::DOWN;
-use crate::postgres::PATIENCE;
+use crate::postgres::TIMEOUT;
 use crate::postgres::connection::{Connection, Purpose, within};
 use crate::postgres::path::on_trusted_path;
 use crate::postgres::wire::violation;
@@ -118,7 +118,7 @@ impl<'a> Receiver<'a> {
                 .await
                 .map(|_| (statements, definition, has_own_columns, self_references))
         };
-        let (statements, definition, has_own_columns, self_references) = within(PATIENCE, prepare).await?;
+        let (statements, definition, has_own_columns, self_references) = within(TIMEOUT, prepare).await?;
         let (link, types) = (Link { connection, settings, report }, sink.columns.iter().map(Type::of).collect());
         Ok(Self {
             link,
@@ -175,16 +175,16 @@ impl<'a> Receiver<'a> {
     pub async fn apply(
         &mut self,
         from: Option<Record>,
-        news: BoxStream<'static, Result<News>>,
+        change_feed: BoxStream<'static, Result<ChangeFeedEvent>>,
         columns: &[usize],
         to: Position,
     ) -> Result<bool> {
         let began = Instant::now();
-        let sent = match self.send(news, columns).await {
+        let sent = match self.send(change_feed, columns).await {
             // The receiver's encoding lacks a character, which a later change may have removed.
             Err(error) if error.state == UNTRANSLATABLE_CHARACTER && from.is_some() => {
                 // Reads to the end of the statement that has failed.
-                within(PATIENCE, self.link.connection.row()).await?;
+                within(TIMEOUT, self.link.connection.row()).await?;
                 return self.start_over(&error).await;
             }
             sent => sent?,
@@ -303,7 +303,7 @@ impl<'a> Receiver<'a> {
                 Ok(Ok([gained - lost, after - before + updates]))
             }
             // Reads to the end of the statement that has failed.
-            Err(error) if is_verdict(&error) => within(PATIENCE, self.link.connection.row()).await.map(|_| Err(error)),
+            Err(error) if is_verdict(&error) => within(TIMEOUT, self.link.connection.row()).await.map(|_| Err(error)),
             Err(error) => Err(error),
         }
     }
@@ -332,16 +332,20 @@ impl<'a> Receiver<'a> {
     }
 
     /// Copies changes into the temporary table.
-    async fn send(&mut self, mut news: BoxStream<'static, Result<News>>, columns: &[usize]) -> Result<Sent> {
+    async fn send(
+        &mut self,
+        mut change_feed: BoxStream<'static, Result<ChangeFeedEvent>>,
+        columns: &[usize],
+    ) -> Result<Sent> {
         let (connection, mut sent) = (&mut self.link.connection, Sent::default());
-        within(PATIENCE, connection.ask(statements::COPY)).await?;
-        while let Some(news) = news.try_next().await? {
-            let News::Changes(_, changes) = news else { continue };
+        within(TIMEOUT, connection.ask(statements::COPY)).await?;
+        while let Some(change_feed) = change_feed.try_next().await? {
+            let ChangeFeedEvent::Changes(_, changes) = change_feed else { continue };
             sent.has_rows = true;
             sent.has_deletions |= changes.weights.iter().any(|&weight| weight < 0);
-            within(PATIENCE, connection.copy_data(&records(&changes.project(columns), &self.types))).await?;
+            within(TIMEOUT, connection.copy_data(&records(&changes.project(columns), &self.types))).await?;
         }
-        within(PATIENCE, connection.copy_done()).await.map(|()| sent)
+        within(TIMEOUT, connection.copy_done()).await.map(|()| sent)
     }
 
     /// Runs [`Statements::net`]. Fails if the receiver's types would change a value.
@@ -402,7 +406,7 @@ async fn watch(settings: &Settings, report: Report<'_>) -> Error {
         let probe = async {
             Connection::open(&settings.database, Purpose::Sql).await?.column(&statements::activity(settings)).await
         };
-        let doing = match within(PATIENCE, probe).await.map(|mut waits| waits.pop()) {
+        let doing = match within(TIMEOUT, probe).await.map(|mut waits| waits.pop()) {
             Ok(Some(wait)) if wait == "Lock" => "has waited for a lock",
             Ok(Some(_)) => "has been at work on one statement",
             Ok(None) => return DOWN.error("the receiver's answer has been lost"),
@@ -413,8 +417,8 @@ async fn watch(settings: &Settings, report: Report<'_>) -> Error {
                 continue;
             }
         };
-        if began.elapsed() >= PATIENCE {
-            report(&DOWN.error(format!("the receiver {doing} for more than {PATIENCE:?}")));
+        if began.elapsed() >= TIMEOUT {
+            report(&DOWN.error(format!("the receiver {doing} for more than {TIMEOUT:?}")));
         }
     }
 }

@@ -3,7 +3,7 @@
 pub mod alter;
 pub mod copy;
 pub mod define;
-pub mod edit;
+pub mod dml;
 pub mod expiry;
 mod returning;
 pub mod watch;

@@ -13,7 +13,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, TopicPartitionList};
-use seamline_core::inlet::Offset;
+use seamline_core::source_writer::Offset;
 
 use super::message::digest;
 use super::packed::{Packed, Unpacked};
@@ -29,14 +29,14 @@ pub struct LastRead {
 pub type LastReads = BTreeMap<i32, LastRead>;
 
 impl From<Offset> for LastRead {
-    fn from(Offset { last, witness }: Offset) -> Self {
-        Self { last, digest: witness.try_into().ok().map(u32::from_be_bytes) }
+    fn from(Offset { last, history_token }: Offset) -> Self {
+        Self { last, digest: history_token.try_into().ok().map(u32::from_be_bytes) }
     }
 }
 
 impl From<LastRead> for Offset {
     fn from(LastRead { last, digest }: LastRead) -> Self {
-        Self { last, witness: digest.into_iter().flat_map(u32::to_be_bytes).collect() }
+        Self { last, history_token: digest.into_iter().flat_map(u32::to_be_bytes).collect() }
     }
 }
 
@@ -58,9 +58,9 @@ pub fn check(
     client: &BaseConsumer<impl ConsumerContext>,
     topic: &str,
     doubted: &mut LastReads,
-    patience: Duration,
+    timeout: Duration,
 ) -> KafkaResult<Option<(i32, LastRead)>> {
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     let mut list = TopicPartitionList::new();
     for (&partition, position) in &*doubted {
         list.add_partition_offset(topic, partition, rdkafka::Offset::Offset(position.last as i64))?;
@@ -89,7 +89,7 @@ pub fn check(
         };
         for &partition in &missing {
             let Some(&position) = doubted.get(&partition) else { continue };
-            let (low, high) = client.fetch_watermarks(topic, partition, patience)?;
+            let (low, high) = client.fetch_watermarks(topic, partition, timeout)?;
             if high as u64 <= position.last {
                 return Ok(Some((partition, position)));
             } else if low as u64 > position.last || missing.len() == 1 {

@@ -1,14 +1,14 @@
 //! Catching up one partition in many steps, when its changes are too much for one: a dimension row that joins with
 //! millions, a key with billions of pairs, or an expression that is slow.
 //!
-//! A *sweep* takes the partition from V to a fixed later epoch T, through the order of the flow's first input.
+//! A *chunked catch-up* takes the partition from V to a fixed later epoch T, through the order of the flow's first input.
 //!
 //! > **Invariant.** The flow has emitted its operator's output as of T over the covered rows before the [`Cursor`], and as of
 //! > V over the rest.
 //!
 //! That needs nothing new of an operator, as its output is a sum over ranges of that order. An inner join's is also a sum
-//! over ranges of its second input, so if even one row is too much, that row is swept through those in turn. The cursor
-//! commits with the scan positions, and nothing is scanned in the partition until the sweep is over.
+//! over ranges of its second input, so if even one row is too much, that row is caught up in chunks of those in turn. The cursor
+//! commits with the scan positions, and nothing is scanned in the partition until the chunked catch-up is over.
 //!
 //! A page may depend on more changes than fit in memory: those of all its key, or of another input. Its output is then
 //! computed as of V and as of T, by two scans, which unpack no more than any backfill does.
@@ -28,12 +28,12 @@ use crate::host::meter::{Cost, Meter};
 use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
 
-/// How far a sweep has come.
+/// How far a chunked catch-up has come.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
     /// In the first input.
     pub position: Key,
-    /// If the row there is being swept through the second input: where that row ends, and the position in the second.
+    /// If the row there is being caught up in chunks of the second input: where that row ends, and the position in the second.
     pub within: Option<(Key, Key)>,
 }
 
@@ -43,8 +43,8 @@ impl Cursor {
     }
 }
 
-/// What one step of a sweep reads.
-pub(super) struct Sweep<'a> {
+/// What one step of a chunked catch-up reads.
+pub(super) struct ChunkedCatchUp<'a> {
     pub flow: &'a Flow,
     pub ownership: &'a Ownership,
     pub partition: Range<Key>,
@@ -55,8 +55,8 @@ pub(super) struct Sweep<'a> {
     pub changes: &'a [Trace],
 }
 
-/// What one step of a sweep has done.
-pub(super) struct Swept {
+/// What one step of a chunked catch-up has done.
+pub(super) struct CaughtUpChunk {
     /// Where the next goes on, unless the partition is now at T.
     pub cursor: Option<Cursor>,
     pub pieces: Vec<Piece>,
@@ -65,9 +65,9 @@ pub(super) struct Swept {
     pub page_rows: usize,
 }
 
-impl Sweep<'_> {
+impl ChunkedCatchUp<'_> {
     /// Moves on from `cursor`, a page at a time, until it has done enough. Fails with `REFUSED` if no page is small enough.
-    pub async fn run(&self, host: &Host, mut cursor: Cursor, mut page_rows: usize) -> Result<Swept> {
+    pub async fn run(&self, host: &Host, mut cursor: Cursor, mut page_rows: usize) -> Result<CaughtUpChunk> {
         let (tuning, mut pieces, mut total) = (host.tuning, Vec::new(), Cost::default());
         let given_bytes =
             self.backlogs.iter().map(Trace::unpacked_bytes).sum::<u64>() / self.ownership.partition_count() as u64;
@@ -99,7 +99,12 @@ impl Sweep<'_> {
             }
             tokio::task::yield_now().await;
         }
-        Ok(Swept { cursor: (cursor.position < self.partition.end).then_some(cursor), pieces, cost: total, page_rows })
+        Ok(CaughtUpChunk {
+            cursor: (cursor.position < self.partition.end).then_some(cursor),
+            pieces,
+            cost: total,
+            page_rows,
+        })
     }
 
     /// The range that the next page has of each leading input, about how many rows that is, and the cursor after it.

@@ -20,7 +20,7 @@ use crate::port::Socket;
 const READ_BYTES: usize = 128;
 
 /// The calls of one connection.
-pub(super) struct Turnstile(Arc<State>);
+pub(super) struct ReadThrottle(Arc<State>);
 
 struct State {
     waiting_calls: AtomicUsize,
@@ -32,7 +32,7 @@ struct State {
 /// A call that waits at the gate.
 pub(super) struct Turn(Arc<State>);
 
-impl Turnstile {
+impl ReadThrottle {
     pub fn new(visit: Visit) -> Self {
         Self(Arc::new(State { waiting_calls: AtomicUsize::new(0), visit, reader: AtomicWaker::new() }))
     }

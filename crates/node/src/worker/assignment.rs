@@ -25,7 +25,7 @@ use super::{Calls, Shared};
 use crate::network::{Lane, Link, Purpose, Sender};
 use crate::{Environment, Hooks};
 
-pub(super) struct Seat {
+pub(super) struct WorkerAssignment {
     pub(super) terms: Start,
     pub(super) me: WorkerIndex,
     pub(super) leader: Reporter,
@@ -46,13 +46,13 @@ pub(super) struct Seat {
     pub(super) ended: CancellationToken,
 }
 
-impl Seat {
+impl WorkerAssignment {
     pub(super) fn start(worker: &Shared, terms: Start, leader: Sender) -> Arc<Self> {
         let leader = Reporter(terms.generation, leader);
         let me = terms.workers.iter().position(|(name, _)| *name == worker.me.name).expect("only members are told");
         let (barriers, to_run) = mpsc::unbounded_channel();
         let (arrivals, arriving) = Arrivals::for_both_lanes(me);
-        let seat = Arc::new(Self {
+        let assignment = Arc::new(Self {
             inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, worker.host.threads, leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
             defined: watch::Sender::new(terms.epoch()),
@@ -67,9 +67,9 @@ impl Seat {
             barriers,
             ended: CancellationToken::new(),
         });
-        let (this, host, environment) = (seat.clone(), worker.host.clone(), worker.environment.clone());
-        let (calls, last_warming) = (worker.calls.clone(), worker.finish_warming(&seat.terms, me));
-        seat.spawn(&worker.host.foreground, async move {
+        let (this, host, environment) = (assignment.clone(), worker.host.clone(), worker.environment.clone());
+        let (calls, last_warming) = (worker.calls.clone(), worker.finish_warming(&assignment.terms, me));
+        assignment.spawn(&worker.host.foreground, async move {
             let began = Instant::now();
             let lacks_reserve = host.store.bucket().lacks_reserve().await;
             this.inbox.set_congested(lacks_reserve);
@@ -78,7 +78,7 @@ impl Seat {
             tracing::info!("generation {} is open after {:.0?}", this.terms.generation, began.elapsed());
             match this.run(&host, &environment.hooks, dataflow, to_run, lacks_reserve).await? {}
         });
-        seat
+        assignment
     }
 
     pub(super) fn queue(&self, barrier: Barrier) {
@@ -101,7 +101,7 @@ impl Seat {
         *self.committed.borrow() > self.terms.epoch()
     }
 
-    /// Waits for this generation's commit of `epoch`. False if the seat ends without having heard of it.
+    /// Waits for this generation's commit of `epoch`. False if the assignment ends without having heard of it.
     pub(super) async fn committed(&self, epoch: Epoch) -> bool {
         let mut committed = self.committed.subscribe();
         let _ = self.ended.run_until_cancelled(committed.wait_for(|&committed| committed >= epoch)).await;
@@ -115,7 +115,7 @@ impl Seat {
         dialed.inspect_err(|_| self.leader.report(Progress::Unreachable(name.clone())))
     }
 
-    /// Does `work` until the seat ends. If it fails, so does the generation.
+    /// Does `work` until the assignment ends. If it fails, so does the generation.
     fn spawn(self: &Arc<Self>, runtime: &Handle, work: impl Future<Output = Result<()>> + Send + 'static) {
         let this = self.clone();
         runtime.spawn(self.ended.clone().run_until_cancelled_owned(async move {
@@ -135,14 +135,14 @@ impl Seat {
         calls: Arc<Calls>,
         arriving: [Arriving; 2],
     ) -> Result<Dataflow> {
-        let [epochs, shipments] = arriving;
-        let (epochs, shipments) = futures::try_join!(
+        let [epochs, bulk_shuffles] = arriving;
+        let (epochs, bulk_shuffles) = futures::try_join!(
             Mesh::connect(self, world, Lane::Epochs, epochs),
-            Mesh::connect(self, world, Lane::Shipments, shipments)
+            Mesh::connect(self, world, Lane::BulkShuffles, bulk_shuffles)
         )?;
         let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
         let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
-        Dataflow::open(host.clone(), assignment, [Arc::new(epochs), Arc::new(shipments)], calls).await
+        Dataflow::open(host.clone(), assignment, [Arc::new(epochs), Arc::new(bulk_shuffles)], calls).await
     }
 
     async fn run(
@@ -167,7 +167,7 @@ impl Seat {
                 }
             };
             last = barrier.epoch;
-            if barrier.intake && !std::mem::replace(&mut has_taken_in, true) {
+            if barrier.data_epoch && !std::mem::replace(&mut has_taken_in, true) {
                 self.producers.await_resends().await;
             }
             let sealed = dataflow.run_epoch(&barrier, self.inbox.take(&barrier)).await;

@@ -1,10 +1,11 @@
 //! Holds the writes that an inbox admits to their tables' [`Quota`]s, which bounds the time of the next epoch.
 //!
-//! Each table's writes pass in the order that they came, and wait for no other table's. A write that exceeds its quota by itself is
-//! *oversize*. It has its table to itself in an epoch, and an epoch has one such write at most; or none for a table that is overwhelmed.
+//! Each table's writes pass in the order that they came, and wait for no other table's. A write that exceeds its quota
+//! by itself is *oversize*. It has its table to itself in an epoch, and an epoch has one such write at most; or none
+//! for a table that is backpressured.
 //!
-//! Quotas follow from the last intake, so floods that begin together may each have a whole one. So once all tables together have
-//! filled an intake, only those with little in it take more.
+//! Quotas follow from the last data epoch, so floods that begin together may each have a whole one. So once all tables
+//! together have filled a data epoch, only those with little in it take more.
 //!
 //! A write takes the turn of the oversize, and then its tables in the order of their ids. So no two wait for each other.
 
@@ -16,11 +17,11 @@ use seamline_core::RelationId;
 use seamline_dataflow::Quota;
 use tokio::sync::{Mutex as Fifo, OwnedMutexGuard, watch};
 
-/// The part of an intake that is shared out equally among the tables in it, for use even when it is full.
+/// The part of a data epoch that is shared out equally among the tables in it, for use even when it is full.
 const RESERVED_SHARE: f64 = 0.25;
 
 #[derive(Default)]
-pub(super) struct Turnstile {
+pub(super) struct CreditGate {
     state: watch::Sender<State>,
     /// The writes that wait for each table, and with `None` for the turn of the oversize.
     lines: Mutex<BTreeMap<Option<RelationId>, Arc<Fifo<()>>>>,
@@ -42,15 +43,15 @@ pub(super) struct Ticket {
 }
 
 impl State {
-    fn is_overwhelmed(&self, table: RelationId) -> bool {
-        self.quotas.get(&table).is_some_and(|quota| quota.is_overwhelmed)
+    fn is_backpressured(&self, table: RelationId) -> bool {
+        self.quotas.get(&table).is_some_and(|quota| quota.is_backpressured)
     }
 
     fn exceeds_quota(&self, table: RelationId, rows: u64) -> bool {
         self.quotas.get(&table).is_some_and(|quota| rows > quota.rows)
     }
 
-    /// Whether the next intake has room for this many more `rows` of a table. Its first write always fits.
+    /// Whether the next data epoch has capacity for this many more `rows` of a table. Its first write always fits.
     fn fits(&self, table: RelationId, rows: u64) -> bool {
         let Some(rows) = self.rows.get(&table).map(|taken| taken + rows) else { return true };
         let share =
@@ -60,27 +61,28 @@ impl State {
     }
 }
 
-impl Turnstile {
+impl CreditGate {
     pub(super) fn set(&self, quotas: BTreeMap<RelationId, Quota>) {
         self.state.send_modify(|state| state.quotas = quotas);
     }
 
-    /// Waits until the next epoch can take these `rows`. While it waits for an early intake, it holds what `call_intake` returns.
-    pub(super) async fn pass<T>(&self, rows: BTreeMap<RelationId, u64>, call_intake: impl Fn() -> T) -> Ticket {
+    /// Waits until the next epoch can take these `rows`. While it waits for an early data epoch, it holds what
+    /// `call_data_epoch` returns.
+    pub(super) async fn pass<T>(&self, rows: BTreeMap<RelationId, u64>, call_data_epoch: impl Fn() -> T) -> Ticket {
         let oversize =
             |state: &State| Vec::from_iter(rows.iter().filter(|(table, rows)| state.exceeds_quota(**table, **rows)));
-        let must_wait = |state: &State| oversize(state).into_iter().any(|(&table, _)| state.is_overwhelmed(table));
+        let must_wait = |state: &State| oversize(state).into_iter().any(|(&table, _)| state.is_backpressured(table));
         loop {
             // It holds nothing during this wait, which is long.
             let _ = self.state.subscribe().wait_for(|state| !must_wait(state)).await;
             let mut ticket = Ticket { state: self.state.clone(), rows: Vec::new(), is_oversize: false };
             if !oversize(&self.state.borrow()).is_empty() {
-                let _first = self.first_in_line(None, |state| !state.has_oversize, &call_intake).await;
+                let _first = self.first_in_line(None, |state| !state.has_oversize, &call_data_epoch).await;
                 self.state.send_modify(|state| state.has_oversize = true);
                 ticket.is_oversize = true;
             }
             for (&table, &rows) in &rows {
-                let _first = self.first_in_line(Some(table), |state| state.fits(table, rows), &call_intake).await;
+                let _first = self.first_in_line(Some(table), |state| state.fits(table, rows), &call_data_epoch).await;
                 self.state.send_modify(|state| *state.rows.entry(table).or_default() += rows);
                 ticket.rows.push((table, rows));
             }
@@ -90,18 +92,18 @@ impl Turnstile {
         }
     }
 
-    /// Waits to be the first in a line, and then until it `may_go`. An overwhelmed table calls for no early intake.
+    /// Waits to be the first in a line, and then until it `may_go`. A backpressured table calls for no early data epoch.
     async fn first_in_line<T>(
         &self,
         table: Option<RelationId>,
         may_go: impl Fn(&State) -> bool,
-        call_intake: impl Fn() -> T,
+        call_data_epoch: impl Fn() -> T,
     ) -> OwnedMutexGuard<()> {
         let line = self.lines.lock().entry(table).or_default().clone();
         let (first, mut state) = (line.lock_owned().await, self.state.subscribe());
         while !may_go(&state.borrow_and_update()) {
-            let is_overwhelmed = table.is_some_and(|table| state.borrow().is_overwhelmed(table));
-            let _call = (!is_overwhelmed).then(&call_intake);
+            let is_backpressured = table.is_some_and(|table| state.borrow().is_backpressured(table));
+            let _call = (!is_backpressured).then(&call_data_epoch);
             let _ = state.changed().await;
         }
         first
@@ -131,17 +133,17 @@ mod tests {
     const OTHER: RelationId = RelationId(101);
 
     /// Of a hundred rows each.
-    fn quotas(is_overwhelmed: bool) -> BTreeMap<RelationId, Quota> {
-        [(FLOODED, is_overwhelmed), (OTHER, false)]
-            .map(|(table, is_overwhelmed)| (table, Quota { rows: 100, share_per_row: 0.01, is_overwhelmed }))
+    fn quotas(is_backpressured: bool) -> BTreeMap<RelationId, Quota> {
+        [(FLOODED, is_backpressured), (OTHER, false)]
+            .map(|(table, is_backpressured)| (table, Quota { rows: 100, share_per_row: 0.01, is_backpressured }))
             .into()
     }
 
     #[tokio::test]
-    async fn a_full_table_calls_for_an_intake_and_holds_back_only_its_own_writes_in_their_order() {
-        let (turnstile, is_called) = (Turnstile::default(), Cell::new(false));
-        let pass = |table, rows| turnstile.pass([(table, rows)].into(), || is_called.set(true));
-        turnstile.set(quotas(false));
+    async fn a_full_table_calls_for_a_data_epoch_and_holds_back_only_its_own_writes_in_their_order() {
+        let (credit_gate, is_called) = (CreditGate::default(), Cell::new(false));
+        let pass = |table, rows| credit_gate.pass([(table, rows)].into(), || is_called.set(true));
+        credit_gate.set(quotas(false));
         let admitted = pass(FLOODED, 60).await;
         let (mut second, mut third) = (pin!(pass(FLOODED, 60)), pin!(pass(FLOODED, 1)));
         assert!(poll!(&mut second).is_pending() && poll!(&mut third).is_pending() && is_called.get());
@@ -151,26 +153,26 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn floods_that_begin_together_share_one_intake_and_a_trickle_still_passes() {
-        let turnstile = Turnstile::default();
-        let pass = |table, rows| turnstile.pass([(table, rows)].into(), || ()).now_or_never();
-        turnstile.set(quotas(false));
+    async fn floods_that_begin_together_share_one_data_epoch_and_a_trickle_still_passes() {
+        let credit_gate = CreditGate::default();
+        let pass = |table, rows| credit_gate.pass([(table, rows)].into(), || ()).now_or_never();
+        credit_gate.set(quotas(false));
         let admitted = [pass(FLOODED, 100), pass(OTHER, 5), pass(OTHER, 5)];
         assert!(admitted.iter().all(Option::is_some) && pass(OTHER, 50).is_none());
     }
 
     #[tokio::test]
     async fn a_table_takes_no_second_bulk_change_until_its_readers_are_back_but_takes_small_writes() {
-        let turnstile = Turnstile::default();
-        let pass = |table, rows| turnstile.pass([(table, rows)].into(), || ());
-        turnstile.set(quotas(false));
+        let credit_gate = CreditGate::default();
+        let pass = |table, rows| credit_gate.pass([(table, rows)].into(), || ());
+        credit_gate.set(quotas(false));
         let (first, mut second) = (pass(FLOODED, 1000).await, pin!(pass(FLOODED, 1000)));
         assert!(poll!(&mut second).is_pending() && pass(OTHER, 1000).now_or_never().is_none());
-        turnstile.set(quotas(true));
+        credit_gate.set(quotas(true));
         drop(first);
         assert!(poll!(&mut second).is_pending());
         assert!(pass(FLOODED, 10).now_or_never().is_some() && pass(OTHER, 1000).now_or_never().is_some());
-        turnstile.set(quotas(false));
+        credit_gate.set(quotas(false));
         second.await;
     }
 }

@@ -10,11 +10,11 @@ use seamline_core::expr::Expr;
 use seamline_core::memory::metered;
 use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Changes, Result, SqlState, batches};
-use seamline_store::{ArrangementId, Found, Key, Sorted, Trace, persevere};
+use seamline_store::{ArrangementId, Found, Key, Sorted, Trace, retry};
 
 use super::outbox::BYTES_PER_ROW;
 use super::put::one_for_each_key;
-use super::rest::{MAX_EDIT_WORK, Turn};
+use super::rest::{MAX_DML_WORK, Turn};
 use super::too_many_rows;
 use crate::exchange::{Exchange, Piece};
 use crate::host::pages;
@@ -24,7 +24,7 @@ use crate::{Host, Tuning};
 
 const NEW_ROWS_AT_ONCE: usize = 4096;
 
-pub(super) struct Editor<'a> {
+pub(super) struct DmlExecutor<'a> {
     pub host: &'a Host,
     pub exchange: &'a Exchange,
     pub table: &'a Relation,
@@ -34,7 +34,7 @@ pub(super) struct Editor<'a> {
     /// What finds the rows of an `UPDATE` or a `DELETE`. No row is found by two.
     pub selectors: Vec<Selector>,
     pub turn: Turn,
-    /// The size of the changes that earlier edits have made here in this epoch.
+    /// The size of the changes that earlier DML statements have made here in this epoch.
     pub earlier_bytes: usize,
 }
 
@@ -46,7 +46,7 @@ struct Proposal {
     row_count: u64,
 }
 
-impl Editor<'_> {
+impl DmlExecutor<'_> {
     /// The inner result is the statement's, and the same on all workers: the rows that it wrote in all, and the changes
     /// here. The outer one is the exchange's.
     pub async fn apply(&self, action: &Action) -> Result<Result<(u64, Sorted)>> {
@@ -56,12 +56,12 @@ impl Editor<'_> {
         let too_costly = || SqlState::LIMIT_EXCEEDED.error("the statement's expressions take too long; split it");
         let propose = || async {
             match self.turn {
-                Turn::Whole => Cancel::after(MAX_EDIT_WORK, too_costly).run(self.propose(action)).await?,
+                Turn::Whole => Cancel::after(MAX_DML_WORK, too_costly).run(self.propose(action)).await?,
                 Turn::Brief(work) => Cancel::after(work, postponed).run(self.propose(action)).await?,
                 Turn::Postponed => Err(postponed()),
             }
         };
-        let (vote, proposal) = match persevere(propose).await {
+        let (vote, proposal) = match retry(propose).await {
             Ok(proposal) => (Ok(proposal.row_count), proposal),
             Err(error) => (Err(error), Proposal::default()),
         };
@@ -77,7 +77,7 @@ impl Editor<'_> {
         let new = new.into_iter().map(|piece| piece.unpack(layout));
         let changes = Sorted::merge(layout, &old.into_iter().chain(new).collect::<Vec<_>>());
         if verdict.is_ok() && self.may_change_keys(action) {
-            let vote = persevere(|| self.check_unique(&changes)).await.map(|()| proposal.row_count);
+            let vote = retry(|| self.check_unique(&changes)).await.map(|()| proposal.row_count);
             (verdict, _) = self.exchange.vote(vote, Vec::new()).await?;
         }
         Ok(verdict.map(|row_count| (row_count, changes)))
@@ -125,7 +125,7 @@ impl Editor<'_> {
     }
 
     fn make_room(&self, bytes: usize) -> Result<()> {
-        let limit = self.host.tuning.edit_bytes;
+        let limit = self.host.tuning.dml_bytes;
         if bytes > limit {
             return Err(too_many_rows(self.host));
         } else if self.earlier_bytes + bytes > limit {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use seamline_core::subscription::News;
+use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Catalog, Commit, Epoch, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, History};
 
@@ -31,14 +31,14 @@ struct Span {
 /// How `relation` came to be as it is at `commit`: from `since`, commit by commit; or without, from nothing at one go.
 ///
 /// A commit at which its query may have failed is passed over, and its changes go with the next.
-pub async fn news(
+pub async fn change_feed(
     host: &Host,
     caller: &Arc<dyn Caller>,
     commit: &Commit,
     catalog: &Catalog,
     relation: RelationId,
     since: Option<Epoch>,
-) -> Result<BoxStream<'static, Result<News>>> {
+) -> Result<BoxStream<'static, Result<ChangeFeedEvent>>> {
     let reader = Reader::new(host, caller);
     reader.check(commit, catalog, relation).await?;
     let (arrangement, subject) = (rows_of(relation), catalog.get(relation).expect("just checked"));
@@ -79,9 +79,10 @@ pub async fn news(
                 .boxed()
         });
         // A page's room is leased until the next is asked for.
-        let changes = stream::select_all(pages)
-            .map_ok(move |(rows, lease)| stream::iter([Ok(News::Changes(epoch, rows))]).inspect(move |_| _ = &lease));
-        changes.try_flatten().chain(stream::iter([Ok(News::Progress(epoch))]))
+        let changes = stream::select_all(pages).map_ok(move |(rows, lease)| {
+            stream::iter([Ok(ChangeFeedEvent::Changes(epoch, rows))]).inspect(move |_| _ = &lease)
+        });
+        changes.try_flatten().chain(stream::iter([Ok(ChangeFeedEvent::Progress(epoch))]))
     };
     Ok(stream::iter(spans).flat_map(tell).boxed())
 }

@@ -1,14 +1,15 @@
 //! How backfills' output reaches its arrangements without passing through an epoch or a commit's flush.
 //!
-//! A *shipment* is the output of all the steps that all workers had finished at the end of one epoch. In the background,
+//! A *bulk shuffle* is the output of all the steps that all workers had finished at the end of one epoch. In the background,
 //! on links of their own, the workers exchange it, merge it and store it as runs. At the end of the first epoch by which
-//! all have done so, each *ingests* its runs, and its backfills' positions move to where they were when the shipment began.
+//! all have done so, each *ingests* its runs, and its backfills' positions move to where they were when the bulk shuffle began.
 //!
-//! > **Invariant.** All workers begin a shipment in the same epoch, and ingest it in the same epoch.
+//! > **Invariant.** All workers begin a bulk shuffle in the same epoch, and ingest it in the same epoch.
 //!
-//! So output and positions are in a commit together or not at all, and a crash loses only work. The epochs carry nothing
-//! but a [`ShipmentStatus`], so neither a large shipment nor a slow receiver delays them. One shipment is under way at a
-//! time, and steps stop while enough output waits for the next: that is all the flow control between steps and the bucket.
+//! So output and positions are in a commit together or not at all, and a crash loses only work. The epochs carry
+//! nothing but a [`BulkShuffleStatus`], so neither a large bulk shuffle nor a slow receiver delays them. One bulk
+//! shuffle is under way at a time, and steps stop while enough output waits for the next: that is all the flow control
+//! between steps and the bucket.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -21,9 +22,9 @@ use seamline_store::{ArrangementId, Block, Bulk, Layout, RunWriter, State, Trace
 use tokio::time::Instant;
 
 use crate::backfill::Lags;
-use crate::exchange::{Arrived, Exchange, Piece, RoundStatus, ShipmentStatus};
+use crate::exchange::{Arrived, BulkShuffleStatus, Exchange, Piece, RoundStatus};
 use crate::graph::Graph;
-use crate::host::budget::Budget;
+use crate::host::budget::EpochBudget;
 use crate::host::{run_anew_if_starved, run_on};
 use crate::runtime::view::View;
 use crate::{Host, shard};
@@ -38,21 +39,21 @@ const ROUND_PART: u64 = 64;
 /// A worker stores what it has received once that is an eighth of its memory. Only a hot key's owner gets as much.
 const RECEIVED_PART: u64 = 8;
 
-/// One worker's part in all shipments.
+/// One worker's part in all bulk shuffles.
 pub(crate) struct Shipper {
     host: Host,
     exchange: Exchange,
-    state: Shipment,
+    state: BulkShuffle,
 }
 
-enum Shipment {
+enum BulkShuffle {
     None,
     UnderWay(BoxFuture<'static, Result<Received>>),
     /// Every worker has received its part, and stored it or kept it in memory.
     Arrived(Received),
 }
 
-/// What a shipment has for this worker.
+/// What a bulk shuffle has for this worker.
 enum Received {
     InMemory(Vec<(ArrangementId, Block)>),
     Stored(Vec<(ArrangementId, Trace)>),
@@ -61,33 +62,33 @@ enum Received {
 impl Shipper {
     /// The `exchange` is not that of the epochs.
     pub fn new(host: &Host, exchange: Exchange) -> Self {
-        Self { host: host.in_background(), exchange, state: Shipment::None }
+        Self { host: host.in_background(), exchange, state: BulkShuffle::None }
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.state, Shipment::None)
+        matches!(self.state, BulkShuffle::None)
     }
 
     pub fn is_under_way(&self) -> bool {
-        matches!(self.state, Shipment::UnderWay(_))
+        matches!(self.state, BulkShuffle::UnderWay(_))
     }
 
-    /// Is ready when a shipment arrives, or fails.
+    /// Is ready when a bulk shuffle arrives, or fails.
     pub fn poll(&mut self, context: &mut Context) -> Poll<Result<()>> {
-        let Shipment::UnderWay(task) = &mut self.state else { return Poll::Pending };
-        Poll::Ready(ready!(task.poll_unpin(context)).map(|received| self.state = Shipment::Arrived(received)))
+        let BulkShuffle::UnderWay(task) = &mut self.state else { return Poll::Pending };
+        Poll::Ready(ready!(task.poll_unpin(context)).map(|received| self.state = BulkShuffle::Arrived(received)))
     }
 
-    /// Ingests the last shipment and begins the next, as far as the status of `all` workers allows, at the end of `epoch`.
-    pub fn advance(&mut self, all: ShipmentStatus, epoch: Epoch, lags: &Lags, views: &mut Views, state: &mut State) {
+    /// Ingests the last bulk shuffle and begins the next, as far as the status of `all` workers allows, at the end of `epoch`.
+    pub fn advance(&mut self, all: BulkShuffleStatus, epoch: Epoch, lags: &Lags, views: &mut Views, state: &mut State) {
         if all.is_under_way {
             return;
         }
-        if let Shipment::Arrived(received) = std::mem::replace(&mut self.state, Shipment::None) {
+        if let BulkShuffle::Arrived(received) = std::mem::replace(&mut self.state, BulkShuffle::None) {
             received.ingest(epoch, views, state);
         }
         if all.is_wanted {
-            self.state = Shipment::UnderWay(self.begin(lags, views, state));
+            self.state = BulkShuffle::UnderWay(self.begin(lags, views, state));
         }
     }
 
@@ -96,7 +97,7 @@ impl Shipper {
             (Vec::from_iter((0..self.exchange.workers).map(|_| VecDeque::new())), BTreeMap::new());
         let mut memory_bytes = self.host.tuning.sizes.flush_bytes / IN_MEMORY_PART;
         let unfinished = views.values().filter(|view| view.build.is_some()).count().max(1) as u32;
-        let spare_time = Budget::for_joining(&self.host) / unfinished;
+        let spare_time = EpochBudget::for_joining(&self.host) / unfinished;
         for (&id, view) in views.iter_mut().filter(|(_, view)| view.build.is_some()) {
             view.ship(state, lags, spare_time).into_iter().for_each(|piece| outgoing[piece.owner].push_back(piece));
             graphs.insert(id, view.graph.clone());
@@ -128,7 +129,7 @@ impl Received {
     }
 }
 
-/// One worker's work on one shipment.
+/// One worker's work on one bulk shuffle.
 struct Transfer {
     host: Host,
     exchange: Exchange,
@@ -167,7 +168,7 @@ impl Transfer {
             stored.extend(self.store(arrived).await?);
             Received::Stored(stored)
         };
-        tracing::debug!(bytes, ?exchanged, took = ?began.elapsed(), "received a shipment");
+        tracing::debug!(bytes, ?exchanged, took = ?began.elapsed(), "received a bulk shuffle");
         // So that nobody asks for a barrier before all can ingest.
         self.exchange.route(Vec::new(), RoundStatus::default()).await?;
         Ok(received)

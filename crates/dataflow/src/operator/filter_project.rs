@@ -1,8 +1,8 @@
 //! How an operator sees an arrangement that was not made for it, such as a table's own rows.
 //!
-//! A private arrangement holds rows that have been filtered and cut down to the columns needed. A lens does the same
-//! to rows as they are read. It meets only the rows that are looked up, so none of its filters may be able to fail: the
-//! errors of all other rows would be missed.
+//! A private arrangement holds rows that have been filtered and cut down to the columns needed. A filter and projection
+//! does the same to rows as they are read. It meets only the rows that are looked up, so none of its filters may be
+//! able to fail: the errors of all other rows would be missed.
 
 use std::sync::Arc;
 
@@ -19,13 +19,13 @@ use crate::scalar::Scalar;
 
 /// Some rows and columns of an arrangement.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Lens {
+pub(crate) struct FilterProject {
     /// Over all the arrangement's columns.
     pub filters: Vec<Scalar>,
     pub columns: Vec<usize>,
 }
 
-impl Lens {
+impl FilterProject {
     /// All there is.
     pub fn clear(width: usize) -> Self {
         Self { filters: Vec::new(), columns: (0..width).collect() }

@@ -28,18 +28,18 @@ pub struct Offset {
     pub last: u64,
     /// What the connector found there. An upstream that has been restored or made anew issues the same numbers again, and
     /// this tells its history from the one that was read.
-    pub witness: Vec<u8>,
+    pub history_token: Vec<u8>,
 }
 
 impl From<u64> for Offset {
     fn from(last: u64) -> Self {
-        Self { last, witness: Vec::new() }
+        Self { last, history_token: Vec::new() }
     }
 }
 
 /// One worker in one generation, as its connectors see it. Once that has ended, every call fails with `UNAVAILABLE`.
 #[async_trait]
-pub trait Inlet: Send + Sync {
+pub trait SourceWriter: Send + Sync {
     /// Whether the work with this number falls to this worker. Numbers in a row fall to each worker in turn.
     fn is_mine(&self, number: u64) -> bool;
 

@@ -1,4 +1,4 @@
-//! A seat, as the [`Inlet`] of the connectors that run on its worker.
+//! An assignment, as the [`SourceWriter`] of the connectors that run on its worker.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,72 +7,74 @@ use async_trait::async_trait;
 use futures::{Stream, stream};
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
-use seamline_core::inlet::{Batch, Inlet};
+use seamline_core::source_writer::{Batch, SourceWriter};
 use seamline_core::write::{Replay, RowSizes, Write};
 use seamline_core::{Epoch, LargestWorkers, ObjectName, RelationId, Result};
 
 use super::producers::confirm_home;
-use super::{Seat, Shared, Worker, recovering};
+use super::{Shared, Worker, WorkerAssignment, recovering};
 
 /// The most bytes that a connector is to put into one batch, however large the inbox. No quota can cut a batch.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
-struct Seated {
+struct AssignedWriter {
     worker: Arc<Shared>,
-    seat: Arc<Seat>,
+    assignment: Arc<WorkerAssignment>,
 }
 
 impl Worker {
-    /// Its inlet in each generation that it is a member of.
-    pub fn inlets(&self) -> impl Stream<Item = Arc<dyn Inlet>> + use<> {
+    /// Its source writer in each generation that it is a member of.
+    pub fn source_writers(&self) -> impl Stream<Item = Arc<dyn SourceWriter>> + use<> {
         stream::unfold((self.0.clone(), None), |(worker, last)| async move {
-            let mut seats = worker.seat.subscribe();
-            let is_new = |seat: &Option<Arc<Seat>>| seat.as_ref().is_some_and(|it| Some(it.terms.generation) != last);
-            let seat = seats.wait_for(is_new).await.ok()?.clone()?;
-            let next = (worker.clone(), Some(seat.terms.generation));
-            Some((Arc::new(Seated { worker, seat }) as Arc<dyn Inlet>, next))
+            let mut assignments = worker.assignment.subscribe();
+            let is_new = |assignment: &Option<Arc<WorkerAssignment>>| {
+                assignment.as_ref().is_some_and(|it| Some(it.terms.generation) != last)
+            };
+            let assignment = assignments.wait_for(is_new).await.ok()?.clone()?;
+            let next = (worker.clone(), Some(assignment.terms.generation));
+            Some((Arc::new(AssignedWriter { worker, assignment }) as Arc<dyn SourceWriter>, next))
         })
     }
 }
 
-impl Seated {
+impl AssignedWriter {
     async fn command(&self, command: Command) -> Result<()> {
         self.worker.command(command).await.map(drop).map_err(|_| recovering())
     }
 }
 
 #[async_trait]
-impl Inlet for Seated {
+impl SourceWriter for AssignedWriter {
     fn is_mine(&self, number: u64) -> bool {
-        number % self.seat.terms.workers.len() as u64 == self.seat.me as u64
+        number % self.assignment.terms.workers.len() as u64 == self.assignment.me as u64
     }
 
     async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
-        Ok(confirm_home(&self.worker.snapshots, &self.seat).await?)
+        Ok(confirm_home(&self.worker.snapshots, &self.assignment).await?)
     }
 
     async fn catalog_changed(&self, epoch: Epoch) {
-        let _ = self.seat.defined.subscribe().wait_for(|&defined| defined > epoch).await;
+        let _ = self.assignment.defined.subscribe().wait_for(|&defined| defined > epoch).await;
         self.worker.snapshots.commit_after(epoch).await;
     }
 
     fn epoch_bytes(&self) -> usize {
-        self.seat.inbox.capacity.min(MAX_BATCH_BYTES)
+        self.assignment.inbox.capacity.min(MAX_BATCH_BYTES)
     }
 
     fn largest_workers(&self) -> LargestWorkers {
-        self.seat.terms.largest_workers.clone()
+        self.assignment.terms.largest_workers.clone()
     }
 
     fn row_sizes(&self) -> RowSizes {
-        self.seat.inbox.row_sizes.clone()
+        self.assignment.inbox.row_sizes.clone()
     }
 
     async fn try_write(&self, write: &Write) -> Result<()> {
         match write {
             Write::Put(put) | Write::Replay(Replay { put, truncates: false, .. })
-                if self.seat.terms.suspects_damage =>
+                if self.assignment.terms.suspects_damage =>
             {
                 self.worker.snapshots.try_put(put).await
             }
@@ -84,34 +86,34 @@ impl Inlet for Seated {
         for write in &batch.writes {
             self.try_write(write).await?;
         }
-        let seat = self.seat.clone();
-        seat.inbox.uncongested().await;
-        let room = seat.inbox.room_for(&batch.writes).await?;
-        let pending = seat.inbox.admit_batch(room, batch);
+        let assignment = self.assignment.clone();
+        assignment.inbox.uncongested().await;
+        let capacity = assignment.inbox.capacity_for(&batch.writes).await?;
+        let pending = assignment.inbox.admit_batch(capacity, batch);
         Ok(Box::pin(async move {
             let (_, epoch) = pending.receipt().await?;
-            if seat.committed(epoch).await { Ok(epoch) } else { Err(recovering()) }
+            if assignment.committed(epoch).await { Ok(epoch) } else { Err(recovering()) }
         }))
     }
 
     fn break_off(&self) {
-        self.seat.leader.report(Progress::Failed("a source broke off in the middle of a transaction".into()));
+        self.assignment.leader.report(Progress::Failed("a source broke off in the middle of a transaction".into()));
     }
 
     fn scratch_object(&self) -> ObjectName {
         static COUNT: AtomicU64 = AtomicU64::new(0);
-        let sequence =
-            COUNT.fetch_add(1, Ordering::Relaxed) * self.seat.terms.workers.len() as u64 + self.seat.me as u64;
-        ObjectName { generation: self.seat.terms.generation, writer: ObjectName::CONNECTOR, sequence }
+        let sequence = COUNT.fetch_add(1, Ordering::Relaxed) * self.assignment.terms.workers.len() as u64
+            + self.assignment.me as u64;
+        ObjectName { generation: self.assignment.terms.generation, writer: ObjectName::CONNECTOR, sequence }
     }
 
     fn hasten(&self) {
-        self.seat.inbox.hasten();
+        self.assignment.inbox.hasten();
     }
 
     /// The command rests on what this connector has admitted, which only its own generation can commit.
     async fn amend(&self, command: Command) -> Result<()> {
-        self.command(Command::Fenced(self.seat.terms.generation, Box::new(command))).await
+        self.command(Command::Fenced(self.assignment.terms.generation, Box::new(command))).await
     }
 
     async fn detach(&self, tables: &[RelationId], store: &str) -> Result<()> {
@@ -124,10 +126,10 @@ impl Inlet for Seated {
     }
 
     fn report(&self, table: RelationId, trouble: Option<String>) {
-        self.seat.leader.report(Progress::SourceTrouble(table, trouble));
+        self.assignment.leader.report(Progress::SourceTrouble(table, trouble));
     }
 
     async fn ended(&self) {
-        self.seat.ended.cancelled().await;
+        self.assignment.ended.cancelled().await;
     }
 }

@@ -1,6 +1,6 @@
 //! `INSERT`, `UPDATE` and `DELETE`.
 //!
-//! What an edit does to a row is worked out by that row's owner, from that row alone. So it can hold no subquery.
+//! What a DML statement does to a row is worked out by that row's owner, from that row alone. So it can hold no subquery.
 
 use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
@@ -335,7 +335,7 @@ impl Binder<'_> {
         let (target, row) = self.edited(table)?;
         let tests = self.tests(selection.as_ref())?;
         let new_row = self.new_row(&target, assignments, &row)?;
-        self.edit(&target, row, tests, Some(new_row), returning.as_deref())
+        self.dml(&target, row, tests, Some(new_row), returning.as_deref())
     }
 
     pub(in crate::bind) fn delete(&mut self, delete: &ast::Delete) -> Result<Statement> {
@@ -360,11 +360,11 @@ impl Binder<'_> {
         ])?;
         let (target, row) = self.edited(&from[0])?;
         let tests = self.tests(selection.as_ref())?;
-        self.edit(&target, row, tests, None, returning.as_deref())
+        self.dml(&target, row, tests, None, returning.as_deref())
     }
 
     /// The statement that gives a `new_row` to each row that passes `tests`, or else deletes it.
-    fn edit(
+    fn dml(
         &mut self,
         target: &Target,
         row: Vec<Var>,
@@ -377,7 +377,7 @@ impl Binder<'_> {
             Some(values) => Action::Update(selection, values.iter().map(|value| value.encode(&row)).collect()),
             None => Action::Delete(selection),
         };
-        let mutation = Mutation(Change::Edit(target.edit(action)));
+        let mutation = Mutation(Change::Dml(target.dml(action)));
         let Some(items) = returning else { return Ok(Statement::Mutation(mutation)) };
         let matching = self.matching(target, &row, tests, new_row)?;
         self.returning(mutation, items, row, Some(matching))

@@ -1,0 +1,79 @@
+//! Where an operator's input comes from, if it is just some rows and columns of a relation.
+//!
+//! The catalog names a view's index candidates by the order in which they arise here. Each takes one of the view's arrangements,
+//! used or not, and none changes what the others hold. So when an index candidate is met in another way, all other state stays.
+
+use std::sync::Arc;
+
+use seamline_core::index::{Index, IndexCandidate, Supply};
+use seamline_core::plan::SortKey;
+use seamline_store::{ArrangementId, Layout};
+
+use super::lower::{Lowering, Stream};
+use super::rows_of;
+use crate::operator::FilterProject;
+
+/// An input of an operator, and what the operator sees of it.
+pub(super) type Input = (ArrangementId, FilterProject);
+
+impl Lowering<'_> {
+    /// Some `rows` by `key`, each key's in no order that matters. Unless that is their relation's own key, the filter
+    /// and projection has filters only if it `may_filter`.
+    pub(super) fn keyed(&mut self, rows: &Stream, key: &[usize], may_filter: bool) -> Option<Input> {
+        let (relation, filter_project) = self.filter_project(rows)?;
+        let key = Vec::from_iter(key.iter().map(|&column| filter_project.columns[column]));
+        if self.layout(rows_of(relation)).key_columns() == key {
+            return Some((rows_of(relation), filter_project));
+        } else if !may_filter && !filter_project.filters.is_empty() {
+            return None;
+        }
+        self.index_candidate(Index::new(relation, key, &[], filter_project.reads()), &filter_project)
+    }
+
+    /// Some `rows` in the order of `layout`, for an operator that reads the head of each key.
+    pub(super) fn ordered(&mut self, rows: &Stream, layout: Layout) -> Input {
+        let shared = self.filter_project(rows).and_then(|(relation, filter_project)| {
+            let key = layout.key().iter().map(|by| filter_project.columns[by.column]).collect();
+            let order = layout.rest().iter().map(|&by| SortKey { column: filter_project.columns[by.column], ..by });
+            self.index_candidate(
+                Index::new(relation, key, &Vec::from_iter(order), filter_project.reads()),
+                &filter_project,
+            )
+        });
+        shared.unwrap_or_else(|| (self.arrange(rows, layout), FilterProject::clear(rows.types.len())))
+    }
+
+    /// None if the caller is to arrange the rows itself, and that next.
+    fn index_candidate(&mut self, index: Index, filter_project: &FilterProject) -> Option<Input> {
+        if index.key.is_empty() {
+            return None;
+        }
+        let supply = self
+            .supplies
+            .get(self.index_candidates.len())
+            .map_or(Supply::Open, |index_candidate| index_candidate.supply.clone());
+        let index_candidate = IndexCandidate {
+            index,
+            is_filtered: !filter_project.filters.is_empty(),
+            supply: supply.clone(),
+            fraction: None,
+            hot_keys: Vec::new(),
+        };
+        self.index_candidates.push((index_candidate, self.next_arrangement()));
+        let (input, index) = match supply {
+            Supply::Open | Supply::Private => return None,
+            Supply::Own(index) => {
+                let rows = self.scan(index.on, &index.columns());
+                (self.arrange(&rows, rows.layout_for(&index)), index)
+            }
+            Supply::Shared(id) => {
+                self.layouts.push(Arc::new(Layout::new(Vec::new(), &[], &[])));
+                (rows_of(id), (self.upstream)(id).index.clone().expect("an index"))
+            }
+        };
+        Some((
+            input,
+            filter_project.moved(|column| index.place(column).expect("an index that covers the index candidate")),
+        ))
+    }
+}
