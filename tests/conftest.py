@@ -8,6 +8,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Oracle, Postgres  # noqa: E402
+from harness.kafka import Mock, Tansu  # noqa: E402
 
 #: The modules whose views must scan their tables: they are about backfills, about what those cost, or about each query's own operators.
 SCANNING = """backfills seam indexes joins shapes listings watching explain writes
@@ -57,6 +58,18 @@ def cluster(launch):
 def oracle(cluster, postgres):
     with Oracle(cluster, postgres) as oracle:
         yield oracle
+
+
+@pytest.fixture
+def mock():
+    with Mock() as broker:
+        yield broker
+
+
+@pytest.fixture
+def tansu(tmp_path):
+    with Tansu(tmp_path) as broker:
+        yield broker
 
 
 @pytest.hookimpl(wrapper=True)

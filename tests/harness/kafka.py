@@ -16,10 +16,24 @@ from confluent_kafka import Consumer, Producer, TopicCollection, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from .bucket import Relay, free_ports
+from .cluster import patiently
 from .processes import spawn
 from .waiting import PATIENCE_S, in_background, until
 
 QUIET = {"log_level": 0}
+
+
+def offsets(cluster):
+    return dict(patiently(cluster.sql, "SELECT producer, last_offset FROM seamline.source_offsets"))
+
+
+def await_offsets(cluster, expected):
+    until(lambda: offsets(cluster) == expected, f"the offsets are {expected}")
+
+
+def await_state(cluster, state):
+    query = f"SELECT error FROM seamline.sources WHERE state = '{state}'"
+    return until(lambda: cluster.sql(query), f"the source is {state}")[0].error
 
 
 class Broker:
