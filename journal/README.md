@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, the options with their numbers, and the wrong guesses. Entries use
 [the architecture's words](../ARCHITECTURE.md#words). A figure is true of the commit at which it was taken;
-[BENCHMARKS.md](../BENCHMARKS.md) has those from before the fixes, and [CHANGELOG.md](../CHANGELOG.md) what the fixes cost.
+[BENCHMARKS.md](../BENCHMARKS.md) has those from before the fixes, and [before-the-release](before-the-release.md) what the fixes cost.
 
 | new views | |
 | --- | --- |

@@ -52,7 +52,7 @@ A release build, after which only two lines changed: which errors of a sink's up
 | 3502 | as above | eight of its own | 42 | 156,824 | none |
 | 3502 | as above | eight of its own | 38 | 151,126 | none |
 
-In the run that broke two rows, a costly view trailed for the last 210 s, a minute of calm included, so its sink and three readers waited. That fits [the starving of such views on crowded cores](../README.md#known-issues), but was not traced.
+In the run that broke two rows, a costly view trailed for the last 210 s, a minute of calm included, so its sink and three readers waited. That fits [the starving of such views on crowded cores](../docs/known-issues.md), but was not traced.
 The last two runs were made to tell the two apart, as was one of `1b1b45d`, which broke nothing either. Seed 3504 ran out of its time after 49 faults, and has no verdict. A thousand fresh seeds of the simulation passed.
 
 ## At 1b1b45d
@@ -126,7 +126,7 @@ A release build, on one machine: 33 runs, with 2,120 faults and 7,359,114 calls.
 
 - **Faults.** 1,953 were brief, and 167 of full length and timed. 762 were on a bucket with etcd, and 1,775 in runs without some clients. 1,062 were in runs that began with 2 workers, 859 with 3, and 199 with 8.
 - **Row 68 was broken by the engine,** in three timed runs: workers of 768 MiB took 797, 824, 809 and 907. The last two peaks have a time, and both came in the crowd of six large writes and three large reads on one worker.
-  The one that was sampled lasted under a second, as the reads got `53200`. That crowd took a worker to 776 MiB without any fault. It is a [known issue](../README.md#known-issues).
+  The one that was sampled lasted under a second, as the reads got `53200`. That crowd took a worker to 776 MiB without any fault. It is a [known issue](../docs/known-issues.md).
 - **Timed runs missed no time.** The worst were 2.1 s for row 25, 2.2 s for 26, 1.3 s for 27, 1.9 s for 28, 2.8 s for 62, 8.1 s for 63, 2.4 s for 64, 6.7 s for 65, 8.6 s for 66 and 4.1 s for 69.
 - **Six brief runs missed the 5 s** of rows 25, 26 or 69, with up to 9.2 s. That is probably the crowding of their cores, and was not traced further.
 

@@ -4,7 +4,7 @@ At `c140bf4` the suite, the simulation, the fuzzers and [the outside check](outs
 a part each: the core, clients and connectors, the operator's tools, every promise, and the latest fixes. A find counted only on the unchanged program, with its nodes as processes, if it repeated, and passed without its trigger.
 
 **They reported some 26 finds within an hour, among them lost rows and wrong answers.** Their faults under load found none: 1,418 by the tester of the promises, and several hundred by the others. Nearly all came from reading
-the code for a way to break it, and lay at the edges: sources, sinks, mounts, moves, and what a statement answers. Each has [its entry](bugs/README.md), or is a [known issue](../README.md#known-issues).
+the code for a way to break it, and lay at the edges: sources, sinks, mounts, moves, and what a statement answers. Each has [its entry](bugs/README.md), or is a [known issue](../docs/known-issues.md).
 
 Each group of fixes then went to a new tester, and so did the fixes of what those found. **Every one of those testers found more,** and many finds were regressions. Three changes were undone. So the testing ended for lack of time,
 and not of finds, and more bugs must be expected in the same places. Nobody else has tested the last two undoings.

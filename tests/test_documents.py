@@ -39,7 +39,8 @@ def test_the_journal_lists_every_entry(folder):
 
 
 def test_the_readme_leads_to_every_known_issue():
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    assert (ROOT / "docs/known-issues.md", "") in links(ROOT / "README.md")
+    section = (ROOT / "docs/known-issues.md").read_text()
     marked = {f"tests/{file.name}" for file in ROOT.glob("tests/test_*.py") if re.search(r"\bknown_issue\(", file.read_text())}
     assert set(re.findall(r"tests/test_\w+\.py", section)) == marked
 

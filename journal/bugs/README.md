@@ -1,7 +1,7 @@
 # Bugs that have been fixed
 
 One file for each: how it showed, its cause, the fix and its cost, where else the cause was looked for, and the tests. Older ones are together in
-[bugs.md](../bugs.md), and the open ones are in [the README](../../README.md#known-issues).
+[bugs.md](../bugs.md), and the open ones are in [the README](../../docs/known-issues.md).
 "Found by" says who or what first showed the bug (the audit is one that testers made of `ea64f08`, before these fixes); in the entries up to `c140bf4` it was added
 afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
