@@ -13,7 +13,7 @@ UNAVAILABLE = "__debezium_unavailable_value"
 
 def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, mock):
     columns = "id bigint PRIMARY KEY, n numeric, s varchar(5) NOT NULL, at timestamp, d date, doc jsonb, tags text[]"
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', time_unit='ms')}")
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', time_unit='ms', on_error='skip')}")
     bad = {
         b"{": "invalid JSON",
         b"[1]": "expected a JSON object",
@@ -29,7 +29,9 @@ def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, 
         b'{"id": 1, "s": "a", "at": 1e400}': 'column "at"',
         None: "has no value",
     }
-    first = b'{"ID": 9007199254740993, "n": 0.12345678901234567890123, "s": "\\u00e9\\n", "at": 1500, "d": 1, "x": [{}]}'
+    first = (
+        b'{"ID": 9007199254740993, "n": 0.12345678901234567890123, "s": "\\u00e9\\n", "at": 1500, "d": 1, "x": [{}]}'
+    )
     last = {"id": "1", "s": 12, "at": "2024-01-02T03:04:05Z", "doc": {"a": [1, "b"]}, "tags": ['q"\\', None]}
     mock.send("t", [first, {"id": 1, "s": "old"}, last, *bad])
     await_offsets(cluster, {"t/0": len(bad) + 2})
@@ -41,7 +43,7 @@ def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, 
     ]
     rejects = cluster.sql("SELECT * FROM t_rejected ORDER BY source_offset")
     assert [(it.producer, it.source_offset, it.message) for it in rejects] == [("t/0", *it) for it in enumerate(bad, 3)]
-    assert [it.reason for it, words in zip(rejects, bad.values()) if words not in it.reason] == []
+    assert [it.reason for it, words in zip(rejects, bad.values(), strict=True) if words not in it.reason] == []
 
     cluster.sql("DELETE FROM t_rejected")
     with refused("2BP01"):
@@ -52,11 +54,13 @@ def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, 
 
 
 def test_upserts_and_change_events(cluster, mock):
-    cluster.sql(f"CREATE TABLE u (id text PRIMARY KEY, v int NOT NULL) {mock.source('u', format='upsert-json')}")
+    source = mock.source("u", format="upsert-json", on_error="skip")
+    cluster.sql(f"CREATE TABLE u (id text PRIMARY KEY, v int NOT NULL) {source}")
     puts = [({"id": "a"}, {"v": 1}), (b"b", {"v": 2}), ("c", {"id": "c", "v": 3}), (None, {"id": "d", "v": 4})]
     mock.send("u", [*puts, ("a", None), ({"id": "b"}, {"v": 5}), ("never", None), (None, None)])
 
-    cluster.sql(f"CREATE TABLE d (id int PRIMARY KEY, at timestamp, b bytea) {mock.source('d', format='debezium-json')}")
+    source = mock.source("d", format="debezium-json", on_error="skip")
+    cluster.sql(f"CREATE TABLE d (id int PRIMARY KEY, at timestamp, b bytea) {source}")
     events = [
         {"op": "r", "before": None, "after": {"id": 1}},
         {"schema": {"type": "struct"}, "payload": {"op": "c", "after": {"id": 2}}},
@@ -86,13 +90,23 @@ def test_upserts_and_change_events(cluster, mock):
         ({"id": 1, "note": "long"}, {"id": 2, "note": "long"}, (2, "long", 2)),
         ({"id": 1}, {"id": 2, "n": "no number"}, None),
     ],
-    ids=["text", "text-and-key", "unknown-row", "array", "bytes", "numbers", "known-value", "changed-key", "changed-key-rejected"],
+    ids=[
+        "text",
+        "text-and-key",
+        "unknown-row",
+        "array",
+        "bytes",
+        "numbers",
+        "known-value",
+        "changed-key",
+        "changed-key-rejected",
+    ],
 )
 @pytest.mark.parametrize("is_stored", [False, True])
 def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, expected, is_stored):
     """Whole, either way. The placeholder for a value that the log omits is never stored."""
     columns = "id int PRIMARY KEY, note text, n int, list text[], bytes bytea, numbers int[]"
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json', on_error='skip')}")
     update = {"op": "u", "before": before, "after": {"id": 1, "n": 2} | after}
     create = {"op": "c", "after": {"id": 1, "note": "long", "n": 1}}
     for last, messages in enumerate([[create], [update]]) if is_stored else [(1, [create, update])]:
@@ -105,10 +119,20 @@ def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, 
 
 def test_an_omitted_value_is_not_taken_from_a_before_that_debezium_made_up(cluster, mock):
     """If the log has only the old key, each other NOT NULL column has its default there, or an empty value."""
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text, n int) {mock.source('t', format='debezium-json')}")
+    source = mock.source("t", format="debezium-json", on_error="skip")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text, n int) {source}")
     mock.send("t", [{"op": "c", "after": {"id": id, "note": "long", "n": 1}} for id in (1, 2)])
     for id, made_up in (1, ""), (2, "its default"), (3, ""):
-        mock.send("t", [{"op": "u", "before": {"id": id, "note": made_up, "n": 0}, "after": {"id": id, "note": UNAVAILABLE, "n": 2}}])
+        mock.send(
+            "t",
+            [
+                {
+                    "op": "u",
+                    "before": {"id": id, "note": made_up, "n": 0},
+                    "after": {"id": id, "note": UNAVAILABLE, "n": 2},
+                }
+            ],
+        )
     await_offsets(cluster, {"t/0": 4})
     assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, "long", 2), (2, "long", 2)]
     assert cluster.sql("SELECT source_offset FROM t_rejected") == [(4,)]
@@ -124,7 +148,9 @@ def test_a_field_in_another_case_does_not_displace_the_one_with_the_columns_name
 
 def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
     """Without a schema, as in the last message, they are microseconds."""
-    columns = "id int PRIMARY KEY, ms timestamp, us timestamp, ns timestamp, list timestamp[], span interval, day timestamp"
+    columns = (
+        "id int PRIMARY KEY, ms timestamp, us timestamp, ns timestamp, list timestamp[], span interval, day timestamp"
+    )
     cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
     named = lambda name: {"type": "int64", "name": f"io.debezium.time.{name}"}  # noqa: E731
     types = {"ms": named("Timestamp"), "us": named("MicroTimestamp"), "ns": named("NanoTimestamp")}
@@ -132,26 +158,45 @@ def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
     types |= {"day": named("Date"), "MS": named("MicroTimestamp")}
     schema = {"fields": [{"field": "after", "fields": [{"field": name} | type for name, type in types.items()]}]}
     ms, span = 1_700_000_000_123, -90_000_000_001
-    wrapped = {"op": "c", "after": {"id": 1, "ms": ms, "us": ms * 1000, "ns": ms * 10**6, "list": [ms], "span": span, "day": 19675}}
-    bare = {"op": "c", "after": dict.fromkeys(["ms", "us", "ns"], ms * 1000) | {"id": 2, "list": [ms * 1000], "span": span}}
+    wrapped = {
+        "op": "c",
+        "after": {"id": 1, "ms": ms, "us": ms * 1000, "ns": ms * 10**6, "list": [ms], "span": span, "day": 19675},
+    }
+    bare = {
+        "op": "c",
+        "after": dict.fromkeys(["ms", "us", "ns"], ms * 1000) | {"id": 2, "list": [ms * 1000], "span": span},
+    }
     mock.send("t", [{"schema": schema, "payload": wrapped}, bare])
     await_offsets(cluster, {"t/0": 1})
     at = datetime.datetime(2023, 11, 14, 22, 13, 20, 123_000)
-    assert cluster.sql("SELECT ms, us, ns, list, span FROM t") == [(at, at, at, [at], datetime.timedelta(microseconds=span))] * 2
+    assert (
+        cluster.sql("SELECT ms, us, ns, list, span FROM t")
+        == [(at, at, at, [at], datetime.timedelta(microseconds=span))] * 2
+    )
     assert cluster.value("SELECT day FROM t WHERE id = 1") == datetime.datetime(2023, 11, 14)
 
 
 def test_a_decimal_in_base_64_is_rejected_though_it_looks_like_a_number(cluster, mock):
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n numeric) {mock.source('t', format='debezium-json')}")
-    schema = {"fields": [{"field": "after", "fields": [{"field": "n", "name": "org.apache.kafka.connect.data.Decimal"}]}]}
-    mock.send("t", [{"schema": schema, "payload": {"op": "c", "after": {"id": id, "n": n}}} for id, n in enumerate(["1234", 12.5])])
+    source = mock.source("t", format="debezium-json", on_error="skip")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n numeric) {source}")
+    schema = {
+        "fields": [{"field": "after", "fields": [{"field": "n", "name": "org.apache.kafka.connect.data.Decimal"}]}]
+    }
+    mock.send(
+        "t",
+        [
+            {"schema": schema, "payload": {"op": "c", "after": {"id": id, "n": n}}}
+            for id, n in enumerate(["1234", 12.5])
+        ],
+    )
     await_offsets(cluster, {"t/0": 1})
     assert cluster.sql("SELECT * FROM t") == [(1, Decimal("12.5"))]
     assert "base 64" in cluster.value("SELECT reason FROM t_rejected")
 
 
 def test_bytes_in_hex_are_rejected_though_they_look_like_base_64(cluster, mock):
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {mock.source('t', format='debezium-json')}")
+    source = mock.source("t", format="debezium-json", on_error="skip")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {source}")
     for id, (type, b) in enumerate([("string", "deadbeef"), ("bytes", "deadbeef"), ("string", "AP8="), ("string", "")]):
         schema = {"fields": [{"field": "after", "fields": [{"field": "b", "type": type}]}]}
         mock.send("t", [{"schema": schema, "payload": {"op": "c", "after": {"id": id, "b": b}}}])
@@ -162,7 +207,8 @@ def test_bytes_in_hex_are_rejected_though_they_look_like_base_64(cluster, mock):
 
 def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):
     """The padding ends a batch between the two. Its neighbours, which share half of its key, take their updates."""
-    cluster.sql(f"CREATE TABLE t (a text, b int, note text, n int, PRIMARY KEY (b, a)) {mock.source('t', format='debezium-json')}")
+    source = mock.source("t", format="debezium-json", on_error="skip")
+    cluster.sql(f"CREATE TABLE t (a text, b int, note text, n int, PRIMARY KEY (b, a)) {source}")
     mock.send("t", [{"op": "c", "after": {"a": a, "b": b, "note": a}} for a in "xy" for b in range(10)])
     await_offsets(cluster, {"t/0": 19})
     cluster.kill()
@@ -181,20 +227,25 @@ def test_a_debezium_table_with_an_array_asks_for_the_full_identity(cluster, mock
         notices = []
         connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
         for name, type in ("plain", "float8"), ("t", "float8[]"):
-            connection.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, v {type}) {mock.source('t', format='debezium-json')}")
+            connection.execute(
+                f"CREATE TABLE {name} (id int PRIMARY KEY, v {type}) {mock.source('t', format='debezium-json')}"
+            )
             assert any("REPLICA IDENTITY FULL" in notice for notice in notices) == (name == "t")
 
 
 def test_a_number_means_the_same_date_in_a_key_as_in_a_value(cluster, mock):
     cluster.sql(f"CREATE TABLE t (day date PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
-    mock.send("t", [(19723, {"day": 19723, "n": 1}), (b"2024-01-02", {"n": 2}), (200101, {"n": 3}), ("2020-01-01", None)])
+    mock.send(
+        "t", [(19723, {"day": 19723, "n": 1}), (b"2024-01-02", {"n": 2}), (200101, {"n": 3}), ("2020-01-01", None)]
+    )
     await_offsets(cluster, {"t/0": 3})
     assert cluster.sql("SELECT day - '1970-01-01', n FROM t ORDER BY n") == [(19723, 1), (19724, 2), (200101, 3)]
 
 
 def test_a_key_in_braces_that_is_no_object_is_the_value_of_its_column(cluster, mock):
     """But an object that was cut short is rejected."""
-    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
+    source = mock.source("t", format="upsert-json", on_error="skip")
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {source}")
     keys = [b"{u1}:cart", b"{u2}", b"{u3}", b' { "id": "a"}', b'{"id": "b"']
     mock.send("t", [*((key, {"n": n}) for n, key in enumerate(keys)), (b"{u3}", None)])
     await_offsets(cluster, {"t/0": 5})

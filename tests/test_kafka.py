@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import re
 import signal
 import ssl
@@ -91,9 +90,10 @@ def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
             producer.flush()
         relay.change = lambda data: data.replace(b'"n": 1000', b'"n": 9000')
         cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
-        until(lambda: cluster.sql("SELECT n FROM t") or cluster.sql("SELECT 1 FROM seamline.sources WHERE state = 'down'"), "it is met")
+        until(lambda: offsets(cluster) or cluster.sql("SELECT 1 FROM seamline.sources WHERE state = 'down'"), "it is met")
         relay.change = lambda data: data
         await_offsets(cluster, {"t/0": 1})
+        await_state(cluster, "running")
         assert cluster.sql("SELECT n FROM t ORDER BY n") == [(1000,), (2000,)]
 
 
@@ -310,21 +310,13 @@ def test_a_table_notices_that_its_broker_has_gone_back_in_time(cluster, tmp_path
         assert "no longer has the message" in patiently(await_state, cluster, "stopped")
 
 
-@known_issue("another history of a Kafka topic goes unnoticed, but for a new id, once the last offset that was read has been deleted")
-def test_a_table_notices_another_history_whose_first_messages_are_gone(cluster, mock):
-    mock.hide_ids()
-    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
-    mock.send("t", [{"n": 1}] * 3)
-    await_offsets(cluster, {"t/0": 2})
-    cluster.kill()
-    mock.delete("t")
-    for _ in range(6):
-        mock.send("t", [{"n": 10}])
-    mock.trim("t", 3)
-    cluster.start()
-    state = "SELECT state FROM seamline.sources"
-    until(lambda: offsets(cluster) != {"t/0": 2} or patiently(cluster.value, state) == "stopped", "it has stopped or read on")
-    assert offsets(cluster) == {"t/0": 2}
+@known_issue("a message replaces one of its key with a later timestamp, if that was applied before it reached Kafka")
+def test_a_late_message_in_another_partition_does_not_replace_a_newer_one(cluster, mock):
+    mock.send("t", [(1, {"v": "new"})], partition=0, timestamp=2000)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, v text) {mock.source('t', format='upsert-json')}")
+    mock.send("t", [(1, {"v": "old"})], partition=1, timestamp=1000)
+    await_offsets(cluster, {"t/0": 0, "t/1": 0})
+    assert cluster.sql("SELECT v FROM t") == [("new",)]
 
 
 def test_partitions_are_followed_to_new_leaders(cluster, mock):
@@ -336,74 +328,6 @@ def test_partitions_are_followed_to_new_leaders(cluster, mock):
             mock.send("t", [{"n": n}], partition)
         await_offsets(cluster, {f"t/{partition}": n for partition in range(4)})
     assert cluster.sql("SELECT n, count(*) FROM t GROUP BY n ORDER BY n") == [(n, 4) for n in range(6)]
-
-
-def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock):
-    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
-    mock.send("t", [{"n": 0}])
-    await_offsets(cluster, {"t/0": 0})
-    cluster.kill()
-    with open("/dev/urandom", "rb") as noise:
-        for n in range(1, 41):
-            mock.send("t", [{"n": n, "padding": noise.read(300_000).hex()}])
-    cluster.start()
-
-    await_offsets(cluster, {"t/0": 40})
-    first = cluster.value("SELECT min(n) FROM t WHERE n > 0")
-    assert cluster.value("SELECT count(*) FROM t") == 42 - first
-    assert f"deleted the offsets 1 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
-
-
-@known_issue("a transaction's marker that retention has deleted is reported as a lost message")
-def test_a_deleted_marker_is_no_lost_message(cluster, mock):
-    mock.create("t", 4)
-    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
-    producer = Producer(mock.settings | {"transactional.id": "p"})
-    producer.init_transactions()
-    producer.begin_transaction()
-    producer.produce("t", b'{"n": 1}', partition=0)
-    producer.commit_transaction()
-    await_offsets(cluster, {"t/0": 0})
-    cluster.kill()
-    mock.send("t", [{"n": 2}])
-    mock.trim("t", 2)
-    cluster.start()
-    await_offsets(cluster, {"t/0": 2})
-    assert cluster.sql("SELECT * FROM t_rejected") == []
-
-
-@known_issue("a tombstone that compaction has removed before it was read leaves its row")
-def test_a_tombstone_that_was_compacted_away_leaves_no_row(cluster, tmp_path):
-    """Neither broker compacts. So the relay serves the offsets 0 and 2 from a topic that never had the tombstone at 1:
-    it renumbers the second batch, which is known by its offset, its format and its count of messages."""
-    with Relay() as relay, Tansu(tmp_path, relay) as broker:
-        broker.create("t", 1)
-        cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {broker.source('t', format='upsert-json')}")
-        broker.send("t", [("deleted", {"n": 1})])
-        await_offsets(cluster, {"t/0": 0})
-        cluster.kill()
-        broker.send("t", [("kept", {"n": 2})])
-        relay.change = lambda data: re.sub(rb"(?s)\x00{7}\x01(?=.{8}\x02.{40}\x00{3}\x01)", bytes(7) + b"\x02", data)
-        cluster.start()
-        await_offsets(cluster, {"t/0": 2})
-        assert cluster.sql("SELECT id FROM t") == [("kept",)] or cluster.sql("SELECT * FROM t_rejected")
-
-
-def test_messages_deleted_before_any_of_their_partition_was_read_are_accounted_for(cluster, mock):
-    """But a table misses nothing that was deleted before it was created."""
-    mock.create("t", 4)
-    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
-    cluster.kill()
-    for n in range(40):
-        mock.send("t", [{"n": n, "padding": os.urandom(300_000).hex()}])
-    cluster.start()
-
-    await_offsets(cluster, {"t/0": 39})
-    first = cluster.value("SELECT min(n) FROM t")
-    assert f"deleted the offsets 0 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
-    cluster.sql(f"CREATE TABLE later (n int) {mock.source('t')}")
-    until(lambda: cluster.value("SELECT count(*) FROM later") == 40 - first, "it has what is left")
-    assert cluster.sql("SELECT * FROM later_rejected") == []
 
 
 @pytest.mark.parametrize("mechanism", ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"])
@@ -424,7 +348,8 @@ def test_tls_and_sasl_with_secrets_that_show_nowhere(launch, tmp_path, mechanism
         for name, words in {"wrong": "SASL authentication", "wary": "certificate verify failed"}.items():
             query = f"SELECT error FROM seamline.sources WHERE table_name = '{name}'"
             until(lambda: words in (cluster.value(query) or ""), f"{name} is down")
-            assert cluster.sql(f"SELECT * FROM {name}") == []
+            with refused("55000", "still being copied"):
+                cluster.sql(f"SELECT * FROM {name}")
         assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources") + cluster.sql("SHOW CREATE TABLE good"))
         cluster.kill()
         assert cluster.files_with("sasl_password") and not cluster.files_with("hunter2")
@@ -447,7 +372,8 @@ def test_a_broker_that_wants_the_clients_certificate(cluster, tmp_path):
         certified = login | {"ssl_certificate": keys.cert.read_text(), "ssl_key": keys.key.read_text()}
         cluster.sql(f"CREATE TABLE t (n int) {tansu.source('t', **certified)}")
         until(lambda: cluster.sql("SELECT * FROM t") == [(1,)], "the message has come")
-        assert cluster.sql("SELECT * FROM without") == []
+        with refused("55000", "still being copied"):
+            cluster.sql("SELECT * FROM without")
 
 
 def test_options_that_are_refused(cluster):
@@ -464,15 +390,3 @@ def test_options_that_are_refused(cluster):
         with refused(state, saying) as caught:
             cluster.sql(create.format(options))
         assert "hunter2" not in str(caught.value)
-
-
-@known_issue("An omitted value is taken from the stored row, which a reject has left stale.")
-def test_an_omitted_value_is_not_taken_from_a_row_whose_last_update_was_rejected(cluster, mock):
-    """With REPLICA IDENTITY FULL, `before` is true. Some releases of Debezium omit a large array from `after` even so."""
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, list text[], n int) {mock.source('t', format='debezium-json')}")
-    first, unfit = {"id": 1, "list": ["old"], "n": 1}, {"id": 1, "list": ["new"], "n": 2**40}
-    mock.send("t", [{"op": "c", "after": first}, {"op": "u", "before": first, "after": unfit}])
-    mock.send("t", [{"op": "u", "before": unfit, "after": {"id": 1, "list": [UNAVAILABLE], "n": 3}}])
-    await_offsets(cluster, {"t/0": 2})
-    rejected = [offset for [offset] in cluster.sql("SELECT source_offset FROM t_rejected ORDER BY 1")]
-    assert (cluster.sql("SELECT * FROM t"), rejected) in [([(1, ["new"], 3)], [1]), ([(1, ["old"], 1)], [1, 2])]

@@ -39,12 +39,12 @@ def await_state(cluster, state):
 class Broker:
     """What a test does with either. `settings` are a client's."""
 
-    def send(self, topic, messages, partition=0):
-        """Sends values, or pairs of a key and a value. Whatever is not bytes or None goes as JSON."""
+    def send(self, topic, messages, partition=0, timestamp=0):
+        """Sends values, or pairs of a key and a value. Whatever is not bytes or None goes as JSON. A timestamp of 0 means now."""
         for message in messages:
             parts = message if isinstance(message, tuple) else (None, message)
             key, value = (it if it is None or isinstance(it, bytes) else json.dumps(it) for it in parts)
-            self.producer.produce(topic, value, key, partition=partition)
+            self.producer.produce(topic, value, key, partition=partition, timestamp=timestamp)
         assert self.producer.flush(PATIENCE_S) == 0
 
     def committed(self, group, topic, partition):
@@ -86,6 +86,13 @@ class Mock(Broker):
 
     def delay(self, broker, milliseconds):
         assert self._call("mock_broker_set_rtt", ctypes.c_int, self.cluster, broker, milliseconds) == 0
+
+    def advertise(self, broker, address):
+        """Has clients reach a broker at another address, and returns the port at which it listens."""
+        listed = AdminClient(self.settings).list_topics(timeout=PATIENCE_S).brokers[broker]
+        host, port = address.split(":")
+        self._call("mock_broker_set_host_port", None, self.cluster, broker, host.encode(), int(port))
+        return listed.port
 
     def hide_ids(self):
         """Offers no version of `Fetch` or `Metadata` that has topics' ids, as before Kafka 2.8."""
@@ -135,9 +142,9 @@ class Tansu(Broker):
         self.process.wait()
         del self.producer
 
-    def create(self, topic, partitions):
+    def create(self, topic, partitions, config=None):
         admin = AdminClient(self.settings)
-        admin.create_topics([NewTopic(topic, partitions)])[topic].result()
+        admin.create_topics([NewTopic(topic, partitions, config=config or {})])[topic].result()
 
     def id(self, topic):
         admin = AdminClient(self.settings)

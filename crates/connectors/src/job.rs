@@ -79,11 +79,6 @@ impl Job {
         self.source_writer.report(table, trouble);
     }
 
-    /// Stops a table.
-    pub async fn stop(&self, table: RelationId, reason: String) -> Result<()> {
-        self.suspend(table, SourceState::Stopped(reason)).await
-    }
-
     /// Puts a table in a state in which it is unreadable, and returns once that is committed.
     pub async fn suspend(&self, table: RelationId, state: SourceState) -> Result<()> {
         state.failure().inspect(|reason| tracing::warn!(table = table.0, "a source stops: {reason}"));

@@ -22,13 +22,13 @@ mod tests;
 mod vault;
 
 use seamline_core::catalog::Relation;
+use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
-use seamline_core::{Catalog, Result, SqlState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 
-pub use self::options::Defined;
 use self::options::Options;
+pub use self::options::{Altered, Defined};
 pub use self::ownership::awaits_detaching;
-pub use self::postgres::renew;
 pub use self::supervisor::run;
 pub use self::vault::Vault;
 
@@ -44,6 +44,34 @@ pub async fn define(
         Some(kafka::CONNECTOR) => kafka::define(table, options, catalog, vault).await,
         _ => postgres::define(table, options, catalog, vault).await,
     }
+}
+
+/// The command that sets options of a table's source, resets those without a value, and has a stopped table go on.
+pub async fn alter(
+    id: RelationId,
+    changes: Vec<(String, Option<Secret>)>,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<Altered> {
+    match owned(id, catalog, vault).await?.follows_database() {
+        true => postgres::alter(id, changes, catalog, vault).await,
+        false => kafka::alter(id, changes, catalog, vault).await,
+    }
+}
+
+/// The command that has a table copied again from its source.
+pub async fn refresh(id: RelationId, catalog: &Catalog, vault: &Vault) -> Result<Command> {
+    match owned(id, catalog, vault).await? {
+        table if table.follows_database() => Ok(Command::Recopy(id, postgres::renew(table, catalog, vault).await?)),
+        table => kafka::refresh(id, table, vault).await,
+    }
+}
+
+/// A table with a source, unless that is another cluster's.
+async fn owned<'a>(id: RelationId, catalog: &'a Catalog, vault: &Vault) -> Result<&'a Relation> {
+    let owner = vault.owner().await?;
+    let table = catalog.get(id).filter(|table| table.source.as_ref().is_some_and(|source| source.owner == owner));
+    Ok(table.ok_or_else(|| SqlState::NOT_READY.error("the source belongs to another cluster"))?)
 }
 
 /// Gives a sink the destination that its options describe, and prepares that.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use seamline_core::catalog::Relation;
+use seamline_core::cluster::Command;
 use seamline_core::source::{Secret, Slot, Source, SourceState};
 use seamline_core::{Error, Result, SqlState};
 
@@ -17,6 +18,14 @@ pub struct Defined {
     pub relation: Relation,
     /// The slot that it names, if any.
     pub slot: Option<Slot>,
+    /// What the user should know.
+    pub notices: Vec<String>,
+}
+
+/// A change to a source's options, ready to be made.
+pub struct Altered {
+    /// What makes it.
+    pub command: Command,
     /// What the user should know.
     pub notices: Vec<String>,
 }
@@ -37,6 +46,30 @@ impl Options {
             }
         }
         Ok(Self { given, shown: Vec::new(), known: Vec::new() })
+    }
+
+    /// A source's options after `changes`, with the `connector` taken. `secrets` has the values that the source doesn't show.
+    /// Fails if one that `is_fixed` would change.
+    pub fn changed(
+        source: &Source,
+        secrets: impl IntoIterator<Item = (&'static str, String)>,
+        changes: Vec<(String, Option<Secret>)>,
+        is_fixed: impl Fn(&str) -> bool,
+    ) -> Result<Self> {
+        let mut all = BTreeMap::from_iter(source.options.iter().cloned());
+        all.extend(secrets.into_iter().map(|(name, value)| (name.into(), value)));
+        for (name, value) in changes {
+            let (old, new) = (all.remove(&name), value.map(|value| value.0));
+            if (name == "connector" || is_fixed(&name)) && old != new {
+                return Err(invalid(format!("the option \"{name}\" can't be changed")));
+            } else if old.is_none() && new.is_none() {
+                return Err(invalid(format!("the option \"{name}\" is not set")));
+            }
+            all.extend(new.map(|new| (name, new)));
+        }
+        let mut options = Self::new(all.into_iter().map(|(name, value)| (name, Secret(value))).collect())?;
+        options.text("connector");
+        Ok(options)
     }
 
     pub fn text(&mut self, name: &'static str) -> Option<String> {

@@ -1,18 +1,14 @@
-//! Rows as text, on their way to being columns; and the rejects that don't get there.
+//! Rows as text, on their way to being columns.
 //!
 //! Values are read a column at a time, by the rules of SQL. A value that its column refuses affects only its own row.
 
 use std::collections::BTreeMap;
-use std::mem::take;
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, BooleanArray, Int64Array, StringArray, TimestampMicrosecondArray};
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter;
-use seamline_core::ipc::batch_of;
-use seamline_core::source::rejects_of;
-use seamline_core::write::{Put, Replay, Write};
-use seamline_core::{RelationId, Result};
+use seamline_core::Result;
+use seamline_core::write::{Put, Replay};
 use seamline_sql::{Target, Type};
 
 /// A reason quotes the value that it is about, which may be huge.
@@ -174,27 +170,4 @@ impl Rows {
 /// A reason as a rejects table stores it.
 pub fn shortened(reason: &str) -> String {
     reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].replace('\0', "\\0")
-}
-
-/// A message that went to no table of its own.
-pub struct Reject {
-    pub producer: String,
-    pub offset: u64,
-    pub reason: String,
-    pub key: Option<Vec<u8>>,
-    pub message: Option<Vec<u8>>,
-}
-
-/// The write that adds `rejects` to those of a table, if there are any.
-pub fn write_rejects(table: RelationId, rejects: &mut Vec<Reject>) -> Option<Write> {
-    let rejects = Some(take(rejects)).filter(|rejects| !rejects.is_empty())?;
-    let columns: Vec<ArrayRef> = vec![
-        Arc::new(StringArray::from_iter_values(rejects.iter().map(|it| &it.producer))),
-        Arc::new(Int64Array::from_iter_values(rejects.iter().map(|it| it.offset as i64))),
-        Arc::new(StringArray::from_iter_values(rejects.iter().map(|it| shortened(&it.reason)))),
-        Arc::new(BinaryArray::from_iter(rejects.iter().map(|it| it.key.as_deref()))),
-        Arc::new(BinaryArray::from_iter(rejects.iter().map(|it| it.message.as_deref()))),
-        Arc::new(TimestampMicrosecondArray::from_value(chrono::Utc::now().timestamp_micros(), rejects.len())),
-    ];
-    Some(Write::Put(Put::new(rejects_of(table), batch_of(columns, rejects.len()))))
 }

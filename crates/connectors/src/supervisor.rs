@@ -24,8 +24,9 @@ const FOREIGN: &str = "to a worker that should read it, the store looks like a c
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Work {
-    /// This worker's partitions of a table's topic.
-    Topic(RelationId),
+    /// This worker's partitions of a table's topic, after so many refreshes. The job outlasts a stop of the table, so that
+    /// a session after it waits for the batches before it.
+    Topic(RelationId, u32),
     /// All tables that follow a slot.
     Slot(String),
     /// Deleting a table's expired rows.
@@ -67,7 +68,7 @@ async fn supervise(source_writer: &Arc<dyn SourceWriter>, cluster: &Arc<dyn Clus
             jobs.entry(work.clone()).or_insert_with(|| {
                 let job = Job::new(source_writer.clone(), vault.clone());
                 AbortOnDropHandle::new(match work {
-                    Work::Topic(table) => tokio::spawn(kafka::run(job, table)),
+                    Work::Topic(table, refreshes) => tokio::spawn(kafka::run(job, table, refreshes)),
                     Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
                     Work::Sink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),
@@ -97,9 +98,12 @@ async fn assigned_work(source_writer: &dyn SourceWriter, vault: &Vault) -> Resul
     if source_writer.is_mine(0) {
         disown_others(source_writer, &catalog, &owner).await?;
     }
-    for (id, table) in catalog.iter().filter(|(_, table)| table.is_ready()) {
-        let topic = table.source.as_deref().filter(|source| source.connector == kafka::CONNECTOR);
-        work.extend(topic.map(|source| if source.owner == owner { Work::Topic(id) } else { Work::Foreign(id) }));
+    for (id, table) in catalog.iter() {
+        match table.source.as_deref().filter(|source| source.connector == kafka::CONNECTOR) {
+            Some(source) if source.owner == owner => work.push(Work::Topic(id, source.refreshes)),
+            Some(_) if table.failure().is_none() => work.push(Work::Foreign(id)),
+            _ => {}
+        }
     }
     for (name, slot) in
         catalog.slots().iter().filter(|(name, _)| source_writer.is_mine(name.bytes().map(u64::from).sum()))

@@ -14,7 +14,7 @@ const INVALID_TEXT_REPRESENTATION: SqlState = SqlState::new("22P02");
 pub struct Source {
     /// `kafka` or `postgres`.
     pub connector: String,
-    /// The options that it was created with, as anyone may see them: those that are secret are masked.
+    /// Its options, as anyone may see them: those that are secret are masked.
     pub options: Vec<(String, String)>,
     /// What its connector needs to know.
     pub settings: Secret,
@@ -148,7 +148,7 @@ pub enum SourceState {
     Copying,
     /// Readable.
     Ready,
-    /// Readable, and its offsets are places in the topic that has this id.
+    /// Readable, and its offsets are places in the topic that has this id. Only the first release set it: offsets now have the id.
     Bound(String),
     /// It belongs to another cluster, so this one leaves upstream alone. Neither it nor its views can be read.
     Detached {
@@ -195,7 +195,7 @@ impl SourceState {
             (Self::Detached { .. } | Self::Stopped(_), _) => false,
             (_, Self::Stopped(_) | Self::Recopying { has_copy: false, .. }) => true,
             (Self::Recopying { has_copy: false, .. }, next) => matches!(next, Self::Recopying { .. }),
-            (Self::Copying | Self::Recopying { .. }, Self::Ready) | (Self::Ready, Self::Bound(_)) => true,
+            (Self::Copying | Self::Recopying { .. }, Self::Ready) => true,
             _ => false,
         }
     }

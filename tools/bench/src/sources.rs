@@ -146,8 +146,9 @@ pub(crate) async fn kafka(cluster: &Cluster, seed: u64, messages: u64, cores: us
     println!("messages of {} bytes wait in {} partitions, with LZ4", bytes as u64 / orders.count(), orders.lanes);
 
     let watch = Stopwatch::start(cluster)?;
-    create(cluster, &format!("connector = 'kafka', brokers = '{}', topic = 'orders'", mock.bootstrap_servers()))
-        .await?;
+    // Each order stays in its partition. Unless that is declared, one worker reads them all.
+    let options = "connector = 'kafka', topic = 'orders', key_partitioning = 'fixed'";
+    create(cluster, &format!("{options}, brokers = '{}'", mock.bootstrap_servers())).await?;
     await_offsets(cluster, &format!("sum(last_offset + 1) = {}", orders.count())).await?;
     watch.print("messages", orders.count(), cores)?;
     orders.check(cluster).await

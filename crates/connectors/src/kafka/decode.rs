@@ -11,16 +11,15 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use chrono::{DateTime, NaiveDate};
 use seamline_core::Result;
-use seamline_core::source_writer::Batch;
-use seamline_core::write::{RowSizes, Write};
+use seamline_core::write::{Replay, RowSizes};
 use seamline_sql::{Target, Type};
 
-use super::history_token::{LastRead, LastReads};
 use super::json::{self, Reason};
 use super::message::Message;
 use super::omitted::Incomplete;
+use super::reject::{Place, Reject, row_keys};
 use super::settings::{Format, Settings};
-use crate::rows::{Reject, Rows, write_rejects};
+use crate::rows::Rows;
 
 /// What Debezium sends in place of a large value that an update left alone, and so is not in PostgreSQL's log.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
@@ -28,10 +27,19 @@ const UNAVAILABLE: &str = "__debezium_unavailable_value";
 /// The message that a row came from, in case it is rejected after all. A change of key makes two rows of one.
 #[derive(Clone, PartialEq)]
 struct Origin {
-    partition: i32,
-    offset: u64,
+    place: Place,
+    /// How many messages of the batch came before it.
+    number: usize,
     /// Where its key and its value lie in [`Decoder::raw`].
     parts: [Option<Range<usize>>; 2],
+}
+
+/// What a series of messages has come to.
+pub struct Decoded {
+    pub replay: Replay,
+    /// In the order of their messages.
+    pub rejects: Vec<Reject>,
+    pub incomplete: Incomplete,
 }
 
 pub struct Decoder {
@@ -44,8 +52,8 @@ pub struct Decoder {
     rows: Rows,
     origins: Vec<Origin>,
     raw: Vec<u8>,
-    rejects: Vec<Reject>,
-    offsets: LastReads,
+    rejected: Vec<(Origin, Reason)>,
+    messages: usize,
     /// The digits that the exponents of its numbers stand for.
     expanded_bytes: usize,
     row_sizes: RowSizes,
@@ -57,17 +65,16 @@ impl Decoder {
         let columns: Vec<_> = names.zip(target.types()).collect();
         let exact = columns.iter().map(|(name, _)| name.clone()).zip(0..);
         let places = exact.clone().map(|(name, at)| (name.to_lowercase(), at)).chain(exact).collect();
-        let (rows, offsets) = (Rows::new(target), LastReads::new());
         Self {
             settings,
             columns,
             places,
             schema: None,
-            rows,
+            rows: Rows::new(target),
             origins: Vec::new(),
             raw: Vec::new(),
-            rejects: Vec::new(),
-            offsets,
+            rejected: Vec::new(),
+            messages: 0,
             expanded_bytes: 0,
             row_sizes,
         }
@@ -75,77 +82,108 @@ impl Decoder {
 
     /// About how many bytes it holds, or its rows will displace if that is more.
     pub fn bytes(&self) -> usize {
-        let held = self.raw.len() + self.rows.bytes() + self.expanded_bytes + self.rejects.len() * size_of::<Reject>();
+        let held = self.raw.len() + self.rows.bytes() + self.expanded_bytes + self.rejected.len() * size_of::<Reject>();
         held.max(self.row_sizes.displaced_by(self.rows.target().table, self.rows.len()))
     }
 
-    pub fn take(&mut self, Message { partition, offset, digest, key, value }: Message) {
-        let before = self.rows.len();
-        let parts = [key, value].map(|part| {
-            self.raw.extend_from_slice(part?);
-            Some(self.raw.len() - part?.len()..self.raw.len())
-        });
-        let origin = Origin { partition, offset, parts };
-        self.offsets.insert(partition, LastRead { last: offset, digest: Some(digest) });
+    pub fn take(&mut self, Message { partition, offset, key, value, .. }: Message) {
+        let (before, origin) = (self.rows.len(), self.origin((partition, offset), [key, value]));
         match self.interpret(key, value) {
             Ok(()) => self.origins.resize(self.rows.len(), origin),
             Err(reason) => {
                 self.rows.truncate(before);
-                self.rejects.push(self.reject(&origin, reason));
+                self.rejected.push((origin, reason));
             }
         }
     }
 
-    /// Takes note of offsets that the broker no longer has. Even if there are none, their end is above 0 and has been reached.
-    pub fn miss(&mut self, partition: i32, gone: Range<u64>) -> LastRead {
-        let reason = format!("the broker deleted the offsets {} to {} before they were read", gone.start, gone.end - 1);
-        self.pass_over(partition, gone, reason)
+    /// Rejects a message that can't be had.
+    pub fn pass_over(&mut self, partition: i32, offset: u64, reason: Reason) {
+        let origin = self.origin((partition, offset), [None, None]);
+        self.rejected.push((origin, reason));
     }
 
-    /// Takes note of offsets whose messages can't be had, with one reject for all.
-    pub fn pass_over(&mut self, partition: i32, gone: Range<u64>, reason: Reason) -> LastRead {
-        if !gone.is_empty() {
-            self.rejects.push(self.reject(&Origin { partition, offset: gone.start, parts: [None, None] }, reason));
-        }
-        let position = LastRead { last: gone.end - 1, digest: None };
-        self.offsets.insert(partition, position);
-        position
+    fn origin(&mut self, place: Place, parts: [Option<&[u8]>; 2]) -> Origin {
+        let parts = parts.map(|part| {
+            self.raw.extend_from_slice(part?);
+            Some(self.raw.len() - part?.len()..self.raw.len())
+        });
+        self.messages += 1;
+        Origin { place, number: self.messages - 1, parts }
     }
 
-    /// All that has been taken since the last call, if anything has.
-    pub fn finish(&mut self) -> Result<Option<(Batch, LastReads, Incomplete)>> {
-        if self.offsets.is_empty() {
-            return Ok(None);
-        }
-        let (table, (columns, faults)) = (self.rows.target().table, self.rows.parse());
+    /// All that has been taken since the last call.
+    pub fn finish(&mut self) -> Result<Decoded> {
+        let (columns, faults) = self.rows.parse();
         let first_row = |row: usize| row - usize::from(row > 0 && self.origins[row - 1] == self.origins[row]);
         // Each message's first fault is the one that stays.
-        let rejected = faults.iter().rev().map(|(&(row, column), reason)| (first_row(row), (column, reason)));
-        let rejected = BTreeMap::from_iter(rejected);
-        let replay = self.rows.replay(columns, &faults, |row| !rejected.contains_key(&first_row(row)))?;
-        let kept = Vec::from_iter((0..self.rows.len()).filter(|&row| !rejected.contains_key(&first_row(row))));
+        let faulty = faults.iter().rev().map(|(&(row, column), reason)| (first_row(row), (column, reason)));
+        let faulty = BTreeMap::from_iter(faulty);
+        let replay = self.rows.replay(columns, &faults, |row| !faulty.contains_key(&first_row(row)))?;
+        let kept = Vec::from_iter((0..self.rows.len()).filter(|&row| !faulty.contains_key(&first_row(row))));
+        let reject = |origin: &Origin, reason| {
+            let [key, message] = origin.parts.clone().map(|part| Some(self.raw[part?].to_vec()));
+            let rows_before = kept.partition_point(|&row| self.origins[row].number < origin.number);
+            Reject { place: origin.place, reason, key, message, rows_before, ..Reject::default() }
+        };
         let mut incomplete = Incomplete::new();
         for &(row, column) in &replay.unchanged {
-            incomplete.entry(row).or_insert_with(|| self.reject(&self.origins[kept[row]], self.omission(column)));
+            incomplete.entry(row).or_insert_with(|| reject(&self.origins[kept[row]], self.omission(column)));
         }
-        for (row, (column, reason)) in rejected {
+        let mut rejected = take(&mut self.rejected);
+        for (&row, &(column, reason)) in &faulty {
             let reason = format!("column \"{}\": {reason}", self.rows.target().relation.columns[column].name);
-            self.rejects.push(self.reject(&self.origins[row], reason));
+            rejected.push((self.origins[row].clone(), reason));
         }
-        self.rows.clear();
-        self.origins.clear();
-        self.raw = Vec::new();
-        self.expanded_bytes = 0;
-        let rows = if incomplete.is_empty() { Write::Put(replay.put) } else { Write::Replay(replay) };
-        let writes = [rows].into_iter().chain(write_rejects(table, &mut self.rejects)).collect();
-        let offsets =
-            self.offsets.iter().map(|(&it, &offset)| (table, self.settings.producer(it), offset.into())).collect();
-        Ok(Some((Batch { writes, offsets }, take(&mut self.offsets), incomplete)))
+        rejected.sort_by_key(|(origin, _)| origin.number);
+        let mut rejects = Vec::from_iter(rejected.into_iter().map(|(origin, reason)| reject(&origin, reason)));
+        self.clear();
+        self.find_row_keys(&mut rejects)?;
+        Ok(Decoded { replay, rejects, incomplete })
     }
 
-    fn reject(&self, origin: &Origin, reason: Reason) -> Reject {
-        let [key, message] = origin.parts.clone().map(|part| Some(self.raw[part?].to_vec()));
-        Reject { producer: self.settings.producer(origin.partition), offset: origin.offset, reason, key, message }
+    /// Gives each reject the key of the row that it is about, if that can be told. The decoder must be empty.
+    pub fn find_row_keys(&mut self, rejects: &mut [Reject]) -> Result<()> {
+        if rejects.is_empty() || self.rows.target().key().is_empty() {
+            return Ok(());
+        }
+        let mut identified = Vec::new();
+        for reject in rejects {
+            match self.identify(reject.key.as_deref(), reject.message.as_deref()) {
+                Ok(()) => identified.push(reject),
+                Err(_) => self.rows.truncate(identified.len()),
+            }
+        }
+        let (columns, faults) = self.rows.parse();
+        let keys = row_keys(&columns, self.rows.target().key())?;
+        for (row, reject) in identified.into_iter().enumerate() {
+            let is_sound = faults.range((row, 0)..(row + 1, 0)).next().is_none();
+            reject.row_key = is_sound.then(|| keys.row(row).data().into());
+        }
+        self.clear();
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        self.rows.clear();
+        self.origins.clear();
+        (self.raw, self.messages, self.expanded_bytes) = Default::default();
+    }
+
+    /// Adds the deletion of the row that a message is about.
+    fn identify(&mut self, key: Option<&[u8]>, value: Option<&[u8]>) -> Result<(), Reason> {
+        let [key, value] =
+            [key, value].map(|part| part.map(|bytes| str::from_utf8(bytes).map_err(|_| "it is not UTF-8")));
+        self.rows.push(true);
+        match (self.settings.format, key, value.unwrap_or(Ok("{}"))) {
+            (Format::Upsert, Some(key), _) => self.key(key?),
+            (Format::Json | Format::Upsert, _, value) => self.fill(value?, true),
+            (Format::Debezium, _, value) => {
+                let [payload] = json::pick(value?, ["payload"])?;
+                let [before, after] = json::pick(payload.unwrap_or(value?), ["before", "after"])?;
+                self.fill(after.or(before).unwrap_or("{}"), true)
+            }
+        }
     }
 
     fn interpret(&mut self, key: Option<&[u8]>, value: Option<&[u8]>) -> Result<(), Reason> {

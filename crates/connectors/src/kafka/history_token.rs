@@ -12,54 +12,93 @@ use std::time::{Duration, Instant};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::message::BorrowedMessage;
-use rdkafka::{Message, TopicPartitionList};
+use rdkafka::{Message as _, TopicPartitionList};
 use seamline_core::source_writer::Offset;
+use seamline_core::{Error, SqlState};
+use serde::{Deserialize, Serialize};
 
-use super::message::digest;
+use super::message::Message;
 use super::packed::{Packed, Unpacked};
 
-/// The last offset taken of a partition, and the digest of the message there, unless that was deleted unread.
-#[derive(Clone, Copy)]
+/// How far a partition has been read. All but `last` is stored in the offset's history token, as JSON.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LastRead {
+    /// The offset of the last message taken; or if there is none, the last offset passed.
+    #[serde(skip)]
     pub last: u64,
+    /// That of the message at `last`, if it was read.
     pub digest: Option<u32>,
+    /// How many offsets behind `last` have been passed without a message, as those of transactions' markers are.
+    pub skipped: u64,
+    /// All that the partition had at this time has been read, in milliseconds since 1970.
+    pub complete_at_ms: Option<i64>,
+    /// That of the topic which was read, if it has one.
+    pub topic_id: Option<String>,
+    /// The table's [refreshes](seamline_core::source::Source::refreshes) at the time. Another refresh voids the offset.
+    pub refreshes: u32,
+    /// The [revision](super::settings::Settings::revision) of the options by which the partition's rejects were rejected.
+    pub revision: u32,
+}
+
+impl LastRead {
+    /// The offset to go on from.
+    pub fn next(&self) -> u64 {
+        self.last + self.skipped + 1
+    }
 }
 
 /// By partition.
 pub type LastReads = BTreeMap<i32, LastRead>;
 
-impl From<Offset> for LastRead {
-    fn from(Offset { last, history_token }: Offset) -> Self {
-        Self { last, digest: history_token.try_into().ok().map(u32::from_be_bytes) }
+impl TryFrom<Offset> for LastRead {
+    type Error = Error;
+
+    fn try_from(Offset { last, history_token }: Offset) -> Result<Self, Error> {
+        // The first release stored only the digest, if there was one.
+        if history_token.len() <= size_of::<u32>() {
+            return Ok(Self { last, digest: history_token.try_into().ok().map(u32::from_be_bytes), ..Self::default() });
+        }
+        let token = serde_json::from_slice(&history_token);
+        Ok(Self { last, ..token.map_err(|_| SqlState::CORRUPT.error("an offset's history token can't be read"))? })
     }
 }
 
-impl From<LastRead> for Offset {
-    fn from(LastRead { last, digest }: LastRead) -> Self {
-        Self { last, history_token: digest.into_iter().flat_map(u32::to_be_bytes).collect() }
+impl From<&LastRead> for Offset {
+    fn from(read: &LastRead) -> Self {
+        Self { last: read.last, history_token: serde_json::to_vec(read).expect("plain data") }
     }
+}
+
+/// What has become of the last message that was read of a partition.
+pub enum Mismatch {
+    /// Another has its offset, or the partition ends before that.
+    Differs,
+    /// Retention or compaction has removed whatever had its offset.
+    Deleted,
 }
 
 /// The digest of the message at this offset, if that is the one that was fetched, or is packed in it.
 fn digest_at(offset: u64, fetched: &BorrowedMessage) -> Option<u32> {
     let Some(mut packed) = Packed::behind(fetched) else {
         let is_there = fetched.offset() as u64 == offset;
-        return is_there.then(|| digest(fetched.timestamp(), fetched.key(), fetched.payload()));
+        return is_there.then(|| Message::of(fetched).digest);
     };
     match packed.next(offset) {
-        Ok(Some(Unpacked::Message(message))) if message.offset == offset => Some(message.digest),
+        Ok(Some(Unpacked::Message(message))) if message.offset() as u64 == offset => Some(Message::of(&message).digest),
         _ => None,
     }
 }
 
-/// Takes out of `doubted` the partitions that pass within this time, and returns one that has another history, if there is
-/// one. The `client` must report the ends of partitions, and is for nothing else.
+/// Takes out of `doubted` the partitions that pass within this time, and returns one that fails, with its last offset. One whose
+/// message has been deleted passes, unless it `needs_message`. The `client` is for nothing else.
 pub fn check(
     client: &BaseConsumer<impl ConsumerContext>,
     topic: &str,
     doubted: &mut LastReads,
+    needs_message: bool,
     timeout: Duration,
-) -> KafkaResult<Option<(i32, LastRead)>> {
+) -> KafkaResult<Option<(i32, u64, Mismatch)>> {
     let deadline = Instant::now() + timeout;
     let mut list = TopicPartitionList::new();
     for (&partition, position) in &*doubted {
@@ -73,9 +112,12 @@ pub fn check(
             Some(Ok(message)) => {
                 let partition = message.partition();
                 let Some(position) = doubted.remove(&partition) else { continue };
-                let found = digest_at(position.last, &message);
-                if position.digest.zip(found).is_some_and(|(read, found)| read != found) {
-                    return Ok(Some((partition, position)));
+                match (position.digest, digest_at(position.last, &message)) {
+                    (Some(read), Some(found)) if read != found => {
+                        return Ok(Some((partition, position.last, Mismatch::Differs)));
+                    }
+                    (Some(_), None) if needs_message => return Ok(Some((partition, position.last, Mismatch::Deleted))),
+                    _ => {}
                 }
                 let mut passed = TopicPartitionList::new();
                 passed.add_partition(topic, partition);
@@ -88,11 +130,14 @@ pub fn check(
             Some(Err(_)) | None => continue,
         };
         for &partition in &missing {
-            let Some(&position) = doubted.get(&partition) else { continue };
+            let Some(&LastRead { last, digest, .. }) = doubted.get(&partition) else { continue };
             let (low, high) = client.fetch_watermarks(topic, partition, timeout)?;
-            if high as u64 <= position.last {
-                return Ok(Some((partition, position)));
-            } else if low as u64 > position.last || missing.len() == 1 {
+            if high as u64 <= last {
+                return Ok(Some((partition, last, Mismatch::Differs)));
+            } else if low as u64 > last || missing.len() == 1 {
+                if needs_message && digest.is_some() {
+                    return Ok(Some((partition, last, Mismatch::Deleted)));
+                }
                 doubted.remove(&partition);
             }
         }

@@ -12,11 +12,9 @@ use seamline_core::Result;
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
-use seamline_core::source_writer::Batch;
-use seamline_core::write::{Put, Write};
+use seamline_core::write::Put;
 
-use crate::job::Job;
-use crate::rows::{Reject, write_rejects};
+use super::reject::Reject;
 
 /// The keys that are looked up at once.
 const CONCURRENT_READS: usize = 32;
@@ -24,17 +22,8 @@ const CONCURRENT_READS: usize = 32;
 /// The rows of a batch's first write that omit a value, each with its reject in case it replaces no row.
 pub type Incomplete = BTreeMap<usize, Reject>;
 
-/// Adds to `batch` the rejects of those that replace no row. `key` has the indices of the table's key.
-pub async fn account_for(job: &Job, key: &[usize], batch: &mut Batch, mut incomplete: Incomplete) -> Result<()> {
-    let Some(Write::Replay(replay)) = batch.writes.first() else { return Ok(()) };
-    // Earlier batches may have inserted or deleted their rows.
-    let unwritten = find_unwritten(&*job.settled().await?, key, &replay.put, &incomplete).await?;
-    let mut rejects = Vec::from_iter(unwritten.iter().filter_map(|row| incomplete.remove(row)));
-    batch.writes.extend(write_rejects(replay.put.table, &mut rejects));
-    Ok(())
-}
-
-async fn find_unwritten(
+/// Those that replace no row. `key` has the indices of the table's key, and `snapshot` has all earlier batches.
+pub async fn find_unwritten(
     snapshot: &dyn Snapshot,
     key: &[usize],
     put: &Put,

@@ -11,10 +11,9 @@ use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
 use std::sync::LazyLock;
 
 use flate2::bufread::{GzDecoder, ZlibDecoder};
-use rdkafka::message::BorrowedMessage;
+use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{Message as _, Timestamp};
 
-use super::message::{Message, digest};
 use super::share::max_message_bytes;
 
 const MAX_RATIO: usize = 32;
@@ -89,11 +88,10 @@ pub struct Packed {
     records: Records<'static>,
     base_offset: u64,
     base_time: Timestamp,
-    body: Vec<u8>,
 }
 
-pub enum Unpacked<'a> {
-    Message(Message<'a>),
+pub enum Unpacked {
+    Message(OwnedMessage),
     /// It has been passed over.
     TooLarge {
         offset: u64,
@@ -112,12 +110,11 @@ impl Packed {
             records: Records::new(codec, Box::<[u8]>::from(packed)).expect("it has been unpacked before"),
             base_offset: (message.offset() as u64).wrapping_sub(u32::from_be_bytes(*last).into()),
             base_time: message.timestamp(),
-            body: Vec::new(),
         })
     }
 
     /// The next message whose offset is at least `from`.
-    pub fn next(&mut self, from: u64) -> io::Result<Option<Unpacked<'_>>> {
+    pub fn next(&mut self, from: u64) -> io::Result<Option<Unpacked>> {
         while let Some(Head { time_delta, offset_delta }) = self.records.next()? {
             let (offset, bytes) = (self.base_offset.wrapping_add(offset_delta.into()), self.records.rest.limit());
             if offset < from {
@@ -125,17 +122,18 @@ impl Packed {
             } else if bytes > max_message_bytes() as u64 {
                 return Ok(Some(Unpacked::TooLarge { offset, bytes }));
             }
-            self.body = vec![0; bytes as usize];
-            self.records.rest.read_exact(&mut self.body)?;
-            let mut body = &self.body[..];
+            let mut body = vec![0; bytes as usize];
+            self.records.rest.read_exact(&mut body)?;
+            let mut body = &body[..];
             let (key, value) = (nullable_bytes(&mut body)?, nullable_bytes(&mut body)?);
             let time = match self.base_time {
                 Timestamp::LogAppendTime(time) => time,
                 Timestamp::CreateTime(base) => base.wrapping_add(time_delta),
                 Timestamp::NotAvailable => time_delta.wrapping_sub(1),
             };
-            let digest = digest(Timestamp::CreateTime(time), key, value);
-            return Ok(Some(Unpacked::Message(Message { partition: self.partition, offset, digest, key, value })));
+            let ([key, value], time) = ([key, value].map(|part| part.map(Vec::from)), Timestamp::CreateTime(time));
+            let message = OwnedMessage::new(value, key, String::new(), time, self.partition, offset as i64, None);
+            return Ok(Some(Unpacked::Message(message)));
         }
         Ok(None)
     }

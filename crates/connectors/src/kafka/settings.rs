@@ -4,9 +4,21 @@ use std::collections::BTreeMap;
 
 use rdkafka::ClientConfig;
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 use serde::{Deserialize, Serialize};
 
 use crate::options::{Options, invalid};
+
+/// The options that are never shown, each with its name in librdkafka.
+const SECRETS: [(&str, &str); 4] = [
+    ("sasl_password", "sasl.password"),
+    ("ssl_certificate", "ssl.certificate.pem"),
+    ("ssl_key", "ssl.key.pem"),
+    ("ssl_key_password", "ssl.key.password"),
+];
+/// How many fetches a consumer may have queued, over all its partitions.
+const QUEUED_FETCHES: usize = 4;
+const MIN_PARTITION_QUEUE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Format {
@@ -24,8 +36,24 @@ pub struct Settings {
     pub format: Format,
     /// What a number means as a timestamp.
     pub micros_per_tick: Option<i64>,
-    /// Where each partition began when the table was created, if that was known. What was deleted before is not missed.
+    /// Where each partition began when the table was created or refreshed, or a loss was accepted, if that was known. What was
+    /// deleted before is not missed.
     pub starts: BTreeMap<i32, u64>,
+    /// Whether `history = 'partial'` was given.
+    #[serde(default)]
+    pub is_partial: bool,
+    /// When `ALTER TABLE` last set that, in milliseconds since 1970. What compaction had removed by then is not missed.
+    #[serde(default)]
+    pub loss_accepted_at_ms: i64,
+    /// Whether a topic without an id is taken to be the same as before, when nothing is left to show that.
+    #[serde(default)]
+    pub trusts_topic_name: bool,
+    /// Whether the user vouches that each key stays in one partition.
+    #[serde(default)]
+    has_fixed_partitions: bool,
+    /// How many times `ALTER TABLE` has set an option that says how to decode. Rejects are decoded again after each.
+    #[serde(default)]
+    pub revision: u32,
     /// librdkafka's properties, of those few that options can set.
     properties: Vec<(String, String)>,
 }
@@ -66,20 +94,52 @@ impl Settings {
             ("security.protocol", Some(protocol.into())),
             ("sasl.mechanism", mechanism.or(is_sasl.then_some("PLAIN")).map(String::from)),
             ("sasl.username", options.text("sasl_username")),
-            ("sasl.password", options.secret("sasl_password")),
             ("ssl.ca.pem", options.text("ssl_ca")),
-            ("ssl.certificate.pem", options.secret("ssl_certificate")),
-            ("ssl.key.pem", options.secret("ssl_key")),
-            ("ssl.key.password", options.secret("ssl_key_password")),
         ];
-        let properties: Vec<(String, _)> = given.into_iter().filter_map(|(key, it)| Some((key.into(), it?))).collect();
+        let given = given.into_iter().chain(SECRETS.map(|(option, property)| (property, options.secret(option))));
+        let properties: Vec<(String, _)> = given.filter_map(|(key, it)| Some((key.into(), it?))).collect();
+        let is_partial = options.choice("history", &["complete", "partial"])? == Some("partial");
+        let trusts_topic_name = options.choice("topic_identity", &["id", "name"])? == Some("name");
+        // `key_partitioning = 'fixed'` has all workers read a keyed table's topic, where otherwise one does, so it gains up to
+        // a factor of their number. Off because a key that has been in two partitions may then keep its older value. Turn it
+        // on if none ever is, and one worker can't keep up. See journal/kafka-order.md.
+        let has_fixed_partitions = options.choice("key_partitioning", &["any", "fixed"])? == Some("fixed");
+        // Reads act on this one: see `Relation::is_blocked_by`.
+        options.choice("on_error", &["block", "skip"])?;
         options.no_more()?;
         for part in ["sasl", "ssl"] {
             if !protocol.contains(part) && properties.iter().any(|(key, _)| key.starts_with(part)) {
                 return Err(invalid(format!("the {part}_ options need a security_protocol that has {part}")));
             }
         }
-        Ok(Self { topic, format, micros_per_tick, starts: BTreeMap::new(), properties })
+        Ok(Self {
+            topic,
+            format,
+            micros_per_tick,
+            starts: BTreeMap::new(),
+            is_partial,
+            loss_accepted_at_ms: 0,
+            trusts_topic_name,
+            has_fixed_partitions,
+            revision: 0,
+            properties,
+        })
+    }
+
+    /// The values of the options that are never shown.
+    pub fn secrets(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let value = |property| self.properties.iter().find(|(key, _)| key == property).map(|(_, value)| value.clone());
+        SECRETS.into_iter().filter_map(move |(option, property)| Some((option, value(property)?)))
+    }
+
+    /// Whether a message can delete a row.
+    pub fn has_deletions(&self) -> bool {
+        self.format != Format::Json
+    }
+
+    /// Whether one worker reads all of this table's partitions, and [merges](super::merge) them.
+    pub fn merges(&self, table: &Relation) -> bool {
+        !table.key().is_empty() && !self.has_fixed_partitions
     }
 
     /// The name under which a partition's offset is kept.
@@ -89,12 +149,13 @@ impl Settings {
 
     /// For a consumer that asks a broker for `fetch_bytes` at a time. It always gets one of the producers' batches at least.
     pub fn client(&self, fetch_bytes: usize) -> ClientConfig {
-        let (queued_kib, fetch_bytes) = ((4 * fetch_bytes / 1024).to_string(), fetch_bytes.to_string());
+        let (queued_kib, fetch_bytes) = ((QUEUED_FETCHES * fetch_bytes / 1024).to_string(), fetch_bytes.to_string());
         let fixed = [
             ("client.id", "seamline"),
             ("enable.auto.commit", "false"),
             ("enable.auto.offset.store", "false"),
             ("enable.metrics.push", "false"),
+            ("enable.partition.eof", "true"),
             // A broker hands out batches as they are stored, unchecked.
             ("check.crcs", "true"),
             ("isolation.level", "read_committed"),
@@ -112,4 +173,20 @@ impl Settings {
         let fixed = fixed.into_iter().map(|(key, value)| (key.to_owned(), value.to_owned()));
         fixed.chain(self.properties.iter().cloned()).collect()
     }
+
+    /// The same, for one that has a queue for each of so many partitions.
+    pub fn merging_client(&self, fetch_bytes: usize, partitions: usize) -> ClientConfig {
+        let queue_bytes = (QUEUED_FETCHES * fetch_bytes / partitions).max(MIN_PARTITION_QUEUE_BYTES);
+        let mut config = self.client(fetch_bytes);
+        config.set("queued.max.messages.kbytes", (queue_bytes / 1024).to_string());
+        config.set("max.partition.fetch.bytes", queue_bytes.min(fetch_bytes).to_string());
+        // A partition whose queue runs dry holds up all others, until the broker has answered the fetch for the idle ones.
+        config.set("fetch.wait.max.ms", "20");
+        config
+    }
+}
+
+/// The partition of a [producer](Settings::producer).
+pub fn partition_of(producer: &str) -> Option<i32> {
+    producer.rsplit_once('/')?.1.parse().ok()
 }

@@ -48,6 +48,11 @@ pub fn max_message_bytes() -> usize {
     memory::limit() / MESSAGES_PER_MEMORY
 }
 
+/// The most that the index of one table's rejects may take.
+pub fn max_reject_index_bytes() -> usize {
+    memory::limit() / 16
+}
+
 /// One consumer's share, for as long as it reads.
 pub struct Share {
     largest: LargestWorkers,

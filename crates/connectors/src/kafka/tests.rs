@@ -1,7 +1,6 @@
 use std::collections::BTreeMap;
 
 use seamline_core::source::Secret;
-use seamline_core::write::Write;
 use serde::de::IgnoredAny;
 
 use super::decode::Decoder;
@@ -64,9 +63,8 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
                 let key = (offset % 3 == 1).then(|| &values[offset - 1][..]);
                 decoder.take(Message { partition: 0, offset: offset as u64, digest: 0, key, value: Some(value) });
             }
-            let writes = decoder.finish().unwrap().unwrap().0.writes;
-            let rows =
-                Vec::from_iter(writes.iter().map(|it| if let Write::Put(put) = it { put.rows.num_rows() } else { 0 }));
+            let decoded = decoder.finish().unwrap();
+            let rows = [decoded.replay.put.rows.num_rows(), decoded.rejects.len()];
             assert_eq!(rows.iter().sum::<usize>(), values.len());
             totals.iter_mut().zip(rows).for_each(|(total, rows)| *total += rows);
         }

@@ -8,6 +8,7 @@
 //! A *session* does this for one set of tables. When a copy ends, the set changes or anything fails, the next session
 //! starts from the offsets that are committed. So a handover is no different from a crash, and there is only one path.
 
+mod alter;
 mod connection;
 mod copy;
 mod defaults;
@@ -39,14 +40,14 @@ use std::time::Duration;
 use postgres_protocol::escape::escape_literal;
 use seamline_core::catalog::Relation;
 use seamline_core::source::{Secret, Slot};
-use seamline_core::{Catalog, Result, SqlState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 use self::connection::{Connection, Purpose, within};
 use self::link::Link;
 pub use self::session::run;
 use self::settings::Database;
 use self::shape::Shape;
-use crate::options::{Defined, Options, invalid};
+use crate::options::{Altered, Defined, Options, invalid};
 use crate::vault::{Vault, plain};
 
 pub const CONNECTOR: &str = "postgres";
@@ -75,6 +76,28 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
     let settings = vault.keep_others(sealed, shared.map(|(_, it)| &it.settings));
     let slot = Slot { database: identity, owner, settings, is_superseded: false };
     Ok(Defined { relation: table, slot: Some(slot), notices })
+}
+
+/// Changes how a table reaches its database, or the name of its table there. All tables of a slot share one address and login,
+/// so those change for them all. A table that has stopped, or names another table now, is copied again.
+pub async fn alter(
+    id: RelationId,
+    changes: Vec<(String, Option<Secret>)>,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<Altered> {
+    let table = catalog.get(id).expect("bound in this catalog");
+    let mut change = alter::Change::new(id, changes, catalog, vault)?;
+    let link: Link = vault.open(&change.source.settings)?;
+    let name = change.source.option("table").expect("a required option");
+    if table.is_stopped() || table.source.as_ref().and_then(|old| old.option("table")) != Some(name) {
+        let draft = change.applied_to(catalog);
+        change.copy_again(renew(draft.get(id).expect("it is only altered"), &draft, vault).await?);
+    } else {
+        // So that a wrong address or password is refused, and takes no table down.
+        look_up(&change.database, name, link.shape.oid).await?;
+    }
+    change.finish(catalog)
 }
 
 /// The settings with which a table is to be copied again, from whichever table upstream now has the name in its options.

@@ -287,9 +287,12 @@ impl<'a> Session<'a> {
     }
 
     /// Waits until the set of tables has changed, or one is to be copied again. But a copy is broken off only if its own
-    /// table is gone, or has been refreshed.
+    /// table is gone, or has been refreshed or altered.
     async fn outdated(&self, copying: Option<&Table>) -> Result<()> {
-        let standing = |id, table: &Relation| (Premise::refreshes(id, table), awaits_recopy(table));
+        let standing = |id, table: &Relation| {
+            let options = table.source.as_ref().map(|source| source.options.clone());
+            (Premise::refreshes(id, table), awaits_recopy(table), options)
+        };
         let own = Vec::from_iter(self.tables.iter().map(|it| standing(it.target.table, &it.target.relation)));
         let mut epoch = self.epoch;
         loop {

@@ -1,10 +1,11 @@
-//! What changing a table's columns, or replacing a view that has readers, does to the catalog.
+//! What changing a table's columns or source, or replacing a view that has readers, does to the catalog.
 //!
 //! Readers are never planned again. So a change is refused, naming them, if it touches a column that they use.
 
 use std::collections::BTreeSet;
 
 use seamline_core::catalog::{ColumnChange, Definition, Relation};
+use seamline_core::source::{Slot, Source, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 /// As many as PostgreSQL allows, which also counts those that have been dropped.
@@ -83,6 +84,26 @@ pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChang
         }
     }
     definitions.push(Definition::SetColumns(id, table.columns, table.evolution));
+    Ok(definitions)
+}
+
+/// The definitions that put the source `new` in the place of `old`.
+pub(super) fn alter_source(
+    catalog: &Catalog,
+    id: RelationId,
+    old: &Source,
+    new: Box<Source>,
+    slot: Option<Slot>,
+) -> Result<Vec<Definition>> {
+    if catalog.get(id).and_then(|table| table.source.as_deref()) != Some(old) {
+        return Err(SqlState::CONFLICT.error("the table's source has just changed; try again"));
+    }
+    let mut definitions = Vec::new();
+    definitions.extend(new.slot.clone().zip(slot).map(|(name, slot)| Definition::SetSlot(name, Some(slot))));
+    if new.slot.is_none() && new.refreshes != old.refreshes {
+        definitions.extend([id, rejects_of(id)].map(Definition::Truncate));
+    }
+    definitions.push(Definition::SetSource(id, new));
     Ok(definitions)
 }
 

@@ -88,6 +88,9 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                 Outcome::default(),
             ))
         }
+        Command::AlterSource { table, old, new, slot } => {
+            Ok((alter::alter_source(catalog, table, &old, new, slot.map(|slot| *slot))?, Outcome::default()))
+        }
         Command::Bound(binding, command) => under(&binding, catalog, || decide(catalog, *command)),
         Command::Fenced(_, command) => decide(catalog, *command),
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),

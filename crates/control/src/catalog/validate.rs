@@ -17,10 +17,14 @@ pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_b
     use Definition::{AddWriterZone, Create, SetColumns, SetSchema, SetUser};
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
-    if definitions
-        .iter()
-        .any(|it| matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..) | AddWriterZone(..)))
-    {
+    let changes_options = |definition: &Definition| {
+        let options = |id| Some(&catalog.get(id)?.source.as_ref()?.options);
+        matches!(definition, Definition::SetSource(id, new) if options(*id) != Some(&new.options))
+    };
+    if definitions.iter().any(|it| {
+        changes_options(it)
+            || matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..) | AddWriterZone(..))
+    }) {
         size::check_change(size::of(&definitions), max_bytes)?;
         let bytes = size::of(&after);
         if bytes > max_bytes && bytes > size::of(catalog) {

@@ -95,6 +95,8 @@ pub enum Definition {
     SetSourceSettings(RelationId, Secret),
     /// Gives a table's source the settings of a `REFRESH TABLE`, which outdates all that its connector has decided.
     RefreshSource(RelationId, Secret),
+    /// Replaces a table's source.
+    SetSource(RelationId, Box<Source>),
     /// Replaces what queries know of a followed table's types.
     SetUpstreamTypes(RelationId, UpstreamTypes),
     /// Has newer queries read the column at this index of a followed table as this type.
@@ -278,6 +280,11 @@ impl Catalog {
         previous.is_some_and(|(&table, relation)| rejects_of(table) == id && relation.follows_database())
     }
 
+    /// Whether this is a table that [can't be read](Relation::is_blocked_by) while it has rejects.
+    pub fn is_blocked_by_rejects(&self, id: RelationId) -> bool {
+        self.get(id).is_some_and(|table| self.get(rejects_of(id)).is_some_and(|rejects| table.is_blocked_by(rejects)))
+    }
+
     /// The id that the next relation gets.
     pub fn next_id(&self) -> RelationId {
         self.next_id
@@ -420,6 +427,7 @@ impl Catalog {
             Definition::SetSourceSettings(id, settings) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").settings = settings.clone();
             }
+            Definition::SetSource(id, source) => self.relation_mut(*id).source = Some(source.clone()),
             Definition::RefreshSource(id, settings) => {
                 let source = self.relation_mut(*id).source.as_mut().expect("a table with a source");
                 (source.settings, source.refreshes) = (settings.clone(), source.refreshes + 1);

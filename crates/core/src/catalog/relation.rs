@@ -177,7 +177,7 @@ impl Relation {
 
     /// The table that lists what this table's source can't decode. Its id is [`rejects_of`](crate::source::rejects_of).
     ///
-    /// For a topic it is a history of messages. For a database it has the values that are upstream now and that this
+    /// For a topic it has messages, by their partition and offset. For a database it has the values that are upstream now and that this
     /// table can't hold, by the row's key and the column; while there are any, this table can't be read.
     pub fn rejects(&self) -> Self {
         let text = |name| (name, DataType::Utf8, "text");
@@ -187,7 +187,7 @@ impl Relation {
         } else {
             let time = ("rejected_at", DataType::Timestamp(TimeUnit::Microsecond, None), "timestamp with time zone");
             let origin = [text("producer"), bigint("source_offset")];
-            (origin.into_iter().chain([text("reason"), bytea("key"), bytea("message"), time]).collect(), Vec::new())
+            (origin.into_iter().chain([text("reason"), bytea("key"), bytea("message"), time]).collect(), vec![0, 1])
         };
         let column = |(name, data_type, sql_type): (&str, _, &str)| Column {
             name: name.into(),
@@ -294,6 +294,14 @@ impl Relation {
     /// Whether it is a table that mirrors one in another database.
     pub fn follows_database(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.slot.is_some())
+    }
+
+    /// Whether it and its views can't be read while its [rejects table](Self::rejects) has rows.
+    pub fn is_blocked_by(&self, rejects: &Self) -> bool {
+        let Some(source) = &self.source else { return false };
+        // Without a key, as the first release made them, a rejects table is a history that no later message clears.
+        let blocks = source.option("on_error").map_or(!rejects.key().is_empty(), |it| it.eq_ignore_ascii_case("block"));
+        self.follows_database() || !self.key().is_empty() && blocks
     }
 
     /// The tables and views that it reads.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::binding::Binding;
 use crate::catalog::{ColumnChange, Expiry, Kind, Noun, Relation, SerialCounter};
-use crate::source::{Secret, Slot, SourceState, UpstreamTypes};
+use crate::source::{Secret, Slot, Source, SourceState, UpstreamTypes};
 use crate::subscription::Retention;
 use crate::user::{Role, UserChange};
 use crate::{Generation, RelationId};
@@ -40,6 +40,17 @@ pub enum Command {
     Retype(RelationId, usize, String),
     /// Has a table copied again from its database, with these settings. A copy that is under way starts over.
     Recopy(RelationId, Secret),
+    /// Replaces a table's source. Fails with `CONFLICT` unless that is still `old`.
+    AlterSource {
+        /// The table. If it follows a topic, and `new` counts another refresh, it is emptied with its rejects.
+        table: RelationId,
+        /// The source that the change was made from.
+        old: Box<Source>,
+        /// What takes its place.
+        new: Box<Source>,
+        /// What takes the place of its slot, if anything does.
+        slot: Option<Box<Slot>>,
+    },
     /// A connector's command, which is refused unless its generation is still the current one.
     Fenced(Generation, Box<Command>),
     /// A command that is refused with `CONFLICT` unless its binding holds.
@@ -228,6 +239,7 @@ impl Command {
             | Self::SetSourceSettings(..)
             | Self::Retype(..)
             | Self::Recopy(..)
+            | Self::AlterSource { .. }
             | Self::Fenced(..)
             | Self::User(..) => Role::Admin,
             Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) => Role::Admin,

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
+use arrow::datatypes::Int64Type;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -200,8 +201,9 @@ impl Reader {
         for view in with_all_upstream(catalog, relation) {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
             for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
-                match catalog.get(view).filter(|table| table.follows_database()) {
-                    Some(table) => self.check_rejects(member, view, table).await?,
+                match catalog.get(view).filter(|table| table.source.is_some()) {
+                    Some(table) if table.follows_database() => self.check_rejects(member, view, table).await?,
+                    Some(table) => self.check_rejected_messages(member, catalog, view, table).await?,
                     None => self.check_errors(member, view).await?,
                 }
             }
@@ -227,6 +229,26 @@ impl Reader {
             "table \"{}\" can't hold column \"{column}\" of {row} upstream: {reason}. Change or delete that row, \
              or follow the column as text; the table's rejects list all such values",
             table.name
+        )))
+    }
+
+    /// Fails if this member lists a rejected message, which may have left a row of a keyed table out of date.
+    async fn check_rejected_messages(
+        &self,
+        member: &Member,
+        catalog: &Catalog,
+        id: RelationId,
+        table: &Relation,
+    ) -> Result<()> {
+        let everything = PageRead::first(member, rows_of(rejects_of(id)), Selector::default(), vec![0, 1, 2]);
+        let Some((rejects, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
+        let [producer, reason] = [0, 2].map(|column| rejects.columns[column].as_string::<i32>().value(0));
+        let offset = rejects.columns[1].as_primitive::<Int64Type>().value(0);
+        let (name, list) = (&table.name, &catalog.get(rejects_of(id)).expect("it goes with its table").name);
+        Err(SqlState::DATA_EXCEPTION.error(format!(
+            "table \"{name}\" may be out of date, as it has rejected the message at offset {offset} of {producer}: {reason}. \
+             It is readable again once \"{list}\" is empty: send the row again, correct the table's options, or DELETE \
+             the reject. To read it regardless, run ALTER TABLE ... SET (on_error = 'skip')"
         )))
     }
 

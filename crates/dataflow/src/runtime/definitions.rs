@@ -58,6 +58,7 @@ impl Dataflow {
             | Definition::AdoptSource(..)
             | Definition::SetSourceSettings(..)
             | Definition::RefreshSource(..)
+            | Definition::SetSource(..)
             | Definition::SetUpstreamTypes(..)
             | Definition::Retype(..)
             | Definition::SetExpiry(..)

@@ -429,9 +429,9 @@ impl Dataflow {
             || self.may_have_rejects(id)
     }
 
-    /// Whether it follows a database, and this worker may list values upstream that it can't hold.
+    /// Whether its rejects make it unreadable, and this worker may have some.
     fn may_have_rejects(&self, id: RelationId) -> bool {
-        self.catalog.lists_unheld_values(rejects_of(id)) && !self.state.trace(rows_of(rejects_of(id))).is_blank()
+        self.catalog.is_blocked_by_rejects(id) && !self.state.trace(rows_of(rejects_of(id))).is_blank()
     }
 
     /// Has the state keep what the backfills have yet to see, at the end of `epoch`.

@@ -1,16 +1,17 @@
-//! `CREATE TABLE ... WITH (connector = ...)`, from the options until the table can be read; and `REFRESH TABLE`.
+//! `CREATE TABLE ... WITH (connector = ...)`, from the options until the table can be read; `ALTER TABLE ... SET` of those
+//! options; and `REFRESH TABLE`.
 //!
 //! As with a view, the copy goes on whether or not anyone waits, and only an interrupt or its failure drops the table.
 
 use std::time::Duration;
 
-use seamline_connectors::Defined;
+use seamline_connectors::{Altered, Defined};
 use seamline_core::binding::Binding;
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::source::{Secret, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::create_view::{CANCEL_TIMEOUT, persist, undone};
 use super::transaction::unless_refused;
@@ -77,15 +78,37 @@ impl Session {
     ) -> Result<()> {
         let table = catalog.get(id).expect("bound in this catalog");
         interrupt.guard(self.cluster.await_admission()).await?;
-        let settings = interrupt.guard(seamline_connectors::renew(table, catalog, &self.vault)).await?;
-        self.command(Command::Recopy(id, settings).bound(binding), interrupt).await?;
+        let command = interrupt.guard(seamline_connectors::refresh(id, catalog, &self.vault)).await?;
+        self.command(command.bound(binding), interrupt).await?;
+        self.await_change(id, &table.name, interrupt).await
+    }
+
+    /// Returns once the table is readable with its new options. An interrupt only ends the wait.
+    pub(super) async fn alter_source(
+        &mut self,
+        id: RelationId,
+        changes: Vec<(String, Option<Secret>)>,
+        catalog: &Catalog,
+        binding: Binding,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let Altered { command, notices } =
+            interrupt.guard(seamline_connectors::alter(id, changes, catalog, &self.vault)).await?;
+        self.command(command.bound(binding), interrupt).await?;
+        notices.into_iter().for_each(|notice| self.notice(notice));
+        self.await_change(id, &catalog.get(id).expect("bound in this catalog").name, interrupt).await
+    }
+
+    async fn await_change(&self, id: RelationId, name: &str, interrupt: &Interrupt) -> Result<()> {
         if self.settings.background_ddl() {
             return Ok(());
         }
-        interrupt.guard(self.until_copied(id, &table.name)).await.map_err(unless_refused)
+        interrupt.guard(self.until_copied(id, name)).await.map_err(unless_refused)
     }
 
+    /// Waits until a table is readable, or until its topic turns out to be down: a table may be defined before its brokers run.
     pub(super) async fn until_copied(&self, id: RelationId, name: &str) -> Result<()> {
+        let began = Instant::now();
         let mut told = None;
         loop {
             let snapshot = persist(|| self.cluster.snapshot()).await?;
@@ -100,7 +123,13 @@ impl Session {
             }
             let _ = timeout(LOOK_EVERY, self.cluster.commit_after(epoch)).await;
             let trouble = self.cluster.status().await.ok().and_then(|mut status| status.sources_down.remove(&id));
-            if let Some(reason) = trouble.filter(|reason| told.as_ref() != Some(reason)) {
+            if !table.follows_database() {
+                // An earlier report may be about the options that have just been replaced.
+                if let Some(reason) = trouble.filter(|_| began.elapsed() > LOOK_EVERY) {
+                    self.notice(format!("table \"{name}\" can't be read until its source is up: {reason}"));
+                    return Ok(());
+                }
+            } else if let Some(reason) = trouble.filter(|reason| told.as_ref() != Some(reason)) {
                 self.notice(format!("waiting for the source of \"{name}\": {}", told.insert(reason)));
             }
         }

@@ -291,6 +291,12 @@ impl Session {
                 let rows = self.create_table_as(table, query, binding, snapshot, interrupt).await?;
                 return Ok(Response::Done(counted("SELECT", rows)));
             }
+            Statement::AlterSource(..) if self.is_atomic() => return Err(refusal("change the options of a source")),
+            Statement::AlterSource(table, changes) => {
+                let catalog = snapshot.catalog().clone();
+                drop(snapshot);
+                self.alter_source(table, changes, &catalog, binding, interrupt).await?;
+            }
             Statement::RefreshTable(_) if self.is_atomic() => return Err(refusal("refresh a table")),
             Statement::RefreshTable(table) => {
                 let catalog = snapshot.catalog().clone();

@@ -337,11 +337,17 @@ impl<'a> Binder<'a> {
             Syntax::AlterTable { name, if_exists, alterations } => {
                 Statement::Command(self.alter_table(name, *if_exists, alterations)?)
             }
-            Syntax::SetRetention { name, if_exists: true, .. } | Syntax::SetRateLimit { name, if_exists: true, .. }
+            Syntax::AlterSource { name, if_exists: true, .. }
+            | Syntax::SetRetention { name, if_exists: true, .. }
+            | Syntax::SetRateLimit { name, if_exists: true, .. }
                 if self.find_exactly(&self.own_name(name)?).is_none() =>
             {
                 Statement::Command(Command::Together(Vec::new()))
             }
+            Syntax::AlterSource { name, if_exists: _, changes } => match self.existing(name)? {
+                (id, table) if table.source.is_some() => Statement::AlterSource(id, changes.clone()),
+                _ => return Err(unsupported("without a source, an option of a table other than its retention")),
+            },
             Syntax::SetRetention { name, if_exists: _, options } => {
                 let (target, mut options) = (self.existing(name)?, options.clone());
                 if target.1.noun() != Noun::Table || self.context.catalog.lists_unheld_values(target.0) {

@@ -246,12 +246,11 @@ impl Reader<'_> {
             self.no_more("ALTER TABLE")?;
             return Ok(Syntax::AlterTable { name, if_exists, alterations });
         } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("set") {
-            return Ok(Syntax::SetRetention { name, if_exists, options: self.source_options()? });
+            let changes = self.source_options()?.into_iter().map(|(option, value)| (option, Some(value)));
+            return change_options(name, if_exists, changes.collect());
         } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("reset") {
-            if !self.column_list()?.iter().all(|option| matches!(&*fold(option), "retention" | "retention_column")) {
-                return Err(unsupported("an option of a table other than its retention"));
-            }
-            return Ok(Syntax::SetRetention { name, if_exists, options: Vec::new() });
+            let changes = self.column_list()?.iter().map(|option| (fold(option), None)).collect();
+            return change_options(name, if_exists, changes);
         } else if self.eat("rename to") {
             return Ok(Syntax::Rename { name, noun, if_exists, column: None, to: self.identifier()? });
         } else if self.word(1).as_deref() != Some("constraint") && (self.eat("rename column") || self.eat("rename")) {
@@ -270,5 +269,20 @@ impl Reader<'_> {
         };
         let limit = self.assigned()?.map(|value| value.parse().map_err(|_| invalid(&value))).transpose()?;
         Ok(Syntax::SetRateLimit { name, if_exists, limit })
+    }
+}
+
+/// An `ALTER TABLE` that sets options, or resets those without a value.
+fn change_options(name: ObjectName, if_exists: bool, changes: Vec<(String, Option<Secret>)>) -> Result<Syntax> {
+    let is_of_retention = |(option, value): &&(String, Option<Secret>)| {
+        matches!((&**option, value), ("retention" | "retention_column", _) | ("retention_timezone", Some(_)))
+    };
+    match changes.iter().filter(is_of_retention).count() {
+        0 => Ok(Syntax::AlterSource { name, if_exists, changes }),
+        count if count < changes.len() => Err(unsupported("a change of a retention and of other options at once")),
+        _ => {
+            let options = changes.into_iter().filter_map(|(option, value)| Some((option, value?))).collect();
+            Ok(Syntax::SetRetention { name, if_exists, options })
+        }
     }
 }

@@ -103,6 +103,12 @@ pub enum Syntax {
         if_exists: bool,
         alterations: Vec<Alteration>,
     },
+    /// `SET` or `RESET` of a source's options. One that is reset has no value.
+    AlterSource {
+        name: ObjectName,
+        if_exists: bool,
+        changes: Vec<(String, Option<Secret>)>,
+    },
     /// With no options, it lifts the retention.
     SetRetention {
         name: ObjectName,

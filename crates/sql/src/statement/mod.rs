@@ -77,7 +77,9 @@ pub enum Statement {
     CreateSink(Relation, Vec<(String, Secret)>),
     /// Create this table, with the rows of this query.
     CreateTableAs(Relation, Query),
-    /// Copy a table again from the database that it follows.
+    /// Set these unchecked options of a table's source, and reset those without a value.
+    AlterSource(RelationId, Vec<(String, Option<Secret>)>),
+    /// Copy a table again from its source.
     RefreshTable(RelationId),
     /// Read how something is run.
     Explain(Explain),
@@ -163,6 +165,7 @@ impl Statement {
             Self::CreateSource { .. } | Self::CreateSink(..) | Self::CreateTableAs(..) | Self::RefreshTable(_) => {
                 Role::Admin
             }
+            Self::AlterSource(..) => Role::Admin,
             Self::Command(command) => command.role(user),
         }
     }

@@ -125,6 +125,10 @@ impl Sources {
             // A scan that is slower than the table changes would never end.
             let limit = rows / BACKFILL_SECONDS + if table.system == System::Kafka { 100 } else { 600 };
             self.load.define(&format!("SET backfill_rate_limit = {limit}; {}", create_view(table)), &mut rng).await?;
+            if table.system == System::Kafka {
+                // It restarts the table's consumers, and has its rejects decoded again, to the same effect.
+                self.load.define(&format!("ALTER TABLE {table} SET (time_unit = 'ms')"), &mut rng).await?;
+            }
             self.copies.lock().push(table);
             let mut views_read = 0;
             while views_read < 3 {

@@ -433,12 +433,13 @@ impl<'a> Binder<'a> {
 
     pub(in crate::bind) fn refresh_table(&self, name: &ObjectName) -> Result<Statement> {
         match self.existing(name)? {
-            (id, table) if table.follows_database() => {
+            (id, table) if table.source.is_some() => {
                 self.assume(Premise::refreshes(id, table));
                 Ok(Statement::RefreshTable(id))
             }
             (_, other) => {
-                Err(SqlState::WRONG_KIND.error(format!("\"{}\" doesn't follow a PostgreSQL table", other.name)))
+                Err(SqlState::WRONG_KIND
+                    .error(format!("\"{}\" doesn't follow a PostgreSQL table or a topic", other.name)))
             }
         }
     }

@@ -1,0 +1,156 @@
+//! `CREATE TABLE`, `ALTER TABLE ... SET` and `REFRESH TABLE`, for a table that follows a topic.
+
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::Command;
+use seamline_core::source::{Secret, Source, SourceState, rejects_of};
+use seamline_core::{Catalog, RelationId, Result};
+use seamline_sql::Type;
+
+use super::brokers::{Bounds, Brokers, Offsets};
+use super::settings::{Format, Settings};
+use super::{share, thread};
+use crate::options::{Altered, Defined, Options, invalid};
+use crate::vault::Vault;
+
+pub const CONNECTOR: &str = "kafka";
+
+/// For any array, as its elements may have another type upstream than here.
+const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debezium may send null, which can't be told from \
+    a real NULL and is stored; give the table upstream REPLICA IDENTITY FULL";
+
+/// The options that decide what the table's offsets mean, and which worker has each.
+const FIXED: [&str; 2] = ["topic", "key_partitioning"];
+/// How the names of the options begin that have no bearing on how a message is decoded.
+const NOT_OF_DECODING: [&str; 8] =
+    ["brokers", "group_id", "security_protocol", "sasl_", "ssl_", "history", "topic_identity", "on_error"];
+
+/// A topic that can't be read yet is no error, as it may be down, or be created later.
+pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
+    let mut settings = Settings::new(&table.name, &mut options)?;
+    let has_secrets = options.has_secrets();
+    let mut source = options.into_source(CONNECTOR, vault.seal(&settings, has_secrets)?, None, vault.owner().await?);
+    check(&Relation { source: Some(source.clone()), ..table.clone() }, &settings)?;
+    let sources = catalog.iter().filter_map(|(_, relation)| relation.source.as_ref());
+    share::check_room(sources.filter(|source| source.connector == CONNECTOR).count())?;
+
+    let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
+    if !bounds.as_ref().is_ok_and(|bounds| bounds.starts == bounds.ends) {
+        source.state = SourceState::Copying;
+    }
+    let down = |reason: &str| format!("the source is down, and will be tried until it is up: {reason}");
+    match bounds {
+        Ok(bounds) if bounds.starts.is_empty() => notices.push(down("its topic does not exist")),
+        Ok(bounds) => settings.starts = bounds.starts,
+        Err(error) => notices.push(down(&error.message)),
+    }
+    if !table.key().is_empty() && !settings.is_partial {
+        check_untrimmed(&settings, "add the option history = 'partial'")?;
+    }
+    source.settings = vault.seal(&settings, has_secrets)?;
+    table.source = Some(source);
+    let has_array = table.columns.iter().any(|column| Type::of(column).element().is_some());
+    notices.extend((settings.format == Format::Debezium && has_array).then(|| ARRAY_ADVICE.into()));
+    Ok(Defined { relation: table, slot: None, notices })
+}
+
+/// Changes a table's options. One that has stopped goes on, and stops again if the cause remains.
+pub async fn alter(
+    id: RelationId,
+    changes: Vec<(String, Option<Secret>)>,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<Altered> {
+    let table = catalog.get(id).expect("bound in this catalog");
+    let old = table.source.clone().expect("a table with a source");
+    let before: Settings = vault.open(&old.settings)?;
+    let sets_history = changes.iter().any(|(name, _)| name == "history");
+    let sets_decoding = changes.iter().any(|(name, _)| !NOT_OF_DECODING.iter().any(|it| name.starts_with(it)));
+
+    let mut options = Options::changed(&old, before.secrets(), changes, |name| FIXED.contains(&name))?;
+    let mut settings = Settings::new(&table.name, &mut options)?;
+    let (has_secrets, accepts_loss) = (options.has_secrets(), sets_history && settings.is_partial);
+    let mut new = Box::new(Source { options: options.into_shown(), ..*old.clone() });
+    check(&Relation { source: Some(new.clone()), ..Relation::clone(table) }, &settings)?;
+    settings.revision = before.revision + u32::from(sets_decoding);
+    (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);
+
+    let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
+    if settings.format != before.format {
+        settings.starts = starts(bounds)?;
+        if !accepts_loss {
+            check_untrimmed(&settings, "also set history = 'partial'; another format has the topic read again")?;
+        }
+        read_again(&mut new, "its format has changed");
+    } else {
+        if accepts_loss {
+            (settings.starts, settings.loss_accepted_at_ms) = (starts(bounds)?, chrono::Utc::now().timestamp_millis());
+        } else if let Err(error) = bounds {
+            notices.push(format!("the source is down with these options: {}", error.message));
+        }
+        if (sets_decoding || table.is_stopped()) && !table.is_in_first_copy() {
+            new.state = SourceState::Recopying { reason: "its options have changed".into(), has_copy: true };
+        }
+        if sets_decoding && catalog.get(rejects_of(id)).is_some_and(|rejects| rejects.key().is_empty()) {
+            notices
+                .push("the rejects of a table from an older release are not decoded again: run REFRESH TABLE".into());
+        }
+    }
+    new.settings = vault.seal(&settings, has_secrets)?;
+    Ok(Altered { command: Command::AlterSource { table: id, old, new, slot: None }, notices })
+}
+
+/// The command that empties a table, and has it read whichever topic has its topic's name now.
+pub async fn refresh(id: RelationId, table: &Relation, vault: &Vault) -> Result<Command> {
+    let old = table.source.clone().expect("a table with a source");
+    let (mut settings, mut new): (Settings, _) = (vault.open(&old.settings)?, old.clone());
+    settings.starts = starts(probe(&settings).await?)?;
+    if !settings.is_partial {
+        check_untrimmed(&settings, "first run ALTER TABLE ... SET (history = 'partial')")?;
+    }
+    read_again(&mut new, "REFRESH TABLE asked for it");
+    new.settings = vault.seal(&settings, settings.secrets().next().is_some())?;
+    Ok(Command::AlterSource { table: id, old, new, slot: None })
+}
+
+fn read_again(source: &mut Source, reason: &str) {
+    source.refreshes += 1;
+    source.state = SourceState::Recopying { reason: reason.into(), has_copy: true };
+}
+
+/// Fails unless a table and the options of its source fit each other.
+fn check(table: &Relation, settings: &Settings) -> Result<()> {
+    if table.columns.is_empty() {
+        return Err(invalid("a topic has no schema, so the table needs its columns listed"));
+    } else if settings.format != Format::Json && table.key().is_empty() {
+        return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
+    } else if table.columns.iter().any(|column| column.default.is_some()) {
+        return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
+    } else if table.key().is_empty() {
+        let on_error = table.source.as_ref().and_then(|source| source.option("on_error"));
+        if on_error.is_some_and(|it| it.eq_ignore_ascii_case("block")) {
+            return Err(invalid("on_error = 'block' needs a PRIMARY KEY"));
+        }
+    }
+    Ok(())
+}
+
+fn check_untrimmed(settings: &Settings, remedy: &str) -> Result<()> {
+    let Some((&partition, start)) = settings.starts.iter().find(|(_, start)| **start > 0) else { return Ok(()) };
+    Err(invalid(format!(
+        "the messages of {} before offset {start} have been deleted, so the table may lack rows. To accept that, {remedy}",
+        settings.producer(partition)
+    )))
+}
+
+/// Where the partitions begin, for a change that can't be made without knowing.
+fn starts(bounds: Result<Bounds>) -> Result<Offsets> {
+    let starts = bounds.map_err(|error| invalid(format!("the topic can't be read: {}", error.message)))?.starts;
+    if starts.is_empty() { Err(invalid("the topic does not exist")) } else { Ok(starts) }
+}
+
+/// Fails if librdkafka refuses the settings. The inner result is the brokers' answer.
+async fn probe(settings: &Settings) -> Result<Result<Bounds>> {
+    let settings = settings.clone();
+    let probed = thread::spawn(move || Brokers::new(settings), |brokers| Ok(brokers.bounds()))?;
+    probed.await.map_err(|error| invalid(error.message))
+}

@@ -1,0 +1,126 @@
+//! A rejected message, and its row in the table `<table>_rejected`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+};
+use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
+use arrow::row::{RowConverter, Rows, SortField};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::expr::{Pin, Selection};
+use seamline_core::ipc::batch_of;
+use seamline_core::write::Put;
+use seamline_core::{RelationId, Result};
+
+use super::settings::{Settings, partition_of};
+use crate::rows::shortened;
+
+/// A message's partition and offset.
+pub type Place = (i32, u64);
+
+/// A row's primary key, as bytes that are equal if the keys are. It is never stored.
+pub type RowKey = Box<[u8]>;
+
+#[derive(Default)]
+pub struct Reject {
+    pub place: Place,
+    pub reason: String,
+    pub key: Option<Vec<u8>>,
+    pub message: Option<Vec<u8>>,
+    /// When it was first rejected, in microseconds since 1970, or 0 until it is filed. It rises with the order of the messages.
+    pub rejected_at: i64,
+    /// That of the row which it is about, if that is known.
+    pub row_key: Option<RowKey>,
+    /// How many rows of its batch came before it.
+    pub rows_before: usize,
+}
+
+/// The [`RowKey`] of each row, given all columns and the indices of the key's.
+pub fn row_keys(columns: &[ArrayRef], key: &[usize]) -> Result<Rows> {
+    let columns = Vec::from_iter(key.iter().map(|&column| columns[column].clone()));
+    let converter = RowConverter::new(columns.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
+    Ok(converter.convert_columns(&columns)?)
+}
+
+/// Reads and writes the rows of one rejects table.
+pub struct RejectsTable<'a> {
+    pub id: RelationId,
+    pub settings: &'a Settings,
+}
+
+impl RejectsTable<'_> {
+    /// The write that removes some rejects, and then adds others.
+    pub fn put(&self, removed: Vec<Place>, added: Vec<Reject>) -> Put {
+        let mut deletes = vec![true; removed.len()];
+        let all = Vec::from_iter(removed.into_iter().map(|place| Reject { place, ..Reject::default() }).chain(added));
+        if !deletes.is_empty() {
+            deletes.resize(all.len(), false);
+        }
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(StringArray::from_iter_values(all.iter().map(|it| self.settings.producer(it.place.0)))),
+            Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.place.1 as i64))),
+            Arc::new(StringArray::from_iter_values(all.iter().map(|it| shortened(&it.reason)))),
+            Arc::new(BinaryArray::from_iter(all.iter().map(|it| it.key.as_deref()))),
+            Arc::new(BinaryArray::from_iter(all.iter().map(|it| it.message.as_deref()))),
+            Arc::new(TimestampMicrosecondArray::from_iter_values(all.iter().map(|it| it.rejected_at))),
+        ];
+        Put { deletes, ..Put::new(self.id, batch_of(columns, all.len())) }
+    }
+
+    /// All rejects, a batch at a time.
+    pub async fn scan(&self, snapshot: &dyn Snapshot) -> Result<BoxStream<'static, Result<Vec<Reject>>>> {
+        self.read(snapshot, Vec::new()).await
+    }
+
+    /// The `part` of each reject that it has at one of these places.
+    pub async fn get<T>(
+        &self,
+        snapshot: &dyn Snapshot,
+        places: &BTreeSet<Place>,
+        part: fn(Reject) -> T,
+    ) -> Result<Vec<T>> {
+        let (mut by_partition, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        places.iter().for_each(|&(partition, offset)| by_partition.entry(partition).or_default().push(offset as i64));
+        for (partition, offsets) in by_partition {
+            let pin = |column, values: ArrayRef| Pin { column, values: batch_of(vec![values.clone()], values.len()) };
+            let producer = pin(0, Arc::new(StringArray::from(vec![self.settings.producer(partition)])));
+            let mut batches = self.read(snapshot, vec![producer, pin(1, Arc::new(Int64Array::from(offsets)))]).await?;
+            while let Some(batch) = batches.try_next().await? {
+                found.extend(
+                    batch.into_iter().filter(|it| it.place.0 == partition && places.contains(&it.place)).map(part),
+                );
+            }
+        }
+        Ok(found)
+    }
+
+    async fn read(&self, snapshot: &dyn Snapshot, pins: Vec<Pin>) -> Result<BoxStream<'static, Result<Vec<Reject>>>> {
+        let selection = Selection { pins, ..Selection::default() };
+        let streams = snapshot.read(Read { relation: self.id, selection, columns: (0..6).collect() }).await?;
+        Ok(stream::iter(streams).flatten().map_ok(|batch| rejects_in(&batch)).boxed())
+    }
+}
+
+/// Leaves out rows that name no partition, which only a user can have written.
+fn rejects_in(batch: &RecordBatch) -> Vec<Reject> {
+    let reject = |row| {
+        let text = |column| batch.column(column).as_string::<i32>().value(row);
+        let bytes = |column| {
+            let values = batch.column(column).as_binary::<i32>();
+            values.is_valid(row).then(|| values.value(row).to_vec())
+        };
+        Some(Reject {
+            place: (partition_of(text(0))?, batch.column(1).as_primitive::<Int64Type>().value(row) as u64),
+            reason: text(2).into(),
+            key: bytes(3),
+            message: bytes(4),
+            rejected_at: batch.column(5).as_primitive::<TimestampMicrosecondType>().value(row),
+            ..Reject::default()
+        })
+    };
+    (0..batch.num_rows()).filter_map(reject).collect()
+}

@@ -1,0 +1,172 @@
+//! Keeps a Kafka table's list of rejected messages. While the list of a keyed table has any, the table can't be read.
+//!
+//! > A keyed table's rejects are the messages that no whole row or deletion of their key has followed.
+//!
+//! So each reject is filed under its row's key, and goes in the commit that supersedes it. An update that omits a value
+//! supersedes nothing: it would take that value from a row which is out of date, and so is rejected too. By this rule the rejects
+//! of a key are always its latest messages, and can be applied later, in their order, once the table's options let them be decoded.
+//! A reject whose key can't be told stays until then, or until a user deletes it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use arrow::array::BooleanArray;
+use arrow::compute::filter_record_batch;
+use arrow::row::Rows;
+use seamline_core::Result;
+use seamline_core::cluster::Snapshot;
+use seamline_core::write::{Put, Replay, Write};
+
+use super::decode::Decoded;
+use super::omitted::{self, Incomplete};
+use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
+use super::share;
+use crate::job::Job;
+
+/// About what a reject takes in the index, besides its key.
+const BYTES_PER_REJECT: usize = 96;
+const STALE: &str = "it omits a value that an earlier message of its key may have changed, and that one was rejected";
+
+/// The writer of the rejects of one worker's partitions.
+pub struct Rejects<'a> {
+    pub table: RejectsTable<'a>,
+    /// The columns of the followed table's key.
+    key: Vec<usize>,
+    /// Whether single rejects can be removed. Those of a table from the first release can't.
+    is_tracked: bool,
+    /// The rejects of each key. A user may have deleted some of them since.
+    index: HashMap<RowKey, Vec<Place>>,
+    index_bytes: usize,
+    last_rejected_at: i64,
+}
+
+/// What one batch does to the list.
+#[derive(Default)]
+struct Changes {
+    removed: Vec<Place>,
+    added: BTreeMap<Place, Reject>,
+}
+
+impl<'a> Rejects<'a> {
+    pub fn new(table: RejectsTable<'a>, key: Vec<usize>, is_tracked: bool) -> Self {
+        Self { table, key, is_tracked, index: HashMap::new(), index_bytes: 0, last_rejected_at: 0 }
+    }
+
+    /// Takes note of a reject that is in the list.
+    pub fn remember(&mut self, reject: &Reject) {
+        self.last_rejected_at = self.last_rejected_at.max(reject.rejected_at);
+        if let Some(key) = reject.row_key.clone().filter(|_| self.is_tracked) {
+            self.index_bytes += key.len() + BYTES_PER_REJECT;
+            self.index.entry(key).or_insert_with(|| Vec::with_capacity(1)).push(reject.place);
+        }
+    }
+
+    pub fn is_too_large(&self) -> bool {
+        self.index_bytes > share::max_reject_index_bytes()
+    }
+
+    /// The writes for a batch, to the table and to its rejects. If the batch is made of rejects, `retried` names them.
+    pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: Vec<Place>) -> Result<Vec<Write>> {
+        let Decoded { mut replay, rejects, incomplete } = decoded;
+        let mut changes = Changes { removed: retried, ..Changes::default() };
+        if replay.truncates {
+            (self.index, self.index_bytes) = Default::default();
+        }
+        if self.key.is_empty() {
+            rejects.into_iter().for_each(|reject| self.add(reject, &mut changes));
+        } else if !(self.index.is_empty() && rejects.is_empty() && incomplete.is_empty()) {
+            let (keys, mut unwritten) = (row_keys(replay.put.rows.columns(), &self.key)?, BTreeSet::new());
+            if !incomplete.is_empty() {
+                // Earlier batches may have inserted or deleted their rows.
+                let snapshot = job.settled().await?;
+                unwritten.extend(omitted::find_unwritten(&*snapshot, &self.key, &replay.put, &incomplete).await?);
+                self.forget_deleted(&*snapshot, incomplete.keys().map(|&row| keys.row(row).data()).collect()).await?;
+            }
+            let is_kept = self.file(&keys, rejects, incomplete, &unwritten, &mut changes);
+            replay = filtered(replay, is_kept)?;
+        }
+        let list = self.table.put(changes.removed, changes.added.into_values().collect());
+        let list = Replay { truncates: replay.truncates, ..list.into() };
+        let write = |replay: Replay| match replay.truncates || !replay.unchanged.is_empty() {
+            true => Some(Write::Replay(replay)),
+            false => (replay.put.rows.num_rows() > 0).then_some(Write::Put(replay.put)),
+        };
+        Ok([replay, list].into_iter().filter_map(write).collect())
+    }
+
+    /// Goes through a batch's rows and rejects in the order of their messages. Returns for each row whether it is to be written.
+    fn file(
+        &mut self,
+        keys: &Rows,
+        rejects: Vec<Reject>,
+        mut incomplete: Incomplete,
+        unwritten: &BTreeSet<usize>,
+        changes: &mut Changes,
+    ) -> Vec<bool> {
+        let (mut rejects, mut is_kept) = (rejects.into_iter().peekable(), Vec::new());
+        while is_kept.len() < keys.num_rows() {
+            let row = is_kept.len();
+            while let Some(reject) = rejects.next_if(|reject| reject.rows_before <= row) {
+                self.add(reject, changes);
+            }
+            // An update that omits a value is two rows: the deletion of the one that has the value, and the new one.
+            let Some(mut reject) = incomplete.remove(&(row + 1)) else {
+                let superseded = self.remove(keys.row(row).data()).into_iter();
+                changes.removed.extend(superseded.filter(|place| changes.added.remove(place).is_none()));
+                is_kept.push(true);
+                continue;
+            };
+            let [old, new] = [row, row + 1].map(|row| keys.row(row).data());
+            let is_stale = self.index.contains_key(old) || self.index.contains_key(new);
+            let is_rejected = is_stale || unwritten.contains(&(row + 1));
+            if is_stale {
+                reject.reason = STALE.into();
+            }
+            if is_rejected {
+                // A later message for the new key wouldn't remove the old one's row.
+                self.add(Reject { row_key: (old == new).then(|| new.into()), ..reject }, changes);
+            }
+            is_kept.extend([!is_rejected; 2]);
+        }
+        rejects.for_each(|reject| self.add(reject, changes));
+        is_kept
+    }
+
+    fn add(&mut self, mut reject: Reject, changes: &mut Changes) {
+        if reject.rejected_at == 0 {
+            reject.rejected_at = chrono::Utc::now().timestamp_micros().max(self.last_rejected_at + 1);
+        }
+        self.remember(&reject);
+        changes.added.insert(reject.place, reject);
+    }
+
+    /// Takes a key's rejects out of the index.
+    fn remove(&mut self, key: &[u8]) -> Vec<Place> {
+        let places = self.index.remove(key).unwrap_or_default();
+        self.index_bytes -= places.len() * (key.len() + BYTES_PER_REJECT);
+        places
+    }
+
+    /// Takes out of the index those of these keys whose rejects a user has all deleted, and so accepted the row as it is.
+    async fn forget_deleted(&mut self, snapshot: &dyn Snapshot, keys: BTreeSet<&[u8]>) -> Result<()> {
+        let places = keys.iter().filter_map(|&key| self.index.get(key)).flatten().copied().collect();
+        let listed = BTreeSet::from_iter(self.table.get(snapshot, &places, |reject| reject.place).await?);
+        for key in keys {
+            if self.index.get(key).is_some_and(|places| places.iter().all(|place| !listed.contains(place))) {
+                self.remove(key);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The same write, with only the rows that are kept.
+fn filtered(replay: Replay, is_kept: Vec<bool>) -> Result<Replay> {
+    if !is_kept.contains(&false) {
+        return Ok(replay);
+    }
+    let kept = Vec::from_iter((0..is_kept.len()).filter(|&row| is_kept[row]));
+    let unchanged = replay.unchanged.iter().filter_map(|(row, column)| Some((kept.binary_search(row).ok()?, *column)));
+    let deletes = kept.iter().map(|&row| replay.put.deletes[row]).collect();
+    let rows = filter_record_batch(&replay.put.rows, &BooleanArray::from(is_kept))?;
+    Ok(Replay { unchanged: unchanged.collect(), put: Put { rows, deletes, ..replay.put }, ..replay })
+}

@@ -1,0 +1,305 @@
+//! One worker's part in following a topic. A *session* does that from the committed offsets, with one set of options. When the
+//! options change or anything fails, the next session starts over from a commit that has all of the last one's batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryStreamExt};
+use seamline_core::binding::{Binding, Premise};
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::{Command, Snapshot};
+use seamline_core::source::{Source, SourceState, rejects_of};
+use seamline_core::source_writer::Batch;
+use seamline_core::write::Write;
+use seamline_core::{Epoch, Error, RelationId, Result};
+use seamline_sql::Target;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+
+use super::brokers::{Brokers, Offsets};
+use super::consumer::{Consumer, ConsumerEvent};
+use super::decode::{Decoded, Decoder};
+use super::history_token::{LastRead, LastReads};
+use super::message::Message;
+use super::reject::{Reject, RejectsTable};
+use super::rejects::Rejects;
+use super::settings::{Settings, partition_of};
+use super::share::Share;
+use super::stop::{self, STOP};
+use super::thread;
+use crate::job::{Job, RETRY_AFTER, contained, offsets};
+
+/// How often a table that is being copied is compared with its topic's ends.
+const CHECK_COPY_EVERY: Duration = Duration::from_millis(100);
+/// The bytes of rejects that are decoded again as one batch.
+const RETRY_BATCH_BYTES: usize = 2 << 20;
+
+/// Follows a table's topic for as long as the table has had just so many refreshes.
+pub async fn run(job: Job, table: RelationId, refreshes: u32) {
+    if refreshes > 0 {
+        // The job before the refresh may have left a report.
+        job.source_writer.report(table, None);
+    }
+    let mut damage = None;
+    loop {
+        if let Err(error) = contained(session(&job, table, refreshes, &mut damage)).await {
+            job.report(table, Some(&error));
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// `damage` is what the last batch met in the table's stored rows. Until one gets through, a sound topic is no good news.
+async fn session(job: &Job, table: RelationId, refreshes: u32, damage: &mut Option<Error>) -> Result<()> {
+    let snapshot = job.settled().await?;
+    let Some(relation) = snapshot.catalog().get(table).cloned() else { return pending().await };
+    let Some(source) = relation.source.as_deref().filter(|it| it.refreshes == refreshes) else {
+        return pending().await;
+    };
+    let (settings, epoch) = (job.vault.open(&source.settings)?, snapshot.epoch());
+    let session = Session { job, table, relation: &relation, source, settings };
+    let work = async {
+        if relation.failure().is_some() {
+            drop(snapshot);
+            return pending().await;
+        }
+        match session.follow(snapshot, damage).await {
+            Err(error) if error.state == STOP => return session.set_state(SourceState::Stopped(error.message)).await,
+            Err(error) => job.report(table, Some(&error)),
+            Ok(()) => {}
+        }
+        sleep(RETRY_AFTER).await;
+        Ok(())
+    };
+    tokio::select! {
+        result = work => result,
+        result = session.outdated(epoch) => result.map(|()| job.report(table, None)),
+    }
+}
+
+struct Session<'a> {
+    job: &'a Job,
+    table: RelationId,
+    relation: &'a Arc<Relation>,
+    source: &'a Source,
+    settings: Settings,
+}
+
+impl Session<'_> {
+    async fn follow(&self, snapshot: Arc<dyn Snapshot>, damage: &mut Option<Error>) -> Result<()> {
+        let (job, own, merges) = (self.job, self.ownership(), self.settings.merges(self.relation));
+        let mut offsets = self.offsets(&*snapshot).await?;
+        let known_ids = BTreeSet::from_iter(offsets.values().filter_map(|read| read.topic_id.clone()));
+        offsets.retain(|&partition, _| own(partition));
+        let mut rejects = self.rejects(snapshot, &offsets).await?;
+
+        // The worker that has the first partition is the one that makes the table readable.
+        let ((sender, mut events), (tell_group, committed)) = (mpsc::channel(1), channel());
+        let (reports_ends, share) =
+            (own(0) && !self.relation.is_ready(), Share::take(job.source_writer.largest_workers()));
+        let decoder = self.decoder();
+        let consumer =
+            Consumer { own, merges, reports_ends, offsets: offsets.clone(), decoder, share, events: sender, committed };
+        let settings = self.settings.clone();
+        let connect = move || Brokers::new(settings).and_then(|it| if merges { it.for_merging() } else { Ok(it) });
+        let reading = thread::spawn(connect, |brokers| consumer.run(brokers))?;
+
+        let (found_ends, ends) = oneshot::channel();
+        let (mut found_ends, mut topic_id, mut unacknowledged) = (Some(found_ends), None, FuturesOrdered::new());
+        let write = async {
+            // The next session leaves out the rejects that users have deleted, and stops the table if the rest are too many.
+            while !rejects.is_too_large() {
+                let event = tokio::select! {
+                    biased;
+                    Some(offsets) = unacknowledged.next() => {
+                        let _ = tell_group.send(offsets?);
+                        continue;
+                    }
+                    event = events.recv() => event,
+                };
+                match event {
+                    Some(ConsumerEvent::Found(id)) => {
+                        if let Some(was) = known_ids.iter().find(|&was| id.as_ref() != Some(was)) {
+                            return Err(stop::other_topic(&self.settings.topic, was, id.as_deref()));
+                        } else if matches!(self.source.state, SourceState::Bound(_)) && !offsets.is_empty() {
+                            // The id must be in the offsets before the table's state changes.
+                            drop(job.admit(self.batch(Vec::new(), &offsets)).await?);
+                        }
+                        topic_id = id;
+                    }
+                    Some(ConsumerEvent::Ends(ends)) => drop(found_ends.take().map(|sender| sender.send(ends))),
+                    Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
+                        offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
+                        let writes = rejects.writes(job, *decoded, Vec::new()).await?;
+                        let admitted = job.admit(self.batch(writes, &offsets)).await;
+                        *damage = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
+                        let acknowledgement = admitted?;
+                        unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
+                    }
+                    Some(ConsumerEvent::Trouble(trouble)) => {
+                        job.report(self.table, trouble.as_ref().or(damage.as_ref()))
+                    }
+                    None => return reading.await,
+                }
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = write => result,
+            Err(error) = self.make_readable(ends) => Err(error),
+        }
+    }
+
+    /// Tells whether a partition is this worker's.
+    fn ownership(&self) -> Box<dyn Fn(i32) -> bool + Send + Sync> {
+        let (source_writer, merges) = (self.job.source_writer.clone(), self.settings.merges(self.relation));
+        // Tables take two ids each, with their rejects.
+        let first = u64::from(self.table.0 / 2);
+        Box::new(move |partition| source_writer.is_mine(first + if merges { 0 } else { partition as u64 }))
+    }
+
+    /// Those of all partitions that have been read since the last refresh.
+    async fn offsets(&self, snapshot: &dyn Snapshot) -> Result<LastReads> {
+        let mut reads = LastReads::new();
+        for (producer, offset) in offsets(snapshot, self.table).await? {
+            let mut read = LastRead::try_from(offset)?;
+            if let SourceState::Bound(id) = &self.source.state {
+                read.topic_id = Some(id.clone());
+            }
+            reads.extend(
+                partition_of(&producer).filter(|_| read.refreshes == self.source.refreshes).map(|it| (it, read)),
+            );
+        }
+        Ok(reads)
+    }
+
+    /// If a refresh comes first, the batch's writes do nothing, and its offsets are void.
+    fn batch(&self, writes: Vec<Write>, offsets: &LastReads) -> Batch {
+        let binding = Binding::default().with(Premise::refreshes(self.table, self.relation));
+        let offset = |(&partition, read): (&i32, &LastRead)| {
+            let read = LastRead { refreshes: self.source.refreshes, revision: self.settings.revision, ..read.clone() };
+            (self.table, self.settings.producer(partition), (&read).into())
+        };
+        let writes = writes.into_iter().map(|write| write.bound(binding.clone())).collect();
+        Batch { writes, offsets: offsets.iter().map(offset).collect() }
+    }
+
+    fn decoder(&self) -> Decoder {
+        let target = Target::new(self.table, self.relation.clone());
+        Decoder::new(target, self.settings.clone(), self.job.source_writer.row_sizes())
+    }
+
+    async fn with_decoder<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Decoder) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let decoder = self.decoder();
+        thread::spawn(|| Ok(decoder), work)?.await
+    }
+
+    /// The rejects of the partitions that have these `offsets`. Those that older options have rejected are decoded again first.
+    async fn rejects(&self, snapshot: Arc<dyn Snapshot>, offsets: &LastReads) -> Result<Rejects<'_>> {
+        let table = RejectsTable { id: rejects_of(self.table), settings: &self.settings };
+        let is_tracked = snapshot.catalog().get(table.id).is_some_and(|it| !it.key().is_empty());
+        let mut rejects = Rejects::new(table, self.relation.key().to_vec(), is_tracked);
+        let is_outdated = offsets.values().any(|read| read.revision != self.settings.revision);
+        let mut to_retry = Vec::new();
+        if is_tracked && (is_outdated || !self.relation.key().is_empty() && !offsets.is_empty()) {
+            let mut batches = rejects.table.scan(&*snapshot).await?;
+            while let Some(mut batch) = batches.try_next().await?.filter(|_| !rejects.is_too_large()) {
+                batch.retain(|reject| offsets.contains_key(&reject.place.0));
+                if is_outdated {
+                    // One that was too large to be kept has nothing to decode.
+                    let kept = batch.iter().filter(|it| it.key.is_some() || it.message.is_some());
+                    to_retry.extend(kept.map(|it| (it.rejected_at, it.place, bytes_of(it))));
+                } else {
+                    batch = self.with_decoder(|decoder| decoder.find_row_keys(&mut batch).map(|()| batch)).await?;
+                }
+                batch.iter().for_each(|reject| rejects.remember(reject));
+            }
+        }
+        drop(snapshot);
+
+        to_retry.sort_unstable_by(|a, b| b.cmp(a));
+        while !to_retry.is_empty() && !rejects.is_too_large() {
+            let (mut places, mut bytes) = (BTreeSet::new(), 0);
+            while let Some((_, place, more)) = to_retry.pop_if(|_| bytes < RETRY_BATCH_BYTES) {
+                places.insert(place);
+                bytes += more;
+            }
+            let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
+            let decoded = self.with_decoder(|decoder| decode_again(decoder, batch)).await?;
+            let writes = rejects.writes(self.job, decoded, places.into_iter().collect()).await?;
+            drop(self.job.admit(self.batch(writes, &LastReads::new())).await?);
+        }
+        if rejects.is_too_large() {
+            return Err(stop::too_many_rejects());
+        } else if is_outdated {
+            drop(self.job.admit(self.batch(Vec::new(), offsets)).await?);
+        }
+        Ok(rejects)
+    }
+
+    /// Makes the table readable once a commit has all partitions up to their `ends`, and no reject is left to be decoded again.
+    async fn make_readable(&self, ends: oneshot::Receiver<Offsets>) -> Result<()> {
+        let Ok(ends) = ends.await else { return Ok(()) };
+        loop {
+            let offsets = self.offsets(&*self.job.source_writer.snapshot().await?).await?;
+            let has_all = ends.iter().all(|(partition, &end)| offsets.get(partition).map_or(0, LastRead::next) >= end);
+            if has_all && offsets.values().all(|read| read.revision == self.settings.revision) {
+                return self.set_state(SourceState::Ready).await;
+            }
+            sleep(CHECK_COPY_EVERY).await;
+        }
+    }
+
+    /// Moves the table on, unless this session is outdated. Returns once that is committed.
+    async fn set_state(&self, state: SourceState) -> Result<()> {
+        let Some(old) = self.current(&*self.job.source_writer.snapshot().await?) else { return Ok(()) };
+        if let Some(reason) = state.failure() {
+            tracing::warn!(table = self.table.0, "a source stops: {reason}");
+            self.job.report(self.table, None);
+        }
+        let new = Box::new(Source { state, ..*old.clone() });
+        self.job.amend(self.table, Command::AlterSource { table: self.table, old, new, slot: None }).await
+    }
+
+    /// The table's source at a commit, unless it has other options by then, or has stopped or resumed.
+    fn current(&self, snapshot: &dyn Snapshot) -> Option<Box<Source>> {
+        let now = snapshot.catalog().get(self.table)?.source.as_deref()?;
+        let [then, standing] = [self.source, now].map(|it| (&it.settings, it.refreshes, it.state.failure()));
+        (standing == then).then(|| Box::new(now.clone()))
+    }
+
+    /// Waits until the session is no longer [current](Self::current), which it was at `epoch`.
+    async fn outdated(&self, mut epoch: Epoch) -> Result<()> {
+        loop {
+            self.job.source_writer.catalog_changed(epoch).await;
+            let snapshot = self.job.source_writer.snapshot().await?;
+            if self.current(&*snapshot).is_none() {
+                return Ok(());
+            }
+            epoch = snapshot.epoch();
+        }
+    }
+}
+
+fn bytes_of(reject: &Reject) -> usize {
+    size_of::<Reject>() + reject.key.iter().chain(&reject.message).map(Vec::len).sum::<usize>()
+}
+
+/// Those that are rejected again keep their place in the order.
+fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decoded> {
+    rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
+    for &Reject { place: (partition, offset), ref key, ref message, .. } in &rejects {
+        decoder.take(Message { partition, offset, digest: 0, key: key.as_deref(), value: message.as_deref() });
+    }
+    let (mut decoded, times) =
+        (decoder.finish()?, BTreeMap::from_iter(rejects.iter().map(|it| (it.place, it.rejected_at))));
+    decoded.rejects.iter_mut().chain(decoded.incomplete.values_mut()).for_each(|it| it.rejected_at = times[&it.place]);
+    Ok(decoded)
+}

@@ -1,0 +1,138 @@
+"""What follows from a rejected Kafka message: a keyed table is unreadable until the reject is dealt with."""
+
+import random
+import signal
+from datetime import datetime, timedelta
+
+import pytest
+
+from harness import in_background, patiently, refused
+from harness.kafka import await_offsets, await_state
+
+OMITTED = "__debezium_unavailable_value"
+
+
+def at(seconds):
+    return datetime(1970, 1, 1) + timedelta(seconds=seconds)
+
+
+def rejected(cluster):
+    return [offset for [offset] in patiently(cluster.sql, "SELECT source_offset FROM t_rejected ORDER BY 1")]
+
+
+def assert_blocked(cluster, *relations):
+    for relation in relations:
+        with refused("22000", "t_rejected"):
+            patiently(cluster.sql, f"SELECT * FROM {relation}")
+
+
+@pytest.fixture
+def stale(cluster, mock):
+    """A table whose row 1 has missed an update, with a view."""
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    mock.send("t", [(1, {"n": 1}), (1, {"n": "many"}), (2, {"n": 10})])
+    await_offsets(cluster, {"t/0": 2})
+    assert_blocked(cluster, "t", "v")
+
+
+@pytest.mark.parametrize("value, total", [({"n": 5}, 15), (None, 10)])
+@pytest.mark.parametrize("after_a_crash", [False, True])
+def test_a_reject_blocks_reads_until_its_key_has_another_message(cluster, mock, stale, value, total, after_a_crash):
+    """The later message spells the key otherwise, and is in another partition."""
+    assert "offset 1 of t/0" in cluster.value("SELECT error FROM seamline.sources")
+    if after_a_crash:
+        cluster.kill()
+        cluster.start()
+    mock.send("t", [({"id": "1"}, value)], partition=2)
+    await_offsets(cluster, {"t/0": 2, "t/2": 0})
+    assert (cluster.value("SELECT * FROM v"), rejected(cluster)) == (total, [])
+
+
+def test_deleting_a_reject_accepts_the_row_as_it_is(cluster, stale):
+    cluster.sql("DELETE FROM t_rejected")
+    assert cluster.value("SELECT * FROM v") == 11
+
+
+def test_on_error_decides_whether_rejects_block(cluster, stale):
+    cluster.sql("ALTER TABLE t SET (on_error = 'skip')")
+    assert (cluster.value("SELECT * FROM v"), rejected(cluster)) == (11, [1])
+    cluster.sql("ALTER TABLE t RESET (on_error)")
+    assert_blocked(cluster, "t", "v")
+
+
+def test_a_reject_without_a_known_key_outlasts_all_later_rows(cluster, mock):
+    mock.send("t", [b"{", {"id": 1, "n": "many"}, {"id": 1, "n": 1}])
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int) {mock.source('t')}")
+    assert rejected(cluster) == [0]
+    assert_blocked(cluster, "t")
+
+
+@pytest.mark.parametrize("on_error", ["block", "skip"])
+def test_an_omitted_value_is_not_taken_from_a_row_whose_last_update_was_rejected(cluster, mock, on_error):
+    source = mock.source("t", format="debezium-json", on_error=on_error)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, list text[], n int) {source}")
+    first, unfit = {"id": 1, "list": ["old"], "n": 1}, {"id": 1, "list": ["new"], "n": 2**40}
+    mock.send("t", [{"op": "c", "after": first}, {"op": "u", "before": first, "after": unfit}])
+    mock.send("t", [{"op": "u", "before": unfit, "after": {"id": 1, "list": [OMITTED], "n": 3}}])
+    await_offsets(cluster, {"t/0": 2})
+    assert rejected(cluster) == [1, 2]
+    if on_error == "block":
+        assert_blocked(cluster, "t")
+
+    cluster.sql("DELETE FROM t_rejected")
+    assert cluster.sql("SELECT * FROM t") == [(1, ["old"], 1)]
+    mock.send("t", [{"op": "u", "after": {"id": 1, "list": [OMITTED], "n": 4}}])
+    await_offsets(cluster, {"t/0": 3})
+    assert cluster.sql("SELECT * FROM t") == [(1, ["old"], 4)]
+
+
+def test_a_new_option_applies_the_rejects_in_order_though_the_topic_has_lost_them(cluster, mock):
+    columns = "id int PRIMARY KEY, at timestamp, note text"
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='upsert-json')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, at FROM t")
+    mock.send("t", [(1, {"at": 1}), (2, {"at": 2}), (3, {"at": 3})], partition=3)
+    mock.send("t", [(1, {"at": 10}), (2, None), (3, {"at": str(at(30))})], timestamp=2**42)
+    await_offsets(cluster, {"t/0": 2, "t/3": 2})
+    mock.trim("t", 3)
+    assert_blocked(cluster, "v")
+    cluster.sql("ALTER TABLE t SET (time_unit = 's')")
+    assert (cluster.sql("SELECT * FROM v ORDER BY id"), rejected(cluster)) == ([(1, at(10)), (3, at(30))], [])
+
+
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_an_option_that_is_set_while_messages_flow_loses_and_doubles_none(cluster, mock, key, crashes):
+    mock.create("t", 4)
+    cluster.sql(f"CREATE TABLE t (id int {key}, at timestamp) {mock.source('t')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, at FROM t")
+    dice, sent = random.Random(1), []
+
+    def send(rounds):
+        for partition in [0, 1, 2, 3] * rounds:
+            rows = [(int(dice.random() ** 3 * 20_000), len(sent) + n) for n in range(500)]
+            messages = [{"id": id, "at": n if dice.random() < 0.8 else str(at(n))} for id, n in rows]
+            sent.extend((id, at(n)) for id, n in rows)
+            mock.send("t", messages, partition, timestamp=len(sent))
+
+    send(30)
+    await_offsets(cluster, {f"t/{partition}": 14_999 for partition in range(4)})
+    sending = in_background(send, 30)
+    cluster.sql("SET background_ddl = true", "ALTER TABLE t SET (time_unit = 's')")
+    if crashes:
+        cluster.stop(cluster.workers[1], signal.SIGKILL)
+    sending.result()
+    await_offsets(cluster, {f"t/{partition}": 29_999 for partition in range(4)})
+    patiently(await_state, cluster, "running")
+    assert rejected(cluster) == []
+    assert cluster.sql("SELECT * FROM v ORDER BY 1, 2") == sorted(dict(sent).items() if key else sent)
+
+
+def test_a_table_with_more_rejects_than_fit_in_memory_stops_until_they_are_mended(launch, mock):
+    cluster = launch(workers=1, memory="256MiB")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp) {mock.source('t')}")
+    for partition in range(4):
+        mock.send("t", [b'{"id":%d,"at":1}' % id for id in range(partition, 200_000, 4)], partition)
+    assert "more rejects" in await_state(cluster, "stopped")
+    cluster.sql("ALTER TABLE t SET (time_unit = 's')")
+    assert cluster.value("SELECT count(*) FROM t") == 200_000
