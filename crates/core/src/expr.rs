@@ -24,6 +24,7 @@ pub enum Expr {
         /// The columns passed to it, in order.
         arguments: Vec<usize>,
         /// The type of its result.
+        #[serde(with = "crate::stored_type")]
         returns: DataType,
         /// Whether there may be arguments on which it fails.
         can_fail: bool,

@@ -23,6 +23,7 @@ pub mod seed;
 pub mod source;
 pub mod source_writer;
 pub mod statistics;
+pub mod stored_type;
 pub mod subscription;
 pub mod terms;
 pub mod user;

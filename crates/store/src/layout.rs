@@ -20,6 +20,7 @@ use crate::order::{Column, Key};
 /// their weights add. Any columns after the ordered ones are *sums*, which add as the weights do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
+    #[serde(with = "seamline_core::stored_type::each")]
     types: Vec<DataType>,
     order: Vec<SortKey>,
     key_len: usize,

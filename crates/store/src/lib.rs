@@ -15,6 +15,7 @@
 //! of blocks, a `trace` of runs of segments, their `storage`, the ways to `read` them, and a worker's `state`. The [`log`] comes last.
 
 pub mod backup;
+pub mod format;
 pub mod log;
 
 mod batch;

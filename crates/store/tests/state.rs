@@ -416,7 +416,8 @@ async fn a_manifest_does_not_repeat_the_blocks_of_long_runs() {
     let rows: Vec<_> = (0..20_000).map(|key| ((key, key), 1)).collect();
     state.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
     let (first, second) = (checkpoint(&mut state).await, checkpoint(&mut state).await);
-    assert!(first.manifest.len < 150, "{} bytes", first.manifest.len);
+    // The names of its fields take 230 bytes, however large it is.
+    assert!(first.manifest.len < 230 + 150, "{} bytes", first.manifest.len);
     assert_eq!(second.next_sequence, first.next_sequence + 1);
 
     for object in bucket.list().await.unwrap() {

@@ -149,6 +149,8 @@ struct Build {
     stage_rows: u64,
     /// Whether it was seen backfilling, and no commit has had it whole since.
     is_new: bool,
+    /// Whether that backfill brings back a view that was readable before. It is never refused for waiting too long.
+    is_rebuild: bool,
     eta: Eta,
     admission: Admission,
 }
@@ -246,9 +248,9 @@ impl Builds {
             }
             // A ready view fails with its upstream, if at all, and then comes back with it.
             let is_excused = is_ready && build.admission.obstacle == Some(Obstacle::Upstream);
-            let counts = conditions.counts && !is_excused;
-            let may_be_refused = build.is_new && !view.is_being_repaired;
-            let overdue = counts.then(|| build.admission.wait(elapsed, may_be_refused)).flatten();
+            build.is_rebuild |= view.is_being_repaired;
+            let counts = conditions.counts && !is_excused && !build.is_rebuild;
+            let overdue = counts.then(|| build.admission.wait(elapsed, build.is_new)).flatten();
             self.has_refused |= overdue.is_some() && stop == Some(Stop::Full);
             if let Some(error) = hopeless.filter(|_| !catalog.superseded().any(|view| view == id)).or(overdue) {
                 build.admission = Admission::default();
@@ -306,7 +308,7 @@ impl Builds {
     pub(crate) fn committed(&mut self, catalog: &Catalog, trailing: &Trailing) {
         for (&id, build) in &mut self.builds {
             if catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none() {
-                build.is_new = false;
+                (build.is_new, build.is_rebuild) = (false, false);
                 build.admission.made_progress();
             }
         }

@@ -5,6 +5,7 @@
 
 mod alter;
 mod evolution;
+mod migrate;
 pub mod name;
 mod relation;
 mod shadow;

@@ -21,6 +21,7 @@ pub struct Column {
     /// Its name.
     pub name: String,
     /// How it is stored.
+    #[serde(with = "crate::stored_type")]
     pub data_type: DataType,
     /// Its SQL type as PostgreSQL prints it, such as `character varying(10)`.
     pub sql_type: String,

@@ -75,7 +75,7 @@ pub struct View {
     pub shadow: Option<Shadow>,
     /// How many shadows it has taken over.
     pub rebuild_count: u32,
-    /// Whether it has been readable, and is being built again because of damage.
+    /// Whether it has been readable, and is being built again because of damage or an upgrade.
     pub is_being_repaired: bool,
     /// Whether its broadcast joins were asked for, and so stay however large their inputs become.
     pub keeps_broadcasts: bool,

@@ -56,9 +56,12 @@ pub fn read_unchecked(
     let (mut graphs, partition_count) = (Graphs::default(), commit.ownership.partition_count());
     let Access { relation, selector, columns } =
         Access::best(catalog, &commit.trailing, &mut graphs, &read, partition_count);
+    // An earlier release may have stored a built-in table with fewer columns.
+    let layout = (relation == RelationId::OFFSETS).then(|| graphs.get(catalog, relation).layout().clone());
     let stream_of = |owner: usize| {
         let member = &commit.members[owner];
-        let pages = reader.pages(member, PageRead::first(member, rows_of(relation), selector.clone(), columns.clone()));
+        let first = PageRead::first(member, rows_of(relation), selector.clone(), columns.clone());
+        let pages = reader.pages(member, PageRead { layout: layout.clone(), ..first });
         pages
             .map_ok(|(rows, lease)| stream::iter(copies(rows, lease.bytes).inspect(move |_| _ = &lease).map(Ok)))
             .try_flatten()

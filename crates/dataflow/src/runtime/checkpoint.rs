@@ -9,13 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
-use seamline_core::{Commit, RelationId, Result, SqlState, Upload};
-use seamline_store::retry;
+use seamline_core::{Commit, RelationId, Result, Upload};
+use seamline_store::format::tagged;
+use seamline_store::{Manifest, Trace, retry};
 use serde::{Deserialize, Serialize};
 
 use super::{Dataflow, clock_row};
 use crate::backfill::{Backfill, Ranges, ScanPositions};
-use crate::graph::{ERRORS, Fingerprint};
+use crate::graph::{ERRORS, Fingerprint, rows_of};
 
 /// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
 #[derive(Default, Serialize, Deserialize)]
@@ -42,7 +43,24 @@ impl Dataflow {
         }
         let mut failing = self.state.with_runs_in(ERRORS);
         failing.extend(self.catalog.iter().map(|(id, _)| id).filter(|&id| self.may_have_rejects(id)));
-        self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
+        self.state.checkpoint(tagged::encode(&positions, Vec::new()).into(), failing)
+    }
+
+    /// The part of a `manifest` that can be taken over. `made_by` has the fingerprints that were stored with it.
+    fn usable(&self, manifest: Manifest, made_by: &BTreeMap<RelationId, Fingerprint>) -> Manifest {
+        let mut manifest = manifest.keeping(|id| match self.views.get(&id) {
+            // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
+            Some(view) => made_by.get(&id).is_none_or(|it| *it == view.made_by),
+            // A view that has state and isn't running has been queued again by an upgrade.
+            None => self.catalog.get(id).is_none_or(|relation| relation.view().is_none()),
+        });
+        manifest.traces.retain(|id, _| ![RelationId::CLOCK, RelationId::UNIT].contains(&id.relation));
+        // An earlier release may have stored this table with fewer columns.
+        if let Some(offsets) = manifest.traces.get_mut(&rows_of(RelationId::OFFSETS)) {
+            let layout = self.state.trace(rows_of(RelationId::OFFSETS)).layout().clone();
+            *offsets = Arc::new(Trace::clone(offsets).in_layout(layout));
+        }
+        manifest
     }
 
     /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
@@ -69,13 +87,9 @@ impl Dataflow {
         let (mut made_by, mut places, mut distinct) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
             let had = BTreeSet::from_iter(commit.ownership.partitions_of(owner));
-            let theirs: Positions =
-                postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
-            // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
-            let misfits =
-                self.views.iter().filter(|(id, view)| theirs.made_by.get(id).is_some_and(|it| *it != view.made_by));
-            let mut manifest = Arc::unwrap_or_clone(manifest).without(&misfits.map(|(id, _)| *id).collect());
-            manifest.traces.retain(|id, _| ![RelationId::CLOCK, RelationId::UNIT].contains(&id.relation));
+            let theirs =
+                if manifest.scans.is_empty() { Positions::default() } else { tagged::decode(&manifest.scans)? };
+            let manifest = self.usable(Arc::unwrap_or_clone(manifest), &theirs.made_by);
             self.state.adopt(&manifest, kept, &had);
             made_by.extend(theirs.made_by);
             for (flow, place) in theirs.by_flow {

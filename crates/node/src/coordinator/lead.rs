@@ -173,7 +173,8 @@ impl Coordinator {
     }
 
     async fn store_catalog(&self, catalogs: &mut Catalogs, proposal: &Proposal, last: &Entry) -> Vec<Extent> {
-        let Some(catalog) = &proposal.new_catalog else {
+        let migrated = catalogs.is_migrated().then(|| catalogs.last());
+        let Some(catalog) = proposal.new_catalog.as_ref().or(migrated.as_deref()) else {
             return last.commit.as_ref().expect("the first commit has a new catalog").catalog.clone();
         };
         let Proposal { generation, epoch, .. } = *proposal;

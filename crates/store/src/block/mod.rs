@@ -4,8 +4,11 @@
 //! searched in place, and a read unpacks only the columns and rows that it wants.
 //!
 //! ```text
-//!   column 0 | column 1 | ... | weights | 8 spare bytes | footer | the footer's length
+//!   column 0 | column 1 | ... | weights | 8 spare bytes | footer | the footer's length (3 bytes) | version (1 byte)
 //! ```
+//!
+//! The footer is stored by position, as names would take more room than many blocks' rows. A new type or encoding is a new variant.
+//! Any other change takes a new [`VERSION`], and the old one must stay readable, as a block may never be rewritten.
 
 mod check;
 mod padding;
@@ -29,6 +32,10 @@ pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};
 use crate::{Key, Layout, Sorted};
+
+/// The version of the footer, which is the top byte of the four that end a block.
+const VERSION: u32 = 0;
+const FOOTER_LENGTH_BITS: u32 = 24;
 
 /// The length to which the highest key of a block is cut, if it is far longer.
 const HIGHEST_KEY_BYTES: usize = 256;
@@ -75,6 +82,7 @@ fn by_way_of_vec<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Partition
 
 #[derive(Clone, Serialize, Deserialize)]
 struct PackedColumn {
+    #[serde(with = "seamline_core::stored_type")]
     data_type: DataType,
     /// Where the bitmap of the rows that have values starts, unless all have.
     validity: Option<usize>,
@@ -132,7 +140,9 @@ impl Block {
         bytes.extend([0; 8]);
         let footer_start = bytes.len();
         let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
-        bytes.extend(((bytes.len() - footer_start) as u32).to_le_bytes());
+        let len = bytes.len() - footer_start;
+        assert!(len >> FOOTER_LENGTH_BITS == 0, "a footer of {len} bytes");
+        bytes.extend((VERSION << FOOTER_LENGTH_BITS | len as u32).to_le_bytes());
         bytes.shrink_to_fit();
         Self::new(bytes.into(), footer)
     }
@@ -205,8 +215,10 @@ impl Block {
 
     /// The block whose packed form is `bytes`, which have passed a checksum or come from a peer.
     pub(crate) fn open(bytes: Bytes) -> Result<Self> {
-        let footer = bytes.split_last_chunk().and_then(|(rest, len)| {
-            postcard::from_bytes(&rest[rest.len().checked_sub(u32::from_le_bytes(*len) as usize)?..]).ok()
+        let footer = bytes.split_last_chunk().and_then(|(rest, end)| {
+            let end = Some(u32::from_le_bytes(*end)).filter(|end| end >> FOOTER_LENGTH_BITS == VERSION)?;
+            let len = end % (1 << FOOTER_LENGTH_BITS);
+            postcard::from_bytes(&rest[rest.len().checked_sub(len as usize)?..]).ok()
         });
         let footer = footer.filter(|footer: &Footer| footer.fits(bytes.len()));
         Ok(Self::new(bytes, footer.ok_or_else(|| SqlState::CORRUPT.error("a block's footer is malformed"))?))

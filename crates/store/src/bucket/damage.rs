@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::hangs::is_hang;
 use super::hedge::{Attempt, Direction, unhedged};
-use super::{Bucket, FORMAT, METADATA_REPLICAS, OBJECTS, PROBE, unavailable};
+use super::{Bucket, METADATA_REPLICAS, OBJECTS, PLACEHOLDER, PROBE, unavailable};
 
 /// How many reads must be wrong in the same way. A small block can be garbled alike a few times by chance.
 const READS_TO_SHOW_DAMAGE: usize = 6;
@@ -276,8 +276,8 @@ impl Bucket {
 
     /// Whether a file beside the objects can be read. It is written first, as old ones may have been archived.
     pub(super) async fn reads_other_objects(&self) -> bool {
-        let _ = self.put_file(OBJECTS, PROBE, FORMAT.as_slice().into()).await;
-        self.get_file(OBJECTS, PROBE).await.is_ok_and(|bytes| *bytes == *FORMAT)
+        let _ = self.put_file(OBJECTS, PROBE, PLACEHOLDER.as_slice().into()).await;
+        self.get_file(OBJECTS, PROBE).await.is_ok_and(|bytes| *bytes == *PLACEHOLDER)
     }
 }
 
@@ -350,6 +350,10 @@ mod tests {
         };
         let extent = Extent { object: OBJECT, offset: 0, len: 5, checksum: crc32fast::hash(b"right") };
         assert_eq!(tokio::join!(bucket.get(extent), mend).0.unwrap(), "right");
+    }
+
+    impl crate::format::Document for i32 {
+        const POSITIONAL_NAME: &str = "";
     }
 
     #[tokio::test]

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Bucket, FORMAT, PROBE, unavailable};
+use super::{Bucket, PLACEHOLDER, PROBE, unavailable};
 use crate::budget::ByteBudget;
 
 /// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
@@ -229,7 +229,7 @@ impl Bucket {
     fn is_answering(&self, direction: Direction) -> BoxFuture<'_, bool> {
         let probe = move |attempt: Attempt| async move {
             match direction {
-                Direction::Upload => drop(attempt.objects.put(&PROBE.into(), FORMAT.as_slice().into()).await),
+                Direction::Upload => drop(attempt.objects.put(&PROBE.into(), PLACEHOLDER.as_slice().into()).await),
                 Direction::Download => drop(attempt.objects.head(&PROBE.into()).await),
             }
             Ok(())

@@ -27,8 +27,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::future::try_join;
+use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -36,7 +36,6 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, Obje
 use parking_lot::Mutex;
 use seamline_core::{ClusterId, Error, Extent, ObjectName, Result, SqlState, Timeline};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use self::damage::Unreadable;
@@ -45,10 +44,11 @@ use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
 pub use self::served::forget_store;
 use self::served::{Note, Served, term_label};
 use crate::budget::ByteBudget;
+use crate::format::{self, Document, tagged};
 use crate::watch::Watch;
 
-/// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
-pub(crate) const FORMAT: &[u8; 8] = b"SEAM0024";
+/// The contents of the files that only have to exist. It is the same in every release.
+const PLACEHOLDER: &[u8; 8] = b"SEAM0024";
 
 const OBJECTS: &str = "objects";
 const METADATA_REPLICAS: &str = "spares";
@@ -272,16 +272,25 @@ impl Bucket {
 
     /// What [`Self::put_document`] would return, and store.
     pub(crate) fn document(object: ObjectName, document: &impl Serialize) -> (Extent, Bytes) {
-        let bytes = postcard::to_extend(document, FORMAT.to_vec()).expect("writing to memory");
+        let bytes = tagged::encode(document, format::header(format::OBJECT));
         (Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) }, bytes.into())
     }
 
-    /// Reads what [`Self::put_document`] stored.
-    pub async fn get_document<T: DeserializeOwned>(&self, extent: Extent) -> Result<T> {
-        let bytes = self.get(extent).await?;
-        let unreadable =
-            || SqlState::NOT_SUPPORTED.error(format!("object {} is in another version's format", extent.object));
-        postcard::from_bytes(bytes.strip_prefix(FORMAT).ok_or_else(unreadable)?).map_err(|_| unreadable())
+    /// Reads what [`Self::put_document`] stored, in this release or an earlier one.
+    pub async fn get_document<T: Document>(&self, extent: Extent) -> Result<T> {
+        Ok(self.get_versioned(extent).await?.1)
+    }
+
+    /// The same, with the version of its format.
+    pub(crate) async fn get_versioned<T: Document>(&self, extent: Extent) -> Result<(u32, T)> {
+        let bytes = self.get(extent).boxed().await?;
+        let subject = format!("object {}", extent.object);
+        let (version, body) = format::split_header(format::OBJECT, &bytes, &subject)?;
+        // It has passed its checksum, so this is no damage.
+        let unreadable = |error: Error| {
+            SqlState::NOT_SUPPORTED.error(format!("{subject} is in another version's format: {}", error.message))
+        };
+        Ok((version, format::decode(version, body).map_err(unreadable)?))
     }
 
     /// The last failure of a read or a write, if that was lately. Background work has nobody else to tell.
@@ -347,7 +356,7 @@ impl Bucket {
         let path = MARKER.into();
         let marker = match self.while_mounted(self.head(&path)).await {
             Err(object_store::Error::NotFound { .. }) => {
-                let created = self.objects.put_opts(&path, FORMAT.as_slice().into(), PutMode::Create.into());
+                let created = self.objects.put_opts(&path, PLACEHOLDER.as_slice().into(), PutMode::Create.into());
                 match unhedged(created).await {
                     Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => self.head(&path).await,
                     Err(error) => Err(error),

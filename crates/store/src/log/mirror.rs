@@ -82,7 +82,16 @@ impl Mirror {
 
     /// Whether the bucket has a recent `entry` of the log. If not, it is another cluster's, or none's.
     pub async fn has_copy(&self, entry: &Entry) -> Result<bool> {
-        self.bucket.has_file(FOLDER, &file_name(entry.number, &encode(entry))).await
+        if self.bucket.has_file(FOLDER, &file_name(entry.number, &encode(entry))).await? {
+            return Ok(true);
+        }
+        // An earlier release's copy has other bytes, and so another name.
+        for (_, name) in self.files().await?.into_iter().filter(|(number, _)| *number == entry.number) {
+            if decode(&self.bucket.get_file(FOLDER, &name).await?).is_ok_and(|copy| copy == *entry) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Why no commit may follow `last`, if the bucket lacks the copy of that or any of the commit's new `objects`.

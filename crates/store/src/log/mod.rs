@@ -21,12 +21,10 @@ use seamline_core::{ClusterId, Commit, Error, Generation, PeerAddress, Result, S
 use serde::{Deserialize, Serialize};
 
 use crate::folder_at;
+use crate::format::{self, Document, tagged};
 use crate::watch::{Symptom, Watch, any_attempt};
 pub use memory::Memory;
 pub use mirror::{LEASE, Mirror, Rebuilt};
-
-/// Opens every entry, ahead of its checksum. The digits are the version of its format.
-const FORMAT: &[u8; 8] = b"SLOG0020";
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -162,22 +160,26 @@ impl CommitLog {
     }
 }
 
-pub(crate) fn encode(entry: &Entry) -> Vec<u8> {
-    let body = postcard::to_stdvec(entry).expect("writing to memory");
-    [&FORMAT[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
+impl Document for Entry {
+    const POSITIONAL_NAME: &str = "LogEntry";
 }
 
-pub(crate) fn decode(bytes: &[u8]) -> Result<Entry> {
-    let damaged = || SqlState::CORRUPT.error("an entry of the commit log is damaged");
-    let (format, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
-    let (checksum, body) = rest.split_first_chunk().ok_or_else(damaged)?;
-    if format != FORMAT && format.starts_with(&FORMAT[..4]) && format[4..].iter().all(u8::is_ascii_digit) {
-        return Err(SqlState::NOT_SUPPORTED.error("the commit log is in another version's format"));
+/// An entry as it is stored: a header, the checksum of its record, and that record.
+pub fn encode(entry: &Entry) -> Vec<u8> {
+    let body = tagged::encode(entry, Vec::new());
+    [&format::header(format::ENTRY)[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
+}
+
+/// Reads what [`encode`] gave, in this release or an earlier one.
+pub fn decode(bytes: &[u8]) -> Result<Entry> {
+    const SUBJECT: &str = "an entry of the commit log";
+    let (version, rest) = format::split_header(format::ENTRY, bytes, SUBJECT)?;
+    match rest.split_first_chunk() {
+        Some((checksum, body)) if u32::from_le_bytes(*checksum) == crc32fast::hash(body) => {
+            format::decode(version, body)
+        }
+        _ => Err(SqlState::CORRUPT.error(format!("{SUBJECT} is damaged"))),
     }
-    if format != FORMAT || u32::from_le_bytes(*checksum) != crc32fast::hash(body) {
-        return Err(damaged());
-    }
-    postcard::from_bytes(body).map_err(|_| damaged())
 }
 
 fn unavailable(error: impl std::fmt::Display) -> Error {

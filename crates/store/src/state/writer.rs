@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
 use super::fuel::Fuel;
-use crate::bucket::FORMAT;
+use crate::format;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
 use crate::{Cut, Key, Page, Store, Trace, joined, retry};
@@ -219,7 +219,7 @@ impl Writer<'_> {
 
     fn append(&mut self, segment: Segment, run: &mut Run, is_vital: bool) {
         let open = &mut self.open[usize::from(is_vital)];
-        let (object, bytes) = open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
+        let (object, bytes) = open.get_or_insert_with(|| (self.objects.next_name(), format::header(format::OBJECT)));
         let (stored, parts) = segment.append_to(**object, bytes);
         parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
         self.lengths.insert(**object, bytes.len() as u64);

@@ -9,6 +9,7 @@ use seamline_core::catalog::Revision;
 use seamline_core::{Catalog, Extent, ObjectName, Result};
 
 use crate::Bucket;
+use crate::format::VERSION;
 
 /// The most relations that a second layer changes.
 const MOST_CHANGED: usize = 32;
@@ -16,36 +17,52 @@ const MOST_CHANGED: usize = 32;
 /// Reads and writes catalogs, and remembers the layers of the last.
 #[derive(Default)]
 pub struct Catalogs {
-    /// Each with the catalog that it and those before it make.
-    layers: Vec<(Extent, Arc<Catalog>)>,
+    layers: Vec<Layer>,
+}
+
+struct Layer {
+    extent: Extent,
+    /// The catalog that it and those before it make.
+    stored: Arc<Catalog>,
+    /// What that is to this release, if another has stored it.
+    migrated: Option<Arc<Catalog>>,
 }
 
 impl Catalogs {
-    /// The catalog that a commit's `layers` make. It is safe to cancel.
+    /// The catalog that a commit's `layers` make, [migrated](Catalog::migrated) if need be. It is safe to cancel.
     pub async fn read(&mut self, bucket: &Bucket, layers: &[Extent]) -> Result<Arc<Catalog>> {
-        let known = self.layers.iter().zip(layers).take_while(|((ours, _), theirs)| ours == *theirs).count();
+        let known = self.layers.iter().zip(layers).take_while(|(ours, theirs)| ours.extent == **theirs).count();
         self.layers.truncate(known);
-        for &layer in &layers[known..] {
-            let revision: Revision = bucket.get_document(layer).await?;
-            self.layers.push((layer, Arc::new(self.last().revised(revision))));
+        for &extent in &layers[known..] {
+            let (version, revision): (_, Revision) = bucket.get_versioned(extent).await?;
+            let beneath = self.layers.last().map(|layer| layer.stored.clone()).unwrap_or_default();
+            let stored = Arc::new(beneath.revised(revision));
+            let migrated = stored.migrated(version).map(Arc::new).or((version < VERSION).then(|| stored.clone()));
+            self.layers.push(Layer { extent, stored, migrated });
         }
         Ok(self.last())
     }
 
     /// Stores `catalog` under `name`, on top of the first layer of the last one if that saves much. Returns its layers.
     pub async fn write(&mut self, bucket: &Bucket, name: ObjectName, catalog: &Catalog) -> Result<Vec<Extent>> {
-        let changes = self.layers.first().map(|(_, whole)| catalog.since(whole));
+        // All layers of a catalog are of one release.
+        let changes = self.layers.first().filter(|_| !self.is_migrated()).map(|whole| catalog.since(&whole.stored));
         let changes = changes.filter(|changes| changes.size() <= MOST_CHANGED.min(catalog.iter().count() / 2));
         let beneath = usize::from(changes.is_some());
-        let layer = bucket.put_document(name, &changes.unwrap_or_else(|| catalog.since(&Catalog::default()))).await?;
+        let extent = bucket.put_document(name, &changes.unwrap_or_else(|| catalog.since(&Catalog::default()))).await?;
         self.layers.truncate(beneath);
-        self.layers.push((layer, Arc::new(catalog.clone())));
-        Ok(self.layers.iter().map(|(layer, _)| *layer).collect())
+        self.layers.push(Layer { extent, stored: Arc::new(catalog.clone()), migrated: None });
+        Ok(self.layers.iter().map(|layer| layer.extent).collect())
     }
 
     /// The catalog that was last read or written, or else an empty one.
     pub fn last(&self) -> Arc<Catalog> {
-        self.layers.last().map(|(_, catalog)| catalog.clone()).unwrap_or_default()
+        self.layers.last().map(|layer| layer.migrated.as_ref().unwrap_or(&layer.stored).clone()).unwrap_or_default()
+    }
+
+    /// Whether that catalog is another release's. The next commit must then store it again, even if it hasn't changed since.
+    pub fn is_migrated(&self) -> bool {
+        self.layers.last().is_some_and(|layer| layer.migrated.is_some())
     }
 }
 

@@ -18,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Epoch, Extent, ObjectName, RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use crate::format::Document;
 use crate::trace::history::History;
 use crate::trace::run::{FETCHES_AT_ONCE, Hold, Listed, Merge, Run};
 use crate::{Bucket, Trace};
@@ -53,6 +54,7 @@ pub struct Manifest {
     /// The large merges that are under way, for the next owner to go on with.
     pub(crate) merges: Vec<(ArrangementId, Merge)>,
     /// The worker's scan positions. They are stored here so that they can't commit apart from what they describe.
+    #[serde(default)]
     pub scans: Bytes,
     /// The whole one that it was read on top of, if it was.
     #[serde(skip)]
@@ -67,6 +69,14 @@ struct Abridged {
     long: Vec<(ArrangementId, Listed)>,
     /// A whole manifest, and those of its arrangements that have changed or gone.
     base: Option<(Extent, BTreeSet<ArrangementId>)>,
+}
+
+impl Document for Abridged {
+    const POSITIONAL_NAME: &str = "Abridged";
+}
+
+impl Document for Vec<Arc<Run>> {
+    const POSITIONAL_NAME: &str = "Listing";
 }
 
 /// Writes one worker's manifests.
@@ -131,9 +141,9 @@ impl ManifestWriter {
 }
 
 impl Manifest {
-    /// The same without any state of these relations.
-    pub fn without(mut self, relations: &BTreeSet<RelationId>) -> Self {
-        let stays = |id: &ArrangementId| !relations.contains(&id.relation);
+    /// The same with only the state of the relations that `is_kept` accepts.
+    pub fn keeping(mut self, is_kept: impl Fn(RelationId) -> bool) -> Self {
+        let stays = |id: &ArrangementId| is_kept(id.relation);
         self.traces.retain(|id, _| stays(id));
         self.backlogs.retain(|id, _| stays(id));
         self.histories.retain(|id, _| stays(id));
