@@ -553,6 +553,12 @@ def test_a_cast_goes_by_upstreams_bytes_or_fails(cluster, upstream, encoding):
                 cluster.sql(query(value))
 
 
+def test_a_blank_char_is_cast_to_a_space(cluster, upstream):
+    upstream.sql("CREATE TABLE t (c char(2) PRIMARY KEY); INSERT INTO t VALUES (''), ('a'), (' b')")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+    agree(cluster, upstream, 'SELECT c, c::"char"::int AS code FROM t')
+
+
 def test_a_char_of_sql_ascii_is_padded_by_its_bytes(cluster, upstream):
     source = upstream.source("padded")
     follow_in_encoding(cluster, upstream, "SQL_ASCII", "('a')")

@@ -204,7 +204,6 @@ def test_a_transaction_gets_the_errors_of_a_trailing_view_and_no_others(cluster,
 
 
 RECENT = "at > now() - interval '1 day'"
-SHARED_COMPARISON = known_issue("A view that has one comparison on both sides of a window breaks its ties otherwise than its query.")
 
 
 @pytest.mark.parametrize(
@@ -212,9 +211,10 @@ SHARED_COMPARISON = known_issue("A view that has one comparison on both sides of
     [
         "SELECT name, CASE WHEN now() < '2000-01-01' THEN a ELSE g END AS x, row_number() OVER (PARTITION BY g) AS place FROM t",
         "SELECT q.* FROM days, LATERAL (SELECT name, row_number() OVER (ORDER BY g) AS place FROM t WHERE date_trunc('day', at) = day) q",
-        pytest.param(f"SELECT name, {RECENT} AS recent, row_number() OVER (ORDER BY {RECENT}) AS place FROM t", marks=SHARED_COMPARISON),
+        f"SELECT name, {RECENT} AS recent, row_number() OVER (ORDER BY {RECENT}) AS place FROM t",
+        "SELECT name, {0} AS late, row_number() OVER (ORDER BY {0}) AS place FROM t".format("a + 9 > extract(year FROM now())"),
     ],
-    ids=["a_branch_on_the_time", "correlated_by_an_expression", "a_comparison_twice"],
+    ids=["a_branch_on_the_time", "correlated_by_an_expression", "a_comparison_twice", "one_that_can_fail"],
 )
 def test_a_view_and_its_query_break_ties_by_the_same_columns(cluster, query):
     cluster.sql("CREATE TABLE t (at timestamptz, a int, name text, g int)", "CREATE TABLE days (day timestamptz)")

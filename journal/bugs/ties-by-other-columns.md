@@ -7,7 +7,8 @@
 - **Fix.** In a read that stands for a view, `now()` isn't folded (`Scalar::unfolded`). A lifted expression is computed beneath the window (`rel/lift.rs`).
   A tester of the fix found that `now() - interval '1 day'` then counted as a value that can fail, and was tested too late: false errors, and all pairs of a join. So it is computed at once, and stays unfolded.
   Such a read also turns `now() - at < ...` into a cutoff, as the view does.
-- **Open.** A view computes a comparison with `now()` or a subquery once, so if it has the same one beneath a window and above it, it needs a column less. Computing it twice was tried, and cured that. But `GROUP BY` and `DISTINCT ON`
-  then no longer knew their own expressions, and ordinary views were refused, so it was undone.
+- **A second cause.** A view computes a comparison with `now()` or a subquery once, so if it has the same one beneath a window and above it, it needs a column less. Computing it twice was tried, and cured that. But `GROUP BY` and `DISTINCT ON`
+  then no longer knew their own expressions, and ordinary views were refused, so it was undone. Now a comparison's operands count as needed wherever its result is (`add_compared`).
+  Storing each view's tie-breaking columns would also serve views from before this fix, but a read that is bound anew has other ids, and `VERIFY` would take part of the plan on trust.
 - **Cost.** Such reads can't narrow a scan by `now()`, which was not measured.
-- **Tests.** `test_a_view_and_its_query_break_ties_by_the_same_columns`, with one expected failure; `test_a_subquery_for_recent_rows_raises_no_error_of_an_old_one`, `test_verify_picks_recent_rows_before_it_pairs_them`.
+- **Tests.** `test_a_view_and_its_query_break_ties_by_the_same_columns`, `test_a_subquery_for_recent_rows_raises_no_error_of_an_old_one`, `test_verify_picks_recent_rows_before_it_pairs_them`.

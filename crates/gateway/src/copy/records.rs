@@ -118,6 +118,9 @@ fn text_field(style: &CopyStyle, line: &[u8], out: &mut Vec<u8>) -> Result<usize
         match line[at..] {
             [b'\r', ..] => return Err(malformed("literal carriage return found in data; write it as \\r")),
             [b'\\'] => return Err(malformed("the data ends in a backslash")),
+            [b'\\', b'.', ..] => {
+                return Err(malformed(r"end-of-copy marker is not alone on its line; write a backslash as \\"));
+            }
             [b'\\', ref escape @ ..] => {
                 let (byte, len) = unescape(escape);
                 out.push(byte);

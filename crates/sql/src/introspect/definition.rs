@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use seamline_core::Catalog;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
 use seamline_core::catalog::{Expiry, Kind, Reference, Relation, Sql};
+use seamline_core::{Catalog, RelationId};
 
-use crate::parse::{quote, quote_qualified, quote_relation, quote_string};
+use crate::parse::{fold, quote, quote_qualified, quote_relation, quote_string, tokenize};
 use crate::value::Type;
 
 /// The names of some of a relation's columns, as a list.
@@ -17,12 +19,73 @@ pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) ->
 
 /// A view's query, with the names that its relations have now. A name without a schema is in `public`.
 pub fn query(sql: &Sql, catalog: &Catalog) -> String {
+    with_names(sql, catalog, &BTreeMap::new())
+}
+
+/// The same as users are shown it, so that it still has its meaning when it is run. Where a change of a relation's columns
+/// would alter that, a `WITH` query stands in for the relation, with the columns that it had.
+pub fn standalone_query(sql: &Sql, catalog: &Catalog) -> String {
+    let (mut stand_ins, mut definitions) = (BTreeMap::new(), Vec::new());
+    for reference in sql.references.iter().filter(|it| !it.is_literal) {
+        let relation = catalog.get(reference.relation).filter(|_| !stand_ins.contains_key(&reference.relation));
+        let Some(relation) = relation.filter(|now| may_bind_otherwise(&sql.text, reference, now)) else { continue };
+        let visible = relation.visible();
+        let column = |(index, then): &(usize, String)| match &relation.columns[*index].name {
+            _ if !visible.contains(index) => format!("NULL AS {}", quote(then)),
+            now if now != then => format!("{} AS {}", quote(now), quote(then)),
+            now => quote(now),
+        };
+        let (name, columns) =
+            (quote(&unused_name(sql, reference)), Vec::from_iter(reference.columns.iter().map(column)));
+        definitions.push(format!("{name} AS (SELECT {} FROM {})", columns.join(", "), quote_qualified(&relation.name)));
+        stand_ins.insert(reference.relation, name);
+    }
+    let (text, definitions) = (with_names(sql, catalog, &stand_ins), definitions.join(", "));
+    match text.split_at_checked("WITH".len()) {
+        _ if stand_ins.is_empty() => text,
+        Some((first, rest)) if first.eq_ignore_ascii_case("WITH") => format!("WITH {definitions},{rest}"),
+        _ => format!("WITH {definitions}\n{text}"),
+    }
+}
+
+/// Whether a query's `text` may mean other columns of a relation as it is `now` than it did: by a `*`, a `NATURAL` join, a list
+/// of aliases, or a bare name that the relation has gained.
+fn may_bind_otherwise(text: &str, then: &Reference, now: &Relation) -> bool {
+    let columns = Vec::from_iter(now.visible().into_iter().map(|index| (index, now.columns[index].name.clone())));
+    if columns == then.columns {
+        return false;
+    }
+    let is_gained = |name: String| columns.iter().any(|it| it.1 == name && !then.columns.contains(it));
+    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    let has_moved = !columns.starts_with(&then.columns);
+    let tokens = tokenize(&format!("({text}\n)")).expect("it has been parsed");
+    tokens.windows(3).any(|three| match [0, 1, 2].map(|place| &three[place].token) {
+        [_, Token::Mul, next] => *next == Token::Comma || is(next, Keyword::FROM),
+        [_, word, _] if is(word, Keyword::NATURAL) || is(word, Keyword::TABLE) => true,
+        [before, Token::Word(_), Token::LParen] => {
+            has_moved
+                && (is(before, Keyword::AS) || *before == Token::RParen || spelling(before) == Some(then.name.clone()))
+        }
+        [before, word, _] => *before != Token::Period && spelling(word).is_some_and(is_gained),
+    })
+}
+
+/// The name that a token stands for, if it is a word.
+fn spelling(token: &Token) -> Option<String> {
+    if let Token::Word(word) = token { Some(fold(&word.clone().into_ident(Span::empty()))) } else { None }
+}
+
+/// A view's query, with the names of its relations' `stand_ins`, or else their own.
+fn with_names(sql: &Sql, catalog: &Catalog, stand_ins: &BTreeMap<RelationId, String>) -> String {
     let mut edits = BTreeMap::new();
     let mut edit = |at: &Range<usize>, text: String| edits.insert(at.start, (at.end, text));
     for reference in &sql.references {
         let Some(now) = catalog.get(reference.relation).map(|relation| &relation.name) else { continue };
         // With its schema, so that no `WITH` query can hide it.
-        let (qualified, is_renamed) = (quote_qualified(now), split(now).1 != reference.name);
+        let (qualified, is_renamed) = match stand_ins.get(&reference.relation).filter(|_| !reference.is_literal) {
+            Some(stand_in) => (stand_in.clone(), true),
+            None => (quote_qualified(now), split(now).1 != reference.name),
+        };
         if reference.is_literal {
             edit(&reference.at, quote_string(&qualified));
         } else if let Some(at) = reference.alias_at.filter(|_| is_renamed) {
@@ -54,6 +117,11 @@ fn alias(sql: &Sql, own: &Reference) -> String {
     if namesakes.all(|other| other.relation == own.relation && !other.qualifiers.iter().any(has_schema)) {
         return own.name.clone();
     }
+    unused_name(sql, own)
+}
+
+/// A name for one of a query's relations that appears nowhere in its text.
+fn unused_name(sql: &Sql, own: &Reference) -> String {
     let (text, first) =
         (sql.text.to_ascii_lowercase(), sql.references.iter().position(|it| it.relation == own.relation));
     let numbers = (first.expect("its own") + 1..).step_by(sql.references.len());
@@ -89,7 +157,11 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
         let sql = relation.sql().expect("a view");
         let with =
             zone_option("timezone", sql.zone.as_deref()).map(|zone| format!(" WITH ({zone})")).unwrap_or_default();
-        return format!("{start} ({}){with} AS\n{}", columns(relation, relation.visible()), query(sql, catalog));
+        return format!(
+            "{start} ({}){with} AS\n{}",
+            columns(relation, relation.visible()),
+            standalone_query(sql, catalog)
+        );
     };
     let lines = relation.visible().into_iter().map(|index| {
         let column = &relation.columns[index];

@@ -32,6 +32,7 @@ use self::explain::ExplainOptions;
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;
 pub use self::spelling::Spelling;
+pub use self::tokens::tokenize;
 use crate::error::{locate, too_complex, unsupported};
 use crate::value::{MAX_NAME_BYTES, parse_boolean};
 
@@ -229,7 +230,7 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn new(text: &'a str) -> Result<Self> {
-        let tokens = tokens::tokenize(text)?;
+        let tokens = tokenize(text)?;
         Ok(Self { budget: dialect::budget(tokens.len()), parser: dialect::parser(tokens), text })
     }
 

@@ -25,7 +25,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         let (own, after) = tokens[index..].split_first_mut().expect("an index in range");
         match (&mut own.token, after.first().map_or(&Token::EOF, |next| &next.token)) {
             // The parser would take the second of these, or the word, for an alias.
-            (Token::SingleQuotedString(_), Token::SingleQuotedString(_)) => {
+            (Token::SingleQuotedString(_) | Token::DollarQuotedString(_), Token::SingleQuotedString(_)) => {
                 return Err(locate(
                     SqlState::SYNTAX_ERROR.error("syntax error: two strings in a row"),
                     text,

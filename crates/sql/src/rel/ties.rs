@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use recursive::recursive;
 
-use super::{Rel, Sort, Window, keep};
+use super::{JoinKind, Rel, Sort, Window, keep};
 use crate::scalar::{Fold, Frame, Id, Ids, Scalar, Unit, Var, WindowFunction};
 
 /// Which operators get tie-breaking keys.
@@ -90,15 +90,28 @@ impl Rel {
         self.inputs().into_iter().for_each(|input| input.list_copies(copies));
     }
 
+    /// Adds the operands of each [comparison with a bound](JoinKind::Compare) whose result is `read`. A one-off read has no such
+    /// join and reads the operands themselves, and a view must break ties by the same columns as the read that verifies it.
+    #[recursive]
+    fn add_compared(&self, read: &mut BTreeSet<Id>) {
+        if let Self::Join { kind: JoinKind::Compare(sign), tests, .. } = self
+            && read.contains(&sign.id)
+        {
+            read.extend(tests.iter().flat_map(Scalar::columns));
+        }
+        self.inputs().into_iter().for_each(|input| input.add_compared(read));
+    }
+
     #[recursive]
     fn add_keys(&mut self, needed: &Copies) {
         self.inputs_mut().into_iter().for_each(|input| input.add_keys(needed));
-        let copies = self.tied_results().into_iter().filter_map(|id| needed.get(&id)).flatten();
-        let copies = Vec::from_iter(copies);
+        let copies = Vec::from_iter(self.tied_results().into_iter().filter_map(|id| needed.get(&id)).flatten());
         if copies.is_empty() {
             return;
         }
-        let is_needed = |var: &Var| copies.iter().any(|columns| columns.contains(&var.id));
+        let mut read = BTreeSet::from_iter(copies.into_iter().flatten().copied());
+        self.add_compared(&mut read);
+        let is_needed = |var: &Var| read.contains(&var.id);
         let mut columns = Vec::from_iter(self.inputs()[0].columns().into_iter().filter(is_needed));
         columns.sort_by_key(|var| var.id);
         let columns = columns.into_iter().map(Scalar::from);

@@ -136,22 +136,28 @@ impl Connection<'_> {
         Ok(())
     }
 
-    pub(super) fn bind(&mut self, message: Bind) -> Result<()> {
+    pub(super) async fn bind(&mut self, message: Bind) -> Result<(), Failure> {
         let statement = self.prepared.statement(&message.statement_name.unwrap_or_default())?.clone();
         let name = message.portal_name.unwrap_or_default();
         if !name.is_empty() && self.prepared.portals.contains_key(&name) {
-            return Err(SqlState::DUPLICATE_CURSOR.error(format!("portal \"{name}\" already exists")));
+            return Err(SqlState::DUPLICATE_CURSOR.error(format!("portal \"{name}\" already exists")).into());
         }
         let (given, wanted) = (message.parameters.len(), statement.parameters.len());
         if given != wanted {
             return Err(SqlState::PROTOCOL_VIOLATION
-                .error(format!("{given} parameters were bound, but the statement has {wanted}")));
+                .error(format!("{given} parameters were bound, but the statement has {wanted}"))
+                .into());
         }
         let mut parameters = Vec::with_capacity(wanted);
         for (i, format) in formats(&message.parameter_format_codes, wanted)?.into_iter().enumerate() {
             let (oid, ty) = statement.parameters[i];
-            if format == Format::Binary && Type::from_oid(oid).is_none() {
-                return Err(SqlState::NOT_SUPPORTED.error(format!("parameter ${} has the unknown type {oid}", i + 1)));
+            if Type::from_oid(oid).is_none() && message.parameters[i].is_some() {
+                return Err(SqlState::NOT_SUPPORTED
+                    .error(format!(
+                        "parameter ${} has the type with OID {oid}, which is not supported; send it as a string",
+                        i + 1
+                    ))
+                    .into());
             }
             let value = metered(|| {
                 value::read(ty, format, self.session.settings().zone(), &[message.parameters[i].as_deref()])
@@ -161,7 +167,7 @@ impl Connection<'_> {
                 return Err(SqlState::NOT_SUPPORTED.error(format!(
                     "parameter ${} is a character with trailing spaces, which is not supported; trim it, or send it as varchar",
                     i + 1
-                )));
+                )).into());
             }
             parameters.push((ty, value));
         }
@@ -170,10 +176,28 @@ impl Connection<'_> {
             None => Vec::new(),
         };
         let memory = reserve(&name, parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum())?;
-        let (savepoints_made, progress) = (self.session.savepoints_made(), Progress::Bound(parameters));
+        // Other statements may run before a named portal is executed, and its query must not see their writes.
+        let parsed = if name.is_empty() { None } else { self.syntax(&statement).await? };
+        let progress = match parsed.filter(|parsed| parsed.tag() == "SELECT" && parsed.reads_relations()) {
+            Some(query) => {
+                let rows = self.start(&query, parameters, statement.fields.as_deref(), &self.interrupt()).await?;
+                Progress::Fetching(rows.expect("a query has rows").open_ended()?)
+            }
+            None => Progress::Bound(parameters),
+        };
+        let savepoints_made = self.session.savepoints_made();
         self.prepared.portals.insert(name, Portal { memory, statement, formats, savepoints_made, progress });
         self.wire.send(BindComplete::new());
         Ok(())
+    }
+
+    /// A prepared statement's syntax, unless it is empty.
+    async fn syntax(&mut self, statement: &Statement) -> Result<Option<Parsed>, Failure> {
+        Ok(match &statement.text {
+            Text::Empty => None,
+            Text::Parsed(parsed) => Some(parsed.clone()),
+            Text::Large(sql) => self.parse(sql.clone()).await?.0.pop(),
+        })
     }
 
     pub(super) fn describe(&mut self, message: Describe) -> Result<(), Failure> {
@@ -211,11 +235,7 @@ impl Connection<'_> {
         let Portal { memory, statement, formats, savepoints_made, progress } =
             self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         let interrupt = self.interrupt();
-        let parsed = match &statement.text {
-            Text::Empty => None,
-            Text::Parsed(parsed) => Some(parsed.clone()),
-            Text::Large(sql) => self.parse(sql.clone()).await?.0.pop(),
-        };
+        let parsed = self.syntax(&statement).await?;
         let is_new = matches!(progress, Progress::Bound(_));
         let rows = match (&parsed, progress) {
             (None, _) => {

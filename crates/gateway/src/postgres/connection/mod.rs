@@ -189,7 +189,7 @@ impl<'a> Connection<'a> {
         match message {
             Frontend::Query(query) => self.query(query.query).await,
             Frontend::Parse(parse) => self.prepare(parse).await,
-            Frontend::Bind(bind) => Ok(self.bind(bind)?),
+            Frontend::Bind(bind) => self.bind(bind).await,
             Frontend::Describe(describe) => self.describe(describe),
             Frontend::Execute(execute) => self.execute(execute).await,
             Frontend::Close(close) => self.close(close).await,

@@ -264,6 +264,7 @@ impl Binder<'_> {
     fn foreign_as_text(&mut self, foreign: Foreign, value: Scalar, to: Type) -> Result<Scalar> {
         let definition = match foreign {
             Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
+            Foreign::Char(_) | Foreign::ByteChar(_) if to == Type::Char => "a",
             Foreign::Char(_) | Foreign::ByteChar(_) => "rtrim(a, ' ')",
             Foreign::Inet if to == Type::Name => "a",
             Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",

@@ -1,5 +1,7 @@
 //! `ALTER TABLE`'s changes of columns, and the columns of a view that replaces one with readers.
 
+use std::collections::BTreeSet;
+
 use arrow::array::new_null_array;
 use datafusion::sql::sqlparser::ast::{DataType, Expr, ObjectName};
 use seamline_core::catalog::{Catalog, Column, ColumnChange, Constant, Kind, Relation};
@@ -9,7 +11,7 @@ use seamline_core::{RelationId, Result, SqlState};
 use crate::bind::expr::sql_type;
 use crate::bind::{Binder, Table};
 use crate::error::{refuse, unsupported};
-use crate::parse::{Alteration, NewColumn, reparse};
+use crate::parse::{Alteration, NewColumn, fold, reparse};
 use crate::scalar::Scalar;
 use crate::value::Type;
 use crate::value::rows::string_bytes;
@@ -39,6 +41,23 @@ fn is_used(catalog: &Catalog, id: RelationId, column: usize) -> bool {
         })
 }
 
+/// An order with the effect of PostgreSQL's, which drops columns first however the statement is written. A drop that nothing
+/// else depends on goes last, because a table can't be left without columns in between.
+fn in_effective_order(alterations: &[Alteration]) -> Vec<&Alteration> {
+    let named = BTreeSet::from_iter(alterations.iter().filter_map(|alteration| match alteration {
+        Alteration::Add { column, .. } => Some(fold(&column.name)),
+        Alteration::Type { name, .. } => Some(name.clone()),
+        Alteration::Drop { .. } => None,
+    }));
+    let mut ordered = Vec::from_iter(alterations);
+    ordered.sort_by_key(|alteration| match alteration {
+        Alteration::Drop { name, .. } if named.contains(name) => 0,
+        Alteration::Drop { .. } => 2,
+        _ => 1,
+    });
+    ordered
+}
+
 impl Binder<'_> {
     pub(in crate::bind) fn alter_table(
         &mut self,
@@ -47,7 +66,8 @@ impl Binder<'_> {
         alterations: &[Alteration],
     ) -> Result<Command> {
         let (name, mut commands) = (self.own_name(table)?, Vec::new());
-        for (place, alteration) in alterations.iter().enumerate() {
+        let alterations = in_effective_order(alterations);
+        for (place, &alteration) in alterations.iter().enumerate() {
             let change = match alteration {
                 Alteration::Add { column, if_not_exists } => self.added_column(table, column, *if_not_exists)?,
                 &Alteration::Drop { name: ref column, if_exists, cascade } => {
@@ -129,7 +149,7 @@ impl Binder<'_> {
         table: &Relation,
         name: &str,
         to: &DataType,
-        earlier: &[Alteration],
+        earlier: &[&Alteration],
     ) -> Result<ColumnChange> {
         let is_dropped =
             earlier.iter().any(|it| matches!(it, Alteration::Drop { name: dropped, .. } if dropped == name));

@@ -76,7 +76,7 @@ pub fn role(catalog: &Catalog, _: &[String]) -> Entries {
 }
 
 pub fn view_definition(catalog: &Catalog, _: &[String]) -> Entries {
-    let definition = |sql| format!(" {};", definition::query(sql, catalog));
+    let definition = |sql| format!(" {};", definition::standalone_query(sql, catalog));
     relations(catalog).filter_map(|(oid, view)| Some(entry(oid, definition(view.sql()?)))).collect()
 }
 

@@ -1,0 +1,150 @@
+"""Corners of PostgreSQL's statements and protocol in which another reading would silently give other rows."""
+
+import asyncio
+
+import asyncpg
+import psycopg
+import pytest
+
+from harness import refused
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=2)
+
+
+def copy(cluster, data):
+    with (
+        cluster.connect() as connection,
+        connection.cursor().copy("COPY t FROM STDIN") as copying,
+    ):
+        copying.write(data)
+
+
+def test_control_ordinary_strings_alterations_and_escapes(cluster):
+    cluster.sql(
+        "CREATE TABLE t (id int, a int)",
+        "INSERT INTO t VALUES (1, 5); INSERT INTO t VALUES (2, 6)",
+    )
+    cluster.sql("ALTER TABLE t ADD IF NOT EXISTS b text, DROP a")
+    copy(cluster, b"3\tx\\\\.y\\tz\n\\.\n")
+    assert cluster.sql("SELECT * FROM t ORDER BY 1") == [
+        (1, None),
+        (2, None),
+        (3, "x\\.y\tz"),
+    ]
+
+
+def test_adding_and_dropping_a_column_in_one_statement_leaves_a_new_one(cluster):
+    cluster.sql("CREATE TABLE t (id int, a int)", "INSERT INTO t VALUES (1, 5)")
+    assert cluster.sql("ALTER TABLE t ADD IF NOT EXISTS a int, DROP a", "SELECT * FROM t") == [(1, None)]
+
+
+def test_the_parts_of_an_alter_table_take_effect_in_postgresqls_order(oracle):
+    for parts in [
+        "ADD a text DEFAULT 'x', DROP a",
+        "ADD b int, DROP b",
+        "ADD b int, DROP IF EXISTS b",
+        "ALTER a TYPE bigint, DROP a",
+        "ADD b int, ALTER b TYPE bigint",
+        "DROP a, DROP id, ADD b int DEFAULT 2",
+        "ADD c int, ALTER id TYPE bigint, ADD a int DEFAULT 3, DROP a, ADD b int",
+    ]:
+        oracle.run(
+            "DROP TABLE IF EXISTS t",
+            "CREATE TABLE t (id int, a int)",
+            "INSERT INTO t VALUES (1, 5)",
+        )
+        oracle.same(f"ALTER TABLE t {parts}")
+        oracle.same("SELECT * FROM t")
+
+
+def test_copy_refuses_an_end_marker_inside_a_value(cluster):
+    cluster.sql("CREATE TABLE t (v text)")
+    for value in [b"x\\.y", b"x\\.", b"\\.y"]:
+        with refused("22P04", "end-of-copy marker"):
+            copy(cluster, b"one\n" + value + b"\nthree\n")
+    assert cluster.sql("SELECT * FROM t") == []
+
+
+def test_no_string_continues_a_dollar_quoted_one(oracle):
+    assert oracle.same("SELECT $$a$$\n'b'").sqlstate == "42601"
+
+
+def test_a_parameter_of_a_missing_type_is_not_read_as_another(cluster):
+    """As `inet` and as `time` the first value is the lesser, and as text it isn't."""
+    with cluster.connect() as connection:
+        for oid, values in [
+            (869, [b"9.0.0.1", b"10.0.0.1"]),
+            (1083, [b"9:00", b"10:00"]),
+        ]:
+            result = connection.pgconn.exec_params(b"SELECT $1 < $2", values, [oid, oid])
+            assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"0A000"
+            assert connection.pgconn.exec_params(b"SELECT $1 IS NULL", [None], [oid]).get_value(0, 0) == b"t"
+
+
+def test_a_portal_has_the_rows_of_the_moment_at_which_it_was_bound(cluster):
+    """asyncpg binds a cursor's portal at once, and executes it at the first fetch."""
+    cluster.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1), (2)")
+
+    async def fetched():
+        connection = await asyncpg.connect(cluster.workers[0].sql)
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT id FROM t WHERE id > $1 ORDER BY id", 0)
+            cluster.sql("DELETE FROM t")
+            await connection.execute("SAVEPOINT s")
+            with pytest.raises(asyncpg.DivisionByZeroError):
+                await connection.execute("SELECT 1 / 0")
+            with pytest.raises(asyncpg.InFailedSQLTransactionError):
+                await cursor.fetch(9)
+            await connection.execute("ROLLBACK TO s")
+            rows = await cursor.fetch(9)
+        await connection.close()
+        return [tuple(row) for row in rows]
+
+    assert asyncio.run(fetched()) == [(1,), (2,)]
+
+
+ADDED = "ALTER TABLE a ADD y int DEFAULT 0"
+
+
+@pytest.mark.parametrize(
+    ("query", "change"),
+    [
+        ("SELECT id, x FROM a NATURAL JOIN b", ADDED),
+        ("SELECT * FROM a JOIN b USING (id)", "ALTER TABLE a ADD z int"),
+        ("WITH c AS (SELECT 7 AS n) SELECT public.a.*, n FROM public.a, c", ADDED),
+        ("SELECT id FROM b WHERE EXISTS (SELECT 1 FROM a WHERE x < y)", ADDED),
+        ("SELECT * FROM TUMBLE(a, at, interval '1 day')", ADDED),
+        ("SELECT q FROM a AS r (o, p, q)", "ALTER TABLE a DROP spare"),
+        ("SELECT id, x FROM a NATURAL JOIN b", "ALTER TABLE a RENAME spare TO y"),
+    ],
+    ids=[
+        "natural",
+        "star",
+        "with",
+        "outer_column",
+        "time_windows",
+        "aliases",
+        "renamed",
+    ],
+)
+def test_show_create_makes_the_same_view_after_its_table_has_changed(cluster, query, change):
+    cluster.sql(
+        "CREATE TABLE a (id int, spare int, x int, at timestamp)",
+        "CREATE TABLE b (id int, y int)",
+    )
+    cluster.sql("INSERT INTO a VALUES (1, 0, 2, '2026-01-01')", "INSERT INTO b VALUES (1, 3)")
+    before = cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}", "SELECT * FROM v")
+    cluster.sql(change)
+    shown = cluster.value("SHOW CREATE MATERIALIZED VIEW v")
+    assert before
+    assert cluster.sql(cluster.value("SELECT pg_get_viewdef('v')")) == before
+    assert cluster.sql("DROP MATERIALIZED VIEW v", shown, "SELECT * FROM v") == before
+
+
+def test_show_create_keeps_the_text_of_a_view_that_a_new_column_cannot_change(cluster):
+    query = "SELECT id, count(*) * 2 AS n FROM a GROUP BY id"
+    cluster.sql("CREATE TABLE a (id int)", f"CREATE VIEW v AS {query}", ADDED)
+    assert cluster.value("SHOW CREATE VIEW v") == f"CREATE VIEW v (id, n) AS\n{query}"
