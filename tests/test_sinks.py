@@ -506,12 +506,11 @@ def test_a_foreign_key_that_comes_during_an_update_loses_no_rows(small, receiver
 
 
 def test_a_collision_loses_nothing_of_the_rows_that_get_another_parent(small, receiver):
-    """The key is the first unique column, although its index is the younger."""
     receiver.sql("""CREATE TABLE report (id int, rank int UNIQUE, parent int, note text); CREATE UNIQUE INDEX ON report (id);
         ALTER TABLE report ADD FOREIGN KEY (parent) REFERENCES report (id) ON DELETE CASCADE;
         CREATE TABLE remarks (id int REFERENCES report (id) ON DELETE CASCADE)""")
     small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 2), (4, 4, NULL), (5, 5, NULL)")
-    small.sql(sink(receiver, "report", "t"))
+    small.sql(sink(receiver, "report", "t", primary_key="id"))
     annotate(small, receiver)
     small.sql(f"UPDATE t SET {NEW_ROOT}, rank = rank + (id > 3)::int")
     await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
@@ -531,7 +530,7 @@ def test_a_collision_loses_nothing_of_the_rows_that_get_another_parent(small, re
 def test_a_receivers_constraints_hold_up_no_change_that_ends_within_them(small, receiver, own, change):
     receiver.sql(f"CREATE TABLE report (id int UNIQUE, rank int UNIQUE, parent int REFERENCES report (id) ON DELETE CASCADE{own})")
     small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 1)")
-    small.sql(sink(receiver, "report", "t"))
+    small.sql(sink(receiver, "report", "t", **{"primary_key": "id"} if own else {}))
     await_epoch(small, receiver)
     small.sql(f"UPDATE t SET {change}")
     await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
@@ -664,21 +663,42 @@ def test_a_missing_parent_holds_the_sink_without_all_rows_being_sent_with_each_r
         "tenant int UNIQUE, email text, id int NOT NULL UNIQUE",
         "tenant int, email text, id int UNIQUE, UNIQUE (tenant, email)",
         "tenant int, email text NOT NULL UNIQUE, id int UNIQUE, parent int REFERENCES report (id)",
-        pytest.param(
-            "tenant int UNIQUE, email text, id int NOT NULL UNIQUE, parent int REFERENCES report (tenant)",
-            marks=known_issue("without a primary key on either side, a sink may take the wrong unique index for its key"),
-        ),
+        "tenant int UNIQUE, email text, id int NOT NULL UNIQUE, parent int REFERENCES report (tenant)",
     ],
     ids=["referred to", "not null", "narrow", "referred to before not null", "referred to, but null"],
 )
-def test_the_key_is_the_unique_index_that_best_identifies_a_row(small, receiver, columns):
+def test_the_key_must_be_named_if_several_unique_indexes_could_be_it(small, receiver, columns):
     receiver.sql(f"CREATE TABLE report (note text, {columns})")
-    small.sql("CREATE TABLE t (tenant int, email text, id int)", "INSERT INTO t VALUES (NULL, 'a', 1)", sink(receiver, "report", "t"))
+    small.sql("CREATE TABLE t (tenant int, email text, id int)", "INSERT INTO t VALUES (NULL, 'a', 1)")
+    with refused("22023", "set the sink's primary_key"):
+        small.sql(sink(receiver, "report", "t"))
+    with refused("22023", "no unique index"):
+        small.sql(sink(receiver, "report", "t", primary_key="id, email"))
+    small.sql(sink(receiver, "report", "t", primary_key="id"))
     await_epoch(small, receiver)
     receiver.sql("UPDATE report SET note = 'mine'")
     small.sql("UPDATE t SET email = 'b'")
     await_epoch(small, receiver)
     assert receiver.sql("SELECT email, note FROM report") == [("b", "mine")]
+
+
+def test_a_sink_whose_key_has_become_ambiguous_goes_on_once_it_is_named(small, receiver):
+    """An index that the key implies is no rival."""
+    receiver.sql("CREATE TABLE report (email text, id int, note text, UNIQUE (email, id), UNIQUE (id))")
+    small.sql("CREATE TABLE t (email text, id int)", "INSERT INTO t VALUES ('a', 1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("UPDATE report SET note = 'mine'", "ALTER TABLE report ADD UNIQUE (email)")
+    await_down(small, "primary_key to 'email, id' or 'id' or 'email'")
+    for state, statement in [("22023", "report SET (primary_key = 'x')"), ("22023", "report SET (table = 'x')"), ("42809", "t SET (primary_key = 'id')")]:
+        with refused(state):
+            small.sql(f"ALTER SINK {statement}")
+    small.sql("UPDATE t SET email = 'b'", "ALTER SINK report SET (primary_key = 'id')")
+    until(lambda: receiver.sql("TABLE report") == [("b", 1, "mine")], "the row has been updated")
+    small.kill()
+    small.start()
+    patiently(small.sql, "UPDATE t SET email = 'c'")
+    until(lambda: receiver.sql("TABLE report") == [("c", 1, "mine")], "the option has outlived a crash")
+    assert "primary_key = 'id'" in small.value("SHOW CREATE SINK report")
 
 
 def test_the_key_is_that_of_the_sinks_table_if_the_receiver_has_it(small, receiver):
@@ -709,7 +729,7 @@ def test_rows_keep_their_own_columns_when_their_parent_gets_another_key(small, r
     receiver.sql(f"""CREATE TABLE report (id int {key}, code int UNIQUE, parent int, n int, note text, {parent} ON DELETE CASCADE);
         CREATE TABLE remarks (id int REFERENCES report (id) ON DELETE CASCADE)""")
     small.sql("CREATE TABLE t (id int, code int, parent int, n int)", "INSERT INTO t VALUES (1, 1, NULL, 0), (2, 2, 1, 0)")
-    small.sql(sink(receiver, "report", "t"))
+    small.sql(sink(receiver, "report", "t", primary_key="id"))
     annotate(small, receiver)
     small.sql(f"UPDATE t SET {change}")
     await_down(small, "would take along the row (2,2,1,")
@@ -856,11 +876,14 @@ def test_a_value_that_the_receivers_type_would_change_holds_the_sink(small, rece
         ("text", "day", "2020-01-01", "2020-01-01 10:00"),
         ("text", "numeric(4, 1)[]", "{1.50}", "{1.25}"),
         ("text[]", "day[]", "{2020-01-01}", '{"2020-01-01 10:00"}'),
-        ("text", "cash", "$1,000.5", "1.505"),
+        ("text", "cash", "$1,000.50", "1.505"),
         ("text", '"char"', "a", "ab"),
         ("int[]", '"char"[]', "{1,NULL}", "{12}"),
         ("text", "jsonb", r'{"a":1e1, "\u0022":"\\"}', '{"a":1, "a":2}'),
         ("json[]", "jsonb[]", '{"[1,2]"}', r'{"{\"a\":1, \"a\":2}"}'),
+        ("text", "uuid", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11", None),
+        ("text", "boolean", "yes", None),
+        ("date", "timestamptz", "0044-03-15 BC", None),
         ("int", "text", "1", None),
     ]
     check_misfits(small, receiver, columns)
@@ -878,19 +901,16 @@ def test_a_type_of_another_kind_rounds_and_cuts_nothing(small, receiver):
         ("jsonb", "name", '{"a": 1}', f'"{"x" * 70}"'),
         ("text[]", "name", "{a,b}", "{%s}" % ("x" * 70)),
         ("bytea", "name", "a", "x" * 40),
-        ("numeric", "interval(0)", "2.0", "1.6"),
-        ("float8", "interval minute", "-5", "0.51"),
-        ("numeric[]", "interval day[]", "{0,40,NULL}", "{1.5}"),
-        ("numeric", "time(0)", "100000", "100000.6"),
+        ("numeric", "interval(0)", None, "1.6"),
+        ("float8", "interval minute", None, "0.51"),
+        ("numeric[]", "interval day[]", "{NULL}", "{1.5}"),
+        ("numeric", "time(0)", None, "100000.6"),
         ("text", "time", "10:00:00.5", "2020-01-01 10:00"),
         ("text", "time", "10:00Z", "10:00+02"),
         ("text", "timetz", "10:00:00.5-05", "2020-01-01 10:00-05"),
-        ("text", "interval minute to second(0)", "1:30", "1:30.5"),
-        ("int", "interval month", "14", None),
-        ("int", "interval year", "3", None),
-        ("jsonb", "interval hour", '"3"', None),
-        ("jsonb", "interval", '"1 day 02:00"', None),
-        ("int", "date", "20200101", None),
+        ("text", "interval minute to second(0)", "00:01:30", "1:30.5"),
+        ("text", "oid", "7", "-1"),
+        ("text", "point", "(1,2.5)", "(1,0.12345678901234567891)"),
         ("json", "char(5)", "1 ", None),
     ]
     check_misfits(small, receiver, columns)
@@ -901,23 +921,22 @@ def test_a_type_with_parts_rounds_and_cuts_none_of_them(small, receiver):
         CREATE DOMAIN offer AS price; CREATE TYPE stay AS (days daterange, prices offer[], doc jsonb, wait interval minute);
         CREATE TYPE weights AS RANGE (subtype = real); CREATE TYPE nothing AS ()""")
     columns = [
-        ("daterange", "[2020-01-01,2020-01-05]", '["2020-01-01 10:00",)'),
-        ("daterange", " empty ", '[2020-01-01,"2020-01-01 10:00")'),
-        ("tsrange", ' ("2020-01-01 10:00:00.5",infinity] ', '(,"2020-01-01 10:00+02")'),
+        ("daterange", "[2020-01-01,2020-01-06)", '["2020-01-01 10:00",)'),
+        ("daterange", "empty", '[2020-01-01,"2020-01-01 10:00")'),
+        ("tsrange", '("2020-01-01 10:00:00.5",infinity]', '(,"2020-01-01 10:00+02")'),
         ("weights", "[0.1,2)", "[1,16777217)"),
         ("daterange[]", '{"[2020-01-01,)",NULL,empty}', '{empty,"[2020-01-01 10:00,)"}'),
-        ("datemultirange", '{["2020-01-03",2020-01-05], empty, (,2020-01-04)}', '{[2019-01-01,2019-01-02), ["2020-01-01 10:00",)}'),
-        ("price", '("a,""b)","x  ",1.50)', "(,,1.25)"),
+        ("datemultirange", "{(,2020-01-06)}", '{[2019-01-01,2019-01-02), ["2020-01-01 10:00",)}'),
+        ("price", '("a,""b)","x  ",1.5)', "(,,1.25)"),
         ("offer[]", '{{"(,,)"},{NULL}}', '{"(,,1)","(,,1.25)"}'),
-        ("stay", '("[2020-01-01,)","{""(a,b,1.5)""}","{""a"":1}",5)', '(,"{""(a,b,1.55)""}",,)'),
+        ("stay", '("[2020-01-01,)","{""(a,bcd,1.5)""}","{""a"": 1}",00:05:00)', '(,"{""(a,b,1.55)""}",,)'),
         ("stay", "(empty,{},,)", '(,,"{""a"":1,""a"":2}",)'),
-        ("int4range", "(1,5]", None),
+        ("int4range", "[2,6)", None),
         ("nothing", "()", None),
     ]
     check_misfits(small, receiver, [("text", *column) for column in columns])
 
 
-@known_issue("a sink can't tell what an extension's type has kept of the text that it was sent")
 @pytest.mark.parametrize("extension, value", [("seg", "1.23456789"), ("hstore", "a=>1, a=>2")])
 def test_an_extensions_type_rounds_and_cuts_nothing(small, receiver, extension, value):
     receiver.sql(f"CREATE EXTENSION {extension}; CREATE TABLE report (c {extension})")
@@ -931,12 +950,12 @@ def test_a_receiver_rounds_no_nanoseconds(small, receiver):
         ("jsonb", "timestamptz", '"2020-01-01T10:00:00.123456000Z"', '"2020-01-01T10:00:00.123456789Z"'),
         ("text", "timestamp", "2020-01-01 10:00:00.123456", "2020-01-01 23:59:59.999999999"),
         ("text", "time", "10:00:00.123456", "10:00:00.123456789"),
-        ("text", "interval", "0.123456 seconds", "0.123456789 seconds"),
+        ("text", "timestamptz", "2020-01-01T10:00+02", "20200101T100000.123456789Z"),
+        ("text", "interval", "00:00:00.123456", "0.123456789 seconds"),
     ]
     check_misfits(small, receiver, columns)
 
 
-@known_issue("The comparison of a value's parts fails on a few that fit.")
 @pytest.mark.parametrize(
     "types, column, value",
     [
@@ -949,8 +968,31 @@ def test_a_receiver_rounds_no_nanoseconds(small, receiver):
 def test_a_value_whose_parts_fit_arrives(small, receiver, types, column, value):
     receiver.sql(types, f"CREATE TABLE report (c {column})")
     small.sql("CREATE TABLE t (c text)", f"INSERT INTO t VALUES ('{value}')", sink(receiver, "report", "t"))
-    until(lambda: receiver.sql("TABLE report") or small.sql("SELECT error FROM seamline.sinks WHERE state = 'down'"), "the sink has tried")
+    until(lambda: receiver.sql("SELECT 1 FROM report") or small.sql("SELECT error FROM seamline.sinks WHERE state = 'down'"), "the sink has tried")
     assert receiver.sql("SELECT c::text FROM report") == [(value,)]
+
+
+def test_a_value_that_is_stored_in_another_spelling_arrives_once_its_conversion_is_allowed(small, receiver):
+    columns = [
+        ("int", "interval month", "14", "1 year 2 mons"),
+        ("jsonb", "interval", '"1 day 02:00"', "1 day 02:00:00"),
+        ("int", "date", "20200101", "2020-01-01"),
+        ("text", "int4range", "(1,5]", "[2,6)"),
+        ("numeric", "numeric(4, 1)", "1.25", "1.3"),
+    ]
+    names = [f"c{index}" for index in range(len(columns))]
+    ours, theirs = (", ".join(f"{name} {column[side]}" for name, column in zip(names, columns)) for side in (0, 1))
+    receiver.sql(f"CREATE TABLE report ({theirs})")
+    small.sql(f"CREATE TABLE t ({ours})", f"INSERT INTO t VALUES {tuple(column[2] for column in columns)}")
+    small.sql(sink(receiver, "report", "t", allow_conversion="c0"))
+    for count, name in enumerate(names[1:], 2):
+        await_down(small, f'column "{name}"')
+        assert not receiver.sql("SELECT 1 FROM report")
+        small.sql(f"ALTER SINK report SET (allow_conversion = '{', '.join(names[:count])}')")
+    stored = f"SELECT {', '.join(f'{name}::text' for name in names)} FROM report"
+    assert until(lambda: receiver.sql(stored), "the row has arrived") == [tuple(column[3] for column in columns)]
+    small.sql("DELETE FROM t")
+    until(lambda: not receiver.sql(stored), "the row is gone")
 
 
 def check_misfits(small, receiver, columns):
@@ -958,15 +1000,16 @@ def check_misfits(small, receiver, columns):
     ours, theirs = (", ".join(f"c{index} {column[side]}" for index, column in enumerate(columns)) for side in (0, 1))
     receiver.sql("CREATE DOMAIN cash AS money; CREATE DOMAIN tenths AS numeric(4, 1)[]; CREATE DOMAIN day AS date")
     receiver.sql(f"CREATE TABLE report (id int, {theirs})")
-    small.sql(f"CREATE TABLE t (id int, {ours})", "INSERT INTO t VALUES (0, " + ", ".join(f"'{fit}'" for _, _, fit, _ in columns) + ")")
+    fits = ["NULL" if fit is None else f"'{fit}'" for _, _, fit, _ in columns]
+    small.sql(f"CREATE TABLE t (id int, {ours})", f"INSERT INTO t VALUES (0, {', '.join(fits)})")
     small.sql(sink(receiver, "report", "t"))
-    for index, (_, _, fit, misfit) in enumerate(columns):
+    for index, (*_, misfit) in enumerate(columns):
         if misfit:
             until(lambda: receiver.sql("SELECT id FROM report") == [(index,)], "the row has arrived")
             small.sql(f"UPDATE t SET id = id + 1, c{index} = '{misfit}'")
             await_down(small, f'column "c{index}"')
             assert receiver.sql("SELECT id FROM report") == [(index,)]
-            small.sql(f"UPDATE t SET c{index} = '{fit}'")
+            small.sql(f"UPDATE t SET c{index} = {fits[index]}")
     await_running(small)
 
 

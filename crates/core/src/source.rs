@@ -122,6 +122,15 @@ pub struct Sink {
     pub owner: String,
 }
 
+impl Sink {
+    /// The option that lists the columns which identify a row.
+    pub const PRIMARY_KEY: &str = "primary_key";
+    /// The option that lists the columns whose values the receiver's types may change.
+    pub const ALLOW_CONVERSION: &str = "allow_conversion";
+    /// The options that list columns. Only they can be altered.
+    pub const COLUMN_OPTIONS: [&str; 2] = [Self::PRIMARY_KEY, Self::ALLOW_CONVERSION];
+}
+
 /// Its options, as `WITH` takes them.
 impl fmt::Display for Source {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

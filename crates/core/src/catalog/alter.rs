@@ -49,6 +49,16 @@ impl Relation {
         self.columns.iter().position(|column| column.name == name).filter(|_| !name.is_empty())
     }
 
+    /// The positions of the columns that one of a sink's options lists. Fails if it names another.
+    pub fn sink_columns(&self, option: &str) -> crate::Result<Vec<usize>> {
+        let lists = self.sink.iter().flat_map(|sink| &sink.options).filter(|(name, _)| name == option);
+        let position = |name: &str| {
+            let unknown = || format!("the {option} names \"{name}\", which is no column");
+            self.position(name).ok_or_else(|| crate::SqlState::INVALID_ARGUMENT.error(unknown()))
+        };
+        lists.flat_map(|(_, list)| list.split_terminator(',')).map(str::trim).map(position).collect()
+    }
+
     /// Whether the column at this index was added after the relation was created.
     pub fn was_added(&self, column: usize) -> bool {
         column + self.evolution.missing.len() >= self.columns.len()

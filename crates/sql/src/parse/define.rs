@@ -106,6 +106,14 @@ impl Reader<'_> {
         Ok(Syntax::CreateSink { name, if_not_exists, from, options: self.source_options()? })
     }
 
+    pub(super) fn alter_sink(&mut self) -> Result<Syntax> {
+        let name = self.name()?;
+        if !self.eat("set") {
+            return Err(unsupported("ALTER SINK, other than ALTER SINK name SET (...),"));
+        }
+        Ok(Syntax::AlterSink { name, options: self.source_options()? })
+    }
+
     /// `(name = 'value', ...)`. An error doesn't quote what it found, which may be a password.
     fn source_options(&mut self) -> Result<Vec<(String, Secret)>> {
         let mut options = Vec::new();

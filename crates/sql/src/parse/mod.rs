@@ -81,6 +81,10 @@ pub enum Syntax {
         query: Box<ast::Query>,
         has_data: bool,
     },
+    AlterSink {
+        name: ObjectName,
+        options: Vec<(String, Secret)>,
+    },
     CreateSink {
         name: ObjectName,
         if_not_exists: bool,
@@ -274,6 +278,7 @@ impl<'a> Reader<'a> {
                 ("CREATE VIEW", self.create_view(Noun::PlainView, replace)?)
             }
             _ if self.eat("create sink") => ("CREATE SINK", self.create_sink()?),
+            _ if self.eat("alter sink") => ("ALTER SINK", self.alter_sink()?),
             _ if self.eat("drop sink") => ("DROP SINK", self.drop(Noun::Sink)?),
             _ if self.eat("create index") => ("CREATE INDEX", self.create_index()?),
             _ if self.eat("create unique index") => return Err(unsupported("CREATE UNIQUE INDEX")),

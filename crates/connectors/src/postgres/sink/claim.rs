@@ -11,10 +11,11 @@
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::catalog::Relation;
-use seamline_core::source::Sink;
+use seamline_core::source::{Secret, Sink};
 use seamline_core::{Catalog, Result, SqlState};
 
 use super::Settings;
+use super::layout::Layout;
 use super::statements::{self, POSITIONS};
 use crate::options::{Options, invalid};
 use crate::ownership::tag;
@@ -31,18 +32,20 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     // With a `primary_key`, an epoch that removes a row needn't scan the receiving table; the gain was not measured.
     // Off because the columns must be unique in the rows that are sent. Give it whenever some are, above all for a
     // large table. No journal entry covers it; the nearest is journal/sinks.md, and docs/streams.md describes it.
-    let (database, name, key) = (Database::new(&mut options)?, options.required("table")?, options.text("primary_key"));
-    options.no_more()?;
-    let key = Vec::from_iter(key.iter().flat_map(|key| key.split(',')).map(str::trim));
-    if let Some(unknown) = key.iter().find(|column| sink.position(column).is_none()) {
-        return Err(invalid(format!("the primary_key names \"{unknown}\", which is no column")));
+    let (database, name) = (Database::new(&mut options)?, options.required("table")?);
+    for option in Sink::COLUMN_OPTIONS {
+        options.text(option);
     }
+    options.no_more()?;
     let (owner, number) = (vault.owner().await?, rand::random::<u64>());
     let (id, session) = (format!("{}_{number:016x}", sink.name), format!("{}{number:016x}", session_prefix(&owner)));
     let others =
         Vec::from_iter(catalog.iter().filter_map(|(_, other)| {
             Some((&*other.name, vault.open::<Settings>(&other.sink.as_ref()?.settings).ok()?))
         }));
+    let (options, settings) = (options.into_shown(), Secret(String::new()));
+    sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options, settings, owner: owner.clone() }));
+    let key = sink.sink_columns(Sink::PRIMARY_KEY)?;
     let prepare = async {
         let mut connection = Connection::open(&database, Purpose::Sql).await?;
         let (table, positions) =
@@ -51,15 +54,17 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
         let sealed = vault.seal(&settings, settings.database.has_password())?;
         connection.query(&statements::begin_claim(&settings, sink, &key)).await?;
         check_trusted(&mut connection, &settings).await?;
-        claim(&mut connection, &settings, sink, &others, &owner).await.map(|()| sealed)
+        claim(&mut connection, &settings, sink, &others, &owner).await?;
+        Layout::read(&mut connection, &settings.table, sink, catalog).await?;
+        connection.query(&statements::commit_claim(&settings)).await.map(|_| sealed)
     };
     // The receiver's own SQLSTATE would seem to the client to be about its session here.
     let settings = within(TIMEOUT, prepare).await.map_err(|error| invalid(error.message))?;
-    sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
+    sink.sink.as_mut().expect("set above").settings = settings;
     Ok(())
 }
 
-/// Records the table as this sink's, and commits. `others` are the cluster's sinks, by name.
+/// Locks the table for this sink, if it is free and empty. `others` are the cluster's sinks, by name.
 async fn claim(
     connection: &mut Connection,
     settings: &Settings,
@@ -84,7 +89,7 @@ async fn claim(
     if !connection.query(&on_trusted_path(table, &format!("SELECT {columns} FROM {table} LIMIT 1"))).await?.is_empty() {
         return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));
     }
-    connection.query(&statements::commit_claim(settings)).await.map(drop)
+    Ok(())
 }
 
 /// Takes the table's lock, until the connection ends.

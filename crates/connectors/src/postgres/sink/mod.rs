@@ -10,21 +10,24 @@
 //! another history, if the changes since are no longer retained, or if the table doesn't match the checksum.
 
 mod claim;
+mod conversion;
+mod key;
+mod layout;
 mod receiver;
 mod statements;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::subscription::Retention;
-use seamline_core::{Catalog, RelationId, Result, SqlState};
+use seamline_core::{RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 pub use self::claim::define;
+use self::layout::input;
 use self::receiver::{Receiver, Record, Refusal};
 use super::settings::Database;
 use crate::job::{Job, RETRY_AFTER, contained};
@@ -67,9 +70,10 @@ async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId, refusal: &mut
         );
     }
     // Before the receiver is tried, so that the changes are kept while it is down.
-    let key = input_key(&sink, retained(cluster, id).await?.catalog());
+    let catalog = retained(cluster, id).await?.catalog().clone();
     let report = |trouble: &_| job.report(id, Some(trouble));
-    let mut receiver = Receiver::connect(job.vault.open(&destination.settings)?, &sink, &key, &report, refusal).await?;
+    let mut receiver =
+        Receiver::connect(job.vault.open(&destination.settings)?, &sink, catalog, &report, refusal).await?;
     loop {
         let record = receiver.begin().await?;
         // Only now, so that no other worker can have recorded a later commit of this history.
@@ -104,19 +108,6 @@ async fn advance(
         }
         Err(error) => receiver.roll_back(&error).await.map(|()| false),
     }
-}
-
-/// The relation that a sink reads, and the indices of the columns that it sends.
-fn input(sink: &Relation) -> (RelationId, Vec<usize>) {
-    let read = &sink.sql().expect("a sink has a query").references[0];
-    (read.relation, read.columns.iter().map(|(index, _)| *index).collect())
-}
-
-/// The places, among a sink's columns, of the primary key of the table that it reads. A view has none.
-fn input_key(sink: &Relation, catalog: &Catalog) -> BTreeSet<usize> {
-    let (relation, columns) = input(sink);
-    let key = catalog.get(relation).map_or(&[][..], |it| it.key());
-    (0..columns.len()).filter(|&place| key.contains(&columns[place])).collect()
 }
 
 /// The latest commit, after any renewal that was due of the lease on the changes that a sink reads.

@@ -8,8 +8,8 @@
 //! any change of the table's definition brings about, when the receiver's statistics show writes that weren't the sink's, and
 //! otherwise as often as is cheap.
 
-use std::collections::BTreeSet;
 use std::mem::replace;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -17,10 +17,11 @@ use futures::stream::BoxStream;
 use seamline_core::Position;
 use seamline_core::catalog::Relation;
 use seamline_core::subscription::ChangeFeedEvent;
-use seamline_core::{Changes, Error, Result, SqlState};
+use seamline_core::{Catalog, Changes, Error, Result, SqlState};
 use seamline_sql::Type;
 use tokio::time::{Instant, sleep};
 
+use super::layout::Layout;
 use super::statements::{self, CascadeCheck, POSITIONS, Statements};
 use super::{Settings, claim};
 use crate::job::DOWN;
@@ -97,7 +98,7 @@ impl<'a> Receiver<'a> {
     pub async fn connect(
         settings: Settings,
         sink: &Relation,
-        input_key: &BTreeSet<usize>,
+        catalog: Arc<Catalog>,
         report: Report<'a>,
         refusal: &'a mut Option<Refusal>,
     ) -> Result<Self> {
@@ -107,18 +108,11 @@ impl<'a> Receiver<'a> {
             connection.query(&statements::succeed(&settings)).await?;
             claim::lock(&mut connection, table).await?;
             let definition = connection.column(&statements::definition(table)).await?;
-            let keys = connection.query(&statements::unique_keys(table)).await?;
-            let conversions = connection.query(&statements::conversions(table, sink)).await?;
-            let has_own_columns = connection.column(&statements::columns(table)).await?.len() > sink.columns.len();
-            let has_own_data = has_own_columns || !connection.column(&statements::references(table)).await?.is_empty();
+            let layout = Layout::read(&mut connection, table, sink, &catalog).await?;
             let self_references = connection.column(&statements::self_references(table)).await?;
-            let statements = Statements::new(table, sink, input_key, &keys, &conversions, has_own_data);
-            connection
-                .query(&statements.set_up)
-                .await
-                .map(|_| (statements, definition, has_own_columns, self_references))
+            connection.query(&layout.statements.set_up).await.map(|_| (layout, definition, self_references))
         };
-        let (statements, definition, has_own_columns, self_references) = within(TIMEOUT, prepare).await?;
+        let (Layout { statements, has_own_columns }, definition, self_references) = within(TIMEOUT, prepare).await?;
         let (link, types) = (Link { connection, settings, report }, sink.columns.iter().map(Type::of).collect());
         Ok(Self {
             link,
@@ -354,7 +348,8 @@ impl<'a> Receiver<'a> {
         let Some(misfit) = &self.statements.misfit else { return Ok(net) };
         let Some(misfit) = self.link.query(misfit).await?.pop() else { return Ok(net) };
         Err(SqlState::DATA_EXCEPTION.error(format!(
-            "column \"{}\" of {} would store '{}' as '{}': give it a wider type, or cast the value in a view",
+            "column \"{}\" of {} would store '{}' as '{}': give it a wider type, cast the value in a view, \
+             or accept that by listing the column in ALTER SINK ... SET (allow_conversion = '...')",
             misfit[0], self.link.settings.table, misfit[1], misfit[2]
         )))
     }

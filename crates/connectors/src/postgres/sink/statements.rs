@@ -10,14 +10,13 @@
 //!
 //! What reads or writes the receiving table, or makes values of its types, runs [`on_trusted_path`].
 
-use std::collections::BTreeSet;
-
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Position;
 use seamline_core::catalog::{Column, Relation};
-use seamline_sql::{Foreign, Type};
+use seamline_sql::Type;
 
 use super::Settings;
+use super::key::Key;
 use crate::postgres::path::on_trusted_path;
 
 /// The receiver's table of the position that each sink has brought it to.
@@ -32,9 +31,6 @@ const BELOW: &str = "OPERATOR(pg_catalog.<)";
 const PLUS: &str = "OPERATOR(pg_catalog.+)";
 const MINUS: &str = "OPERATOR(pg_catalog.-)";
 const TEXT: &str = "pg_catalog.text";
-
-/// Matches a time or an interval whose seconds have over six decimals.
-const NANOSECONDS: &str = ":[0-9]+[.][0-9]{6}0*[1-9]|[.][0-9]{6}0*[1-9][0-9]* *[sS]";
 
 /// The first key of a table's advisory lock, "seam" in ASCII. The second is the table's OID.
 const LOCK_CLASS: i32 = 0x7365_616d;
@@ -80,46 +76,13 @@ pub struct CascadeCheck {
     pub find_lost: String,
 }
 
-/// The columns of a unique index, as places among the sink's.
-struct Key {
-    columns: Vec<usize>,
-    is_primary: bool,
-    /// Whether they are compared by PostgreSQL's own operators, and not by an extension's.
-    is_built_in: bool,
-    /// Whether NULL is a value like any other in it, as with `NULLS NOT DISTINCT`.
-    takes_nulls: bool,
-}
-
-impl Key {
-    /// One of the [`unique_keys`] that have only columns of the sink: the primary key, or else the one that is the key of what the
-    /// sink reads, or else the first.
-    fn choose(sink: &Relation, keys: &[Vec<String>], input_key: &BTreeSet<usize>) -> Option<Self> {
-        let sent = keys.chunk_by(|one, next| one[0] == next[0]).filter_map(|rows| {
-            let columns = rows.iter().map(|row| sink.position(&row[1])).collect::<Option<_>>()?;
-            let [is_primary, is_built_in, takes_nulls] = [2, 3, 4].map(|flag| rows[0][flag] == "t");
-            Some(Self { columns, is_primary, is_built_in, takes_nulls })
-        });
-        sent.min_by_key(|key| (!key.is_primary, BTreeSet::from_iter(key.columns.iter().copied()) != *input_key))
-    }
-}
-
 impl Statements {
-    /// `keys` has the rows of [`unique_keys`], and `conversions` those of [`conversions`]. `input_key` has the places, among
-    /// the sink's columns, of the primary key of the table that it reads, if there is one.
-    pub fn new(
-        table: &str,
-        sink: &Relation,
-        input_key: &BTreeSet<usize>,
-        keys: &[Vec<String>],
-        conversions: &[Vec<String>],
-        has_own_data: bool,
-    ) -> Self {
+    pub fn new(table: &str, sink: &Relation, key: Option<Key>, misfit: Option<String>, has_own_data: bool) -> Self {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
         let (names, fields) = (list(&name), list(&|index| format!("c{index}")));
         let row = format!("ROW({})", list(&|index| format!("t.{}", name(index))));
         let text = format!("{row}::{TEXT}");
-        let key = Key::choose(sink, keys, input_key);
         let has_key_of = |key: &Key, row: &str| {
             let comparable = |value: String| match key.is_built_in && !key.takes_nulls {
                 true => value,
@@ -186,15 +149,12 @@ impl Statements {
             true => subtraction(table, &row),
             false => format!("DELETE FROM {table}; SELECT 0"),
         };
-        let misfits = Vec::from_iter(conversions.iter().filter_map(|conversion| misfit(sink, conversion)));
-        let widths = conversions.iter().filter_map(|it| it.last()).flat_map(|it| it.split_whitespace());
-        let splitters = String::from_iter(BTreeSet::from_iter(widths.flat_map(str::parse)).into_iter().map(splitter));
         let count = |prefix| ["inserted", "updated", "deleted"].map(|how| format!("{prefix}_{how}(oid)")).join(" + ");
         let (own, reported) = (count("pg_stat_get_xact_tuples"), count("pg_stat_get_tuples"));
         let parts = with_descendants(table);
         Self {
             set_up: format!(
-                "{splitters}CREATE TEMPORARY TABLE seamline_changes (weight bigint, record text) ON COMMIT DELETE ROWS;
+                "CREATE TEMPORARY TABLE seamline_changes (weight bigint, record text) ON COMMIT DELETE ROWS;
                 CREATE TEMPORARY TABLE seamline_sent ({});
                 CREATE TEMPORARY TABLE seamline_typed ({fields}) AS SELECT {names} FROM {table} WITH NO DATA;
                 CREATE TEMPORARY TABLE seamline_net (weight bigint, record text, typed pg_temp.seamline_typed) ON COMMIT DELETE ROWS",
@@ -208,13 +168,7 @@ impl Statements {
                 sum(&format!("weight OPERATOR(pg_catalog.*) {}", hash(&format!("typed::{TEXT}")))),
                 sum("pg_catalog.abs(weight)")
             )),
-            misfit: (!misfits.is_empty()).then(|| {
-                format!(
-                    "SELECT m.* FROM (SELECT record::pg_temp.seamline_sent, typed FROM pg_temp.seamline_net WHERE weight > 0 OFFSET 0)
-                        n(sent, typed), LATERAL ({}) m LIMIT 1",
-                    misfits.join(" UNION ALL ")
-                )
-            }),
+            misfit,
             make_way: on_trusted_path(table, &make_way),
             cascade_check,
             insert: on_trusted_path(table, &format!("WITH {all}, {inserted} SELECT 0, {gained}, 0")),
@@ -280,112 +234,7 @@ fn sum(value: &str) -> String {
     format!("coalesce(pg_catalog.sum({value}), 0)")
 }
 
-/// Creates the type that reads a composite of `width` fields as the text of each.
-fn splitter(width: usize) -> String {
-    let fields = Vec::from_iter((1..=width).map(|place| format!("f{place} text"))).join(", ");
-    format!("CREATE TEMPORARY TABLE seamline_fields_{width} ({fields});")
-}
-
-/// Selects a column's name and both values, if its type has rounded or cut the one that was sent.
-fn misfit(sink: &Relation, conversion: &[String]) -> Option<String> {
-    let [name, common, through, brackets, parts, _] = conversion else { return None };
-    let index = sink.position(name)?;
-    let (sent, typed) = ("part.sent", "part.typed");
-    let differs = match loss(common.trim_end_matches("[]")) {
-        Some(loss) => {
-            let listed = |value: String| if brackets.is_empty() { format!("ARRAY[{value}]") } else { value };
-            let (sent, typed) = (listed(format!("{sent}::text{brackets}")), listed(format!("{typed}::{through}")));
-            format!("EXISTS (SELECT FROM unnest({sent}, {typed}) e(sent, typed) WHERE {loss})")
-        }
-        None => format!("{typed}::{through}::{common} <> {sent}::{common}"),
-    };
-    // No type holds less than a microsecond, so only the text shows that.
-    let differs = match common.trim_end_matches("[]") {
-        "timestamptz" | "timetz" | "interval" => format!("({differs} OR {sent} ~ '{NANOSECONDS}')"),
-        _ => differs,
-    };
-    Some(format!(
-        "SELECT {}, left({sent}, 100), left({typed}::text, 100)
-        FROM (SELECT (n.sent).c{index}, (n.typed).c{index}) whole(sent, typed), LATERAL ({parts}) part(sent, typed) WHERE {differs}",
-        escape_literal(name)
-    ))
-}
-
-/// For the types that no wider one reads text as they do: whether the value `typed` lacks something of the text `sent`.
-fn loss(ty: &str) -> Option<String> {
-    let differ_in = |essence: &str| ["sent", "typed::text"].map(|value| essence.replace("VALUE", value)).join(" <> ");
-    Some(match ty {
-        "\"char\"" => differ_in("VALUE"),
-        // Its significant digits, whatever the currency and the separators.
-        "money" => differ_in("btrim(regexp_replace(VALUE, '[^0-9]', '', 'g'), '0')"),
-        // The number of quotes around its strings, of which it has fewer if a key was repeated.
-        "jsonb" => differ_in(r#"cardinality(string_to_array(replace(replace(VALUE, E'\\\\', ''), E'\\"', ''), '"'))"#),
-        // A time drops a date that comes before it.
-        "timetz" => r"typed <> sent::timetz OR sent ~ E'\\w([-/.])\\w+\\1\\d'".into(),
-        // The column's last field is the unit of a bare number, and says whether `1:30` has hours or minutes.
-        "interval" => r#"CASE WHEN sent ~ '^[" ]*[-+]?[0-9]+([.][0-9]*)?[" ]*$' THEN NOT (
-                extract(epoch FROM typed)::numeric IN (SELECT btrim(sent, '" ')::numeric * unit FROM unnest('{1,60,3600,86400}'::int[]) unit)
-                OR (12 * extract(year FROM typed) + extract(month FROM typed))::numeric
-                    IN (SELECT btrim(sent, '" ')::numeric * unit FROM unnest('{1,12}'::int[]) unit))
-            WHEN typed = sent::interval THEN false
-            WHEN sent ~ '^[" ]*[-+]?[0-9]+:[0-9]+[" ]*$' THEN typed * 60 <> sent::interval ELSE sent IS NOT NULL END"#
-            .into(),
-        _ => return None,
-    })
-}
-
-/// Returns the columns whose types may round or cut what they read. Values travel as text, so that depends on the receiver's
-/// type alone, unless it is the sink's own; the sink's only says how to compare, if the two are alike. Each column has
-/// its name; a type in which both values can be compared, or else one that has a [`loss`]; one through which to cast
-/// the receiver's, as a float is cast to fewer digits than it prints, and money prints its currency; and `[]` for an array.
-/// A composite or a range counts as its parts: the last two values are the `query` and the `widths` of `parts.sql`.
-pub fn conversions(table: &str, sink: &Relation) -> String {
-    let ours = |it: &Column| format!("({}, {})", escape_literal(&it.name), escape_literal(&compared_type(it)));
-    format!(
-        "SELECT attname, common, CASE WHEN t.typcategory = 'N' AND t.typname <> 'money' THEN 'text' ELSE common END, t.brackets,
-            part.query, part.widths
-        FROM (VALUES {}) whole(name, type) JOIN pg_attribute ON attrelid = {} AND attname = whole.name::name,
-        LATERAL ({}) part, LATERAL {} t,
-        LATERAL (SELECT CASE WHEN part.widths = '' THEN whole.type WHEN t.typname = 'bpchar' THEN 'bpchar' || t.brackets
-            ELSE 'text' || t.brackets END) ours(type),
-        LATERAL {} o,
-        LATERAL (SELECT t.typcategory = o.typcategory AND t.brackets = o.brackets) a(are_alike),
-        LATERAL (SELECT t.typname = 'char' OR t.typname = 'money' AND NOT are_alike
-            OR t.typname = 'jsonb' AND (o.typcategory = 'S' OR o.typname = 'json')) e(is_compared_as_text),
-        LATERAL (SELECT CASE WHEN is_compared_as_text THEN t.oid::regtype || t.brackets WHEN t.typcategory = 'N' THEN 'numeric' || t.brackets
-            WHEN are_alike THEN ours.type WHEN t.typname IN ('date', 'timestamp') THEN 'timestamptz' || t.brackets
-            WHEN t.typname = 'time' THEN 'timetz' || t.brackets WHEN t.typname = 'name' THEN 'text' || t.brackets
-            ELSE t.typname || t.brackets END) wide(common)
-        WHERE format_type(part.oid, part.modifier) <> ours.type AND (is_compared_as_text OR are_alike AND t.typcategory IN ('N', 'S')
-            OR t.typcategory IN ('D', 'T') OR t.typname IN ('numeric', 'float4', 'float8', 'name'))",
-        Vec::from_iter(sink.columns.iter().map(ours)).join(", "),
-        oid(table),
-        include_str!("parts.sql").replace("$SCALAR_TYPE", &scalar_type("part.oid")),
-        scalar_type("part.oid"),
-        scalar_type("to_regtype(ours.type)::oid")
-    )
-}
-
-/// The type in which a column's values are the same or not. The padding of a `char(n)` is no part of its value.
-fn compared_type(column: &Column) -> String {
-    match Type::of(column) {
-        Type::Foreign(Foreign::Char(length) | Foreign::ByteChar(length)) => format!("character({length})"),
-        _ => created_type(column).into(),
-    }
-}
-
-/// A subquery of the type that lies beneath a type's domains and arrays, with `[]` as its `brackets` if there was an array.
-fn scalar_type(oid: &str) -> String {
-    format!(
-        "(WITH RECURSIVE layers(oid, brackets) AS (SELECT {oid}, '' UNION ALL
-            SELECT CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, CASE typtype WHEN 'd' THEN brackets ELSE '[]' END
-            FROM layers JOIN pg_type USING (oid) WHERE typtype = 'd' OR typcategory = 'A')
-        SELECT oid, typname::text, typcategory, brackets FROM layers JOIN pg_type USING (oid) WHERE typtype <> 'd' AND typcategory <> 'A')"
-    )
-}
-
-/// Returns the columns of a table's plain unique indexes, the likeliest to identify a row first. Each has its index, its name, and the
-/// flags of a [`Key`].
+/// Returns the columns of a table's plain unique indexes. Each has its index, its name, and the flags of a [`Key`].
 pub fn unique_keys(table: &str) -> String {
     format!(
         "SELECT indexrelid, attname, indisprimary,
@@ -393,8 +242,7 @@ pub fn unique_keys(table: &str) -> String {
             (to_jsonb(pg_index) ->> 'indnullsnotdistinct')::boolean
         FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])
         WHERE indrelid = {} AND indisunique AND indisvalid AND indexprs IS NULL AND indpred IS NULL
-        ORDER BY indisprimary DESC, EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = indexrelid) DESC,
-            bool_and(attnotnull) OVER (PARTITION BY indexrelid) DESC, indnkeyatts, indkey::int2[], indexrelid",
+        ORDER BY indexrelid",
         oid(table)
     )
 }
@@ -412,11 +260,6 @@ pub fn references(table: &str) -> String {
 pub fn self_references(table: &str) -> String {
     let parts = with_descendants(table);
     format!("SELECT conname FROM pg_constraint WHERE confrelid IN {} AND conrelid IN {parts}", overlapping(table))
-}
-
-/// Returns all the columns of a table.
-pub fn columns(table: &str) -> String {
-    format!("SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped", oid(table))
 }
 
 /// Returns a value that changes with the table's columns, keys, [`references`] and partitions, and when it is truncated or made again.
@@ -489,9 +332,9 @@ pub fn lock(table: &str) -> String {
 }
 
 /// Starts a transaction, and creates the receiving table and the table of positions, unless they exist.
-pub fn begin_claim(Settings { table, positions, .. }: &Settings, sink: &Relation, key: &[&str]) -> String {
+pub fn begin_claim(Settings { table, positions, .. }: &Settings, sink: &Relation, key: &[usize]) -> String {
     let columns = sink.columns.iter().map(|it| format!("{} {}", escape_identifier(&it.name), created_type(it)));
-    let key = Vec::from_iter(key.iter().map(|column| escape_identifier(column))).join(", ");
+    let key = Vec::from_iter(key.iter().map(|&place| escape_identifier(&sink.columns[place].name))).join(", ");
     let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({key})"));
     format!(
         "BEGIN; CREATE TABLE IF NOT EXISTS {table} ({}); CREATE TABLE IF NOT EXISTS {positions} (id text PRIMARY KEY, epoch bigint)",

@@ -14,6 +14,7 @@ use seamline_core::catalog::name::{qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
 use seamline_core::index::Index;
+use seamline_core::source::{Secret, Sink};
 use seamline_core::{RelationId, Result, SqlState};
 
 use crate::bind::Table;
@@ -388,6 +389,26 @@ impl<'a> Binder<'a> {
         let sql = Sql { text, references: vec![reference], ..Sql::default() };
         let columns = visible.iter().map(|&index| from.columns[index].clone()).collect();
         Ok(Relation::new(self.new_name(name)?, columns, Kind::PlainView(sql)))
+    }
+
+    /// Replaces a sink by one with other options. Its settings stay, so it goes on from the position that its receiver records.
+    pub(in crate::bind) fn alter_sink(&self, name: &ObjectName, options: &[(String, Secret)]) -> Result<Command> {
+        let mut relation = Relation::clone(self.existing(name)?.1);
+        for (option, Secret(value)) in options {
+            let Some(sink) = &mut relation.sink else {
+                return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a sink", relation.name)));
+            };
+            if !Sink::COLUMN_OPTIONS.contains(&&**option) {
+                let known = Sink::COLUMN_OPTIONS.join(" and ");
+                return Err(SqlState::INVALID_ARGUMENT.error(format!("only a sink's {known} can be altered")));
+            }
+            sink.options.retain(|(other, _)| other != option);
+            sink.options.push((option.clone(), value.clone()));
+            relation.sink_columns(option)?;
+        }
+        let names = vec![relation.name.clone()];
+        let drop = Command::Drop { names, noun: Noun::Sink, if_exists: false, cascade: false };
+        Ok(Command::Together(vec![drop, Command::Create { relation, if_not_exists: false }]))
     }
 
     pub(in crate::bind) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {
