@@ -121,12 +121,14 @@ def test_nobody_subscribes_since_an_epoch_at_which_the_view_trailed(cluster):
             patiently(cluster.sql, "FLUSH")
 
 
-def test_a_transaction_whose_epoch_lacks_a_view_computes_it(cluster):
+def test_a_transaction_whose_epoch_lacks_a_view_that_is_too_costly_to_compute_must_begin_again(cluster):
+    """The row is cheap to find, but only all 22 billion pairs show that no sum overflows."""
     flood(cluster, 150_000)
     with cluster.connect() as connection:
         connection.execute("BEGIN READ ONLY")
         assert connection.execute("SELECT * FROM plain").fetchall() == [(150_002,)]
-        assert connection.execute("SELECT other FROM pairs WHERE id = 1").fetchall() == [(2,)]
+        with refused("40001", "read the view first"):
+            connection.execute("SELECT other FROM pairs WHERE id = 1")
 
 
 ALLOWED = "(SELECT * FROM t WHERE id NOT IN (SELECT id FROM banned)) allowed"
@@ -185,22 +187,27 @@ def assert_a_transaction_reads_the_same_while_it_trails(cluster, query, read):
         assert (found.sqlstate, found.rows) == (held.sqlstate, held.rows)
 
 
-UNREAD_ERROR = known_issue("A transaction that computes a trailing view doesn't raise the errors of rows that it doesn't ask for.")
-
-
 @pytest.mark.parametrize(
     "query, read",
     [
         ("SELECT t.id, value FROM t JOIN kinds USING (kind) WHERE is_number", "SELECT id FROM v WHERE value::int > 5"),
         ("SELECT id, value::int AS n FROM t", "SELECT count(*) FROM v"),
-        pytest.param("SELECT id, value::int AS n FROM t", "SELECT * FROM v WHERE id = 1", marks=UNREAD_ERROR),
+        ("SELECT id, value::int AS n FROM t", "SELECT * FROM v WHERE id = 1"),
+        ("SELECT id, value::int AS n FROM t", "SELECT * FROM kinds JOIN v ON id = kind WHERE kind = 1"),
+        ("SELECT id, 6 / kind AS n FROM t", "SELECT * FROM v WHERE id = 1"),
     ],
-    ids=["a_row_that_it_lacks", "a_column_that_is_not_read", "a_row_that_is_not_read"],
+    ids=["a_row_that_it_lacks", "a_column_that_is_not_read", "a_row_that_is_not_read", "one_that_is_not_joined", "no_row_fails"],
 )
 def test_a_transaction_gets_the_errors_of_a_trailing_view_and_no_others(cluster, query, read):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, kind int, value text)", "INSERT INTO t VALUES (1, 1, '7'), (2, 2, 'seven')")
     cluster.sql("CREATE TABLE kinds (kind int PRIMARY KEY, is_number bool)", "INSERT INTO kinds VALUES (1, true), (2, false)")
     assert_a_transaction_reads_the_same_while_it_trails(cluster, query, read)
+
+
+def test_a_transaction_gets_the_error_of_a_trailing_view_beneath_the_one_that_it_reads(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, value text)", "INSERT INTO t VALUES (1, '7'), (2, 'seven')")
+    cluster.sql("CREATE TABLE banned (id int)", f"CREATE MATERIALIZED VIEW numbers AS SELECT id, value::int FROM t WHERE {UNBANNED}")
+    assert_a_transaction_reads_the_same_while_it_trails(cluster, "SELECT * FROM numbers WHERE id = 1", "SELECT * FROM v")
 
 
 RECENT = "at > now() - interval '1 day'"

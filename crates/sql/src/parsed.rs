@@ -10,7 +10,7 @@ use seamline_core::binding::Binding;
 
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};
-use crate::read::Field;
+use crate::read::{Field, Query};
 use crate::statement::Statement;
 use crate::statement::explain::Explain;
 use crate::statistics::Statistics;
@@ -28,6 +28,15 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let public_bytes = head.find(['\'', '$', '=']).filter(|_| has_secrets).unwrap_or(head.len());
     let parsed = |(tag, syntax)| Parsed { text: shared.clone(), public_bytes, tag, syntax: Arc::new(syntax) };
     Ok(statements.into_iter().map(parsed).collect())
+}
+
+/// A query that fails just when the materialized view of this name does, unless that can't fail. The context's catalog must have
+/// the view as a plain one.
+pub fn error_check(context: &Context, view: &str) -> Result<Option<Query>> {
+    match parse(&format!("SELECT count(*) FROM {}", parse::quote_qualified(view)))?[0].plan(context, &[])? {
+        Statement::Query(query) => Ok(query.rel.can_fail().then_some(query)),
+        _ => unreachable!("a SELECT is a query"),
+    }
 }
 
 /// Whether a statement may hold a password. Those that can't are listed, so that a new kind is hidden by default.

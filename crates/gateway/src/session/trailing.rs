@@ -2,20 +2,23 @@
 //!
 //! * With `allow_stale_reads`, a query of that view alone runs at the last commit that had it whole. Only the view is kept
 //!   of that commit, so it can't serve a transaction that reads one epoch.
-//! * A transaction that has already read its epoch can't move on, so it computes the view's query at that epoch.
+//! * A transaction that has already read its epoch can't move on, so it computes the view's query at that epoch. A view
+//!   that fails on any row can't be read, so a statement that would skip rows first has the whole view computed.
 //! * Any other statement waits for a commit that has the view whole, and runs at that.
 //!
 //! A copy of a cluster trails in another way: an early commit detaches the original's sources. A statement that would show
 //! or adopt them waits for that.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use seamline_connectors::awaits_detaching;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Command, Snapshot};
-use seamline_core::{Result, SqlState};
-use seamline_sql::{Context, Parsed, Statement, Statistics};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
+use seamline_sql::{Context, Parsed, Statement, Statistics, error_check};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Parameter, Planned, Session};
@@ -25,6 +28,24 @@ const QUIET: Duration = Duration::from_secs(1);
 /// How long a worker's statements wait for sources to be detached, as commits may have stopped. Those that only show
 /// them wait once in its life. One that would adopt them waits each time, and then fails.
 const MAX_DETACHING: Duration = Duration::from_secs(20);
+/// How long a statement that needs part of a trailing view lets the whole be computed. A view may trail because that is endless.
+const MAX_ERROR_CHECK: Duration = Duration::from_secs(20);
+
+/// The views that trail among these relations, and among what those views read at any depth.
+fn trailing_beneath(
+    relations: &BTreeSet<RelationId>,
+    catalog: &Catalog,
+    trails: impl Fn(RelationId) -> bool,
+) -> BTreeSet<RelationId> {
+    let (mut found, mut pending) = (BTreeSet::new(), Vec::from_iter(relations.iter().copied()));
+    while let Some(id) = pending.pop() {
+        if trails(id) && found.insert(id) {
+            pending.extend(catalog.get(id).into_iter().flat_map(|view| view.upstream()));
+        }
+    }
+    found.retain(|&id| catalog.get(id).is_some_and(|view| view.index().is_none()));
+    found
+}
 
 impl Session {
     /// Plans a statement. Returns it with a snapshot at which all that it reads can be read.
@@ -106,13 +127,44 @@ impl Session {
                 }
                 self.notice(notice("computing its query at this transaction's epoch"));
                 let plain = Arc::new(catalog.with_plain_views(trailing.views()));
-                return Ok((self.in_context(plain, &*snapshot, planning(None)).await?, snapshot));
+                let planned = self.in_context(plain.clone(), &*snapshot, planning(None)).await?;
+                let is_whole = matches!(&planned.statement, Statement::Query(query) if query.computes_whole_view());
+                let mut unchecked = trailing_beneath(&relations, &catalog, |id| trailing.cause(id).is_some());
+                unchecked.retain(|&id| !(is_whole && relations.len() == 1 && id == view));
+                for id in unchecked {
+                    self.check_for_errors(id, &plain, &snapshot).await?;
+                }
+                return Ok((planned, snapshot));
             }
             if !std::mem::replace(&mut has_told, true) {
                 self.notice(notice("waiting for it to catch up"));
             }
             self.move_on_from(snapshot).await;
         }
+    }
+
+    /// Fails if a trailing view would at the transaction's epoch, or if that takes too long to find out. `plain` has it as a plain view.
+    async fn check_for_errors(
+        &mut self,
+        view: RelationId,
+        plain: &Arc<Catalog>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<()> {
+        if self.transaction().pin.as_ref().is_some_and(|pin| pin.error_free_views.contains(&view)) {
+            return Ok(());
+        }
+        let name = plain.get(view).expect("it was bound there").name.clone();
+        let too_costly = SqlState::CONFLICT.error(format!(
+            "materialized view \"{name}\" trails, and is too costly to compute at this transaction's epoch: \
+             begin again, and read the view first"
+        ));
+        if let Some(query) = self.in_context(plain.clone(), &**snapshot, move |it| error_check(it, &name)).await? {
+            let running = query.run(self.cluster.clone(), snapshot.clone());
+            let whole = self.evaluate(async { running.await?.try_collect::<Vec<_>>().await });
+            timeout(MAX_ERROR_CHECK, whole).await.unwrap_or(Err(too_costly))?;
+        }
+        self.transaction().pin.iter_mut().for_each(|pin| pin.error_free_views.push(view));
+        Ok(())
     }
 
     fn has_read_its_epoch(&mut self) -> bool {

@@ -186,6 +186,8 @@ pub struct Pin {
     pub is_used: bool,
     /// Whether the cluster has ever vouched for it.
     pub is_confirmed: bool,
+    /// The trailing views that have been computed whole at it, without an error.
+    pub error_free_views: Vec<seamline_core::RelationId>,
     _timer: AbortOnDropHandle<()>,
 }
 
@@ -198,7 +200,14 @@ impl Pin {
             sleep_until(expires).await;
             expiring.lock().take();
         });
-        Self { snapshot, expires, is_used: false, is_confirmed: false, _timer: AbortOnDropHandle::new(timer) }
+        Self {
+            snapshot,
+            expires,
+            is_used: false,
+            is_confirmed: false,
+            error_free_views: Vec::new(),
+            _timer: AbortOnDropHandle::new(timer),
+        }
     }
 
     pub fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {

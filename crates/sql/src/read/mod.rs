@@ -145,6 +145,11 @@ impl Query {
         &self.effects
     }
 
+    /// Whether it reads one materialized view, which its catalog has as a plain one, and meets every error that the view has.
+    pub fn computes_whole_view(&self) -> bool {
+        self.rel.computes_whole_view()
+    }
+
     /// Starts it. Dropping the stream cancels it.
     pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
         let (query, sources, effort) = (Arc::new(self), Sources { cluster, snapshot }, Effort::default());

@@ -81,7 +81,7 @@ pub enum Rel {
         rank: Var,
         /// Whether the planner expects more rows than one worker should sort.
         has_many_rows: bool,
-        /// Whether it is a [fence](Self::fenced) that stands for stored rows, and so leaves out no value that can fail.
+        /// Whether it is a [fence](Self::fenced) that stands for all of a view's rows, and so leaves out no value that can fail.
         is_stored: bool,
     },
 }
@@ -286,6 +286,16 @@ impl Rel {
 
     fn is_fence(&self) -> bool {
         matches!(self, Self::Sort { order, offset: 0, limit: None, .. } if order.is_empty())
+    }
+
+    /// Whether its only input is the query of a materialized view, of which it computes every row.
+    #[recursive]
+    pub fn computes_whole_view(&self) -> bool {
+        match self {
+            Self::Sort { is_stored, .. } if self.is_fence() => *is_stored,
+            Self::Sort { limit: Some(_), .. } => false,
+            _ => matches!(self.inputs()[..], [input] if input.computes_whole_view()),
+        }
     }
 
     /// With more columns.

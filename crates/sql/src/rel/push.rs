@@ -85,7 +85,8 @@ impl Rel {
             }
             Self::Sort { input, order, offset, limit, rank, has_many_rows, is_stored } => {
                 let may_cross = |test: &mut Scalar| is_fence && !test.can_fail() && !test.is_volatile();
-                let below = tests.extract_if(.., may_cross).collect();
+                let below = Vec::from_iter(tests.extract_if(.., may_cross));
+                let is_stored = is_stored && below.is_empty();
                 Self::Sort { input: Box::new(input.push(below)), order, offset, limit, rank, has_many_rows, is_stored }
             }
             Self::Join { kind: JoinKind::Inner, .. } => {
