@@ -163,6 +163,34 @@ class Upstream(Postgres):
         return psycopg.connect(f"postgresql://guest:guest@127.0.0.1:{self.port}/app", autocommit=True)
 
 
+class Standby:
+    """A physical replica, which goes by the name `walreceiver`."""
+
+    def __init__(self, primary):
+        self.primary, [self.port] = primary, free_ports(1)
+        self.url = primary.url.replace(f":{primary.port}/", f":{self.port}/")
+        with open(primary.folder / "data/pg_hba.conf", "a") as rules:
+            rules.write("local replication all trust\n")
+        primary.administer("SELECT pg_reload_conf()")
+        login = f"host={primary.folder} port={primary.port} user=oracle dbname=postgres"
+        flags = ["--pgdata=standby", "--write-recovery-conf", "--create-slot", "--slot=standby", "--checkpoint=fast", "--no-sync"]
+        subprocess.run([program("pg_basebackup"), "-d", login, *flags], check=True, **primary.options)
+
+    def start(self):
+        folder = self.primary.folder
+        argv = [program("postgres"), "-D", "standby", "-k", folder, *self.primary.settings, f"--port={self.port}", "--fsync=off"]
+        self.process = spawn(argv, folder / "standby.log", signal.SIGQUIT, **self.primary.options)
+        ready = [program("pg_isready"), "--quiet", "--host", folder, "--port", str(self.port)]
+        until(lambda: subprocess.run(ready).returncode == 0, "the standby serves")
+
+    def promote(self):
+        subprocess.run([program("pg_ctl"), "promote", "-D", "standby"], check=True, **self.primary.options)
+
+    def stop(self):
+        self.process.send_signal(signal.SIGINT)
+        self.process.wait()
+
+
 class Lookalike(Postgres):
     """Over TCP, with the one user and the one database that Seamline has, so that tools see the same names in both."""
 

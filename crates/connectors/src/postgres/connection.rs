@@ -244,12 +244,19 @@ impl Reader {
 
 impl Writer {
     /// Lets the server forget the log before `committed`, and asks it how far it has come.
+    ///
+    /// A second update withdraws the flushed position at once. The slot keeps it, but a stream without one is never chosen as a
+    /// synchronous standby.
     pub async fn confirm(&mut self, committed: Lsn) -> Result<()> {
-        let mut update = vec![b'r'];
-        [committed; 3].into_iter().for_each(|place| update.put_u64(place));
-        update.put_i64(chrono::Utc::now().timestamp_micros() - MICROS_BEFORE_2000);
-        update.push(1);
-        self.send(|out| frontend::CopyData::new(&update[..]).map(|message| message.write(out))).await
+        let now = chrono::Utc::now().timestamp_micros() - MICROS_BEFORE_2000;
+        let update = |flushed: Lsn, wants_reply: bool, out: &mut BytesMut| {
+            let mut update = vec![b'r'];
+            [committed, flushed, committed].into_iter().for_each(|place| update.put_u64(place));
+            update.put_i64(now);
+            update.push(wants_reply.into());
+            frontend::CopyData::new(&update[..]).map(|message| message.write(out))
+        };
+        self.send(|out| update(committed, false, out).and_then(|()| update(0, true, out))).await
     }
 
     async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> io::Result<()>) -> Result<()> {

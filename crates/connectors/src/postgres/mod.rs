@@ -29,6 +29,7 @@ mod shape;
 pub mod sink;
 mod slot;
 mod spool;
+mod standby;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -116,6 +117,7 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
     let look = async {
         // For this purpose, so that it fails if the user may not replicate.
         let mut connection = Connection::open(database, Purpose::Replication).await?;
+        standby::check(&mut connection).await?;
         if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
             return Err(invalid("the database must run with wal_level = logical"));
         }

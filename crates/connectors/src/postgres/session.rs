@@ -27,6 +27,7 @@ use super::position::{DIVERGED, LsnWithToken, PRODUCER};
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::slot::{self, Keeper, Reader};
+use super::standby;
 use super::validate::Validator;
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
@@ -177,6 +178,9 @@ impl<'a> Session<'a> {
     /// Makes the database's slot and publication what these tables need, and returns those whose offsets it doesn't have.
     async fn set_up(&self, keeper: &mut Keeper) -> Result<Vec<Misfit>> {
         keeper.evict().await?;
+        if !self.tables.is_empty() {
+            standby::check(keeper.connection()).await?;
+        }
         if self.copied().next().is_none() {
             keeper.remove().await?;
             if !self.tables.is_empty() {

@@ -20,7 +20,7 @@ use crate::job::DOWN;
 use crate::ownership::tag;
 
 /// Begins the name of a [`Reader`].
-const READER: &str = "seamline reader ";
+pub const READER: &str = "seamline reader ";
 const POLL: Duration = Duration::from_millis(20);
 /// How long taking a table out of the publication waits for its lock. The other tables wait for as long.
 const UNPUBLISH_WAIT: Duration = Duration::from_millis(20);

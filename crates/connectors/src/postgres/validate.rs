@@ -20,6 +20,7 @@ use super::link::Link;
 use super::log::{Evidence, Misfit};
 use super::shape::{DEPARTURES, Shape};
 use super::slot::Keeper;
+use super::standby::check_synchronous_names;
 use super::wire::{Lsn, violation};
 use crate::job::Job;
 use crate::vault::plain;
@@ -40,10 +41,11 @@ const PREPARE_COMMITTING: &str = "PREPARE committing(oid[], oid[], numeric) AS
         AND bool_or((relation = ANY($1) OR objid = ANY($2)) AND mode !~ '^(AccessShare|Row)')
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = locks.pid AND state LIKE 'idle in%')";
 
-/// A snapshot, and a digest of the catalog rows about the relations `$1` and the types `$2`. Before PostgreSQL 15, statistics
+/// A snapshot, the synchronous standbys, and a digest of the catalog rows about the relations `$1` and the types `$2`. Before PostgreSQL 15, statistics
 /// are too costly to read this often.
 const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
-    SELECT txid_current_snapshot(), md5(string_agg(concat(kind, xmin), ',' ORDER BY kind, xmin::text)) FROM (
+    SELECT txid_current_snapshot(), current_setting('synchronous_standby_names'),
+        md5(string_agg(concat(kind, xmin), ',' ORDER BY kind, xmin::text)) FROM (
         SELECT 'c', xmin FROM pg_class WHERE oid = ANY($1)
         UNION ALL SELECT 'a', xmin FROM pg_attribute WHERE attrelid = ANY($1) AND attnum > 0
         UNION ALL SELECT 'i', xmin FROM pg_index WHERE indrelid = ANY($1)
@@ -141,7 +143,8 @@ impl<'a> Validator<'a> {
         let query = format!("EXECUTE digest({})", self.objects());
         loop {
             let row = self.keeper.connection().query(&query).await?.pop().ok_or_else(violation)?;
-            let [snapshot, digest] = <[String; 2]>::try_from(row).map_err(|_| violation())?;
+            let [snapshot, standbys, digest] = <[String; 3]>::try_from(row).map_err(|_| violation())?;
+            check_synchronous_names(&standbys)?;
             if sees_all(&snapshot, transactions).ok_or_else(violation)? {
                 self.snapshot = snapshot;
                 return Ok(digest);
