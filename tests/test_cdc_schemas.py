@@ -736,86 +736,63 @@ def as_release_15_5(upstream):
     return run
 
 
-@pytest.mark.parametrize("key", ["SELECT", "ALTER TABLE t ADD PRIMARY KEY (a, b)"])
-def test_an_old_row_whose_default_is_logged_as_null_is_deleted_without_a_second_copy(cluster, upstream, key):
-    run = as_release_15_5(upstream)
-    upstream.sql("CREATE TABLE t AS SELECT generate_series(1, 3) a; ALTER TABLE t REPLICA IDENTITY FULL, ADD b int DEFAULT 5", key)
-    follow(cluster, upstream, "t")
-    run("UPDATE t SET a = 10, b = 5 WHERE a = 1; DELETE FROM t WHERE a = 2")
-    agree(cluster, upstream, "SELECT * FROM t")
-    assert not cluster.logged("has been copied again")
-
-
-@pytest.mark.parametrize("doubt", ["copied null", "logged null", "rewrite", "trigger"])
-def test_a_null_that_may_be_a_default_has_the_table_copied_again(cluster, upstream, doubt):
-    run, null = as_release_15_5(upstream), "INSERT INTO t VALUES (1, NULL), (2, NULL)"
-    upstream.sql("CREATE TABLE t AS SELECT generate_series(1, 3) a; ALTER TABLE t REPLICA IDENTITY FULL, ADD b int DEFAULT 5")
-    upstream.sql(null if doubt == "copied null" else "SELECT")
-    follow(cluster, upstream, "t")
-    with cluster.paused(*cluster.workers):
-        upstream.sql(null if doubt == "logged null" else "SELECT")
-        run("DELETE FROM t WHERE ctid = '(0,1)'")
-        upstream.sql("DELETE FROM t WHERE a = 2 AND b IS NULL", "VACUUM FULL t" if doubt == "rewrite" else "SELECT")
-    if doubt == "trigger":
-        upstream.sql("""CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
-            CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep()""")
-        catch_up(cluster, upstream)
-        run("UPDATE t SET a = 0")
-    agree(cluster, upstream, "SELECT * FROM t")
-
-
-def trigger(body):
-    return f"""CREATE OR REPLACE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; END $$;
-        CREATE OR REPLACE TRIGGER fire BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION fire()"""
-
-
-def follow_with_a_stored_default(cluster, upstream, ddl):
-    run = as_release_15_5(upstream)
-    upstream.sql("CREATE TABLE t (a int PRIMARY KEY, n int); INSERT INTO t VALUES (1), (2); ALTER TABLE t ADD b int DEFAULT 5", ddl)
-    follow(cluster, upstream, "t")
-    return run
+KEEP_OLD_ROW = """CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
+    CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep(); UPDATE t SET a = 0; DROP TRIGGER keep ON t"""
 
 
 @pytest.mark.parametrize(
-    "body",
+    "table",
     [
-        "NEW.n = 1",
-        "IF NEW IS DISTINCT FROM OLD OR to_jsonb(OLD) ? 'x' OR OLD IS NULL THEN\n  -- Not the old one.\n NEW.n = OLD.a; END IF",
-        "IF (TG_OP = 'DELETE') THEN RETURN OLD; END IF",
-        pytest.param("IF false THEN INSERT INTO t SELECT OLD.*; END IF", marks=known_issue("a trigger that logs OLD.* is taken to return it")),
-        pytest.param("IF NEW.n < 0 THEN RETURN OLD; END IF", marks=known_issue("a trigger that may return OLD puts every updated NULL in doubt")),
+        "t (a int PRIMARY KEY)",
+        "t (a int); ALTER TABLE t REPLICA IDENTITY FULL",
+        "t (a int PRIMARY KEY) PARTITION BY RANGE (a); CREATE TABLE low PARTITION OF t DEFAULT",
     ],
-    ids=["stamps", "compares", "deletes", "logs", "might"],
+    ids=["keyed", "keyless", "partitioned"],
 )
-def test_a_trigger_that_returns_the_new_row_brings_no_second_copy(cluster, upstream, body):
-    follow_with_a_stored_default(cluster, upstream, trigger(f"{body}; RETURN NEW"))
-    upstream.sql("UPDATE t SET b = NULL WHERE a = 1")
-    agree(cluster, upstream, "SELECT * FROM t")
-    assert not cluster.logged("has been copied again")
+def test_a_column_whose_default_would_be_logged_as_null_is_refused_until_the_table_is_rewritten(cluster, upstream, table):
+    upstream.claim_version(160001)
+    upstream.sql(f"CREATE TABLE {table}; INSERT INTO t VALUES (1), (2); ALTER TABLE t ADD b int DEFAULT 5")
+    with refused("22023", "or run VACUUM FULL public.t"):
+        follow(cluster, upstream, "t")
+    cluster.sql(f"CREATE TABLE without_it (a int {'PRIMARY KEY' * ('KEY' in table)}) {upstream.source('t')}")
+    upstream.sql("VACUUM FULL public.t")
+    follow(cluster, upstream, "t")
+    copies = len(cluster.logged("is copied again"))
+    upstream.sql(KEEP_OLD_ROW, "UPDATE t SET b = NULL WHERE a = 1", "ALTER TABLE t ADD later int DEFAULT 7", "DELETE FROM t WHERE a = 2")
+    agree(cluster, upstream, "SELECT a, b FROM t")
+    assert len(cluster.logged("is copied again")) == copies
 
 
-@pytest.mark.parametrize("body", ["RETURN OLD", "NEW := old; RETURN NEW", "RETURN coalesce(OLD, NEW)", "RETURN coalesce(OLD.*, NEW.*)", "RETURN keep_row(OLD)", "/* no insert into t */ RETURN OLD"])
-def test_a_triggers_function_that_is_replaced_to_return_the_old_row_loses_no_default(cluster, upstream, body):
-    upstream.sql("CREATE FUNCTION keep_row(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1'")
-    run = follow_with_a_stored_default(cluster, upstream, trigger("RETURN NEW"))
-    catch_up(cluster, upstream)
-    upstream.sql(trigger(body).partition("$$;")[0] + "$$")
-    catch_up(cluster, upstream)
-    run("UPDATE t SET n = 0")
-    agree(cluster, upstream, "SELECT * FROM t")
-
-
-@known_issue("a trigger that returns OLD isn't seen if it comes and goes between two checks")
-def test_a_trigger_that_came_and_went_loses_no_default(cluster, upstream):
-    run = follow_with_a_stored_default(cluster, upstream, "SELECT")
-    run(f"{trigger('RETURN OLD')}; UPDATE t SET n = 0; DROP TRIGGER fire ON t")
+@pytest.mark.parametrize("release", [140011, 150006, 160002])
+def test_a_stored_default_is_followed_on_the_releases_that_log_it(cluster, upstream, release):
+    upstream.claim_version(release)
+    upstream.sql("CREATE TABLE t (a int PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD b int DEFAULT 5")
+    follow(cluster, upstream, "t")
+    upstream.sql(KEEP_OLD_ROW)
     agree(cluster, upstream, "SELECT * FROM t")
 
 
-def test_a_full_identity_that_came_and_went_loses_no_default_in_a_key(cluster, upstream):
-    run = follow_with_a_stored_default(cluster, upstream, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, b)")
-    run("ALTER TABLE t REPLICA IDENTITY FULL; DELETE FROM t WHERE a = 2; ALTER TABLE t REPLICA IDENTITY DEFAULT")
+@pytest.mark.parametrize(
+    "key, change",
+    [("a", KEEP_OLD_ROW), ("a, b", "ALTER TABLE t REPLICA IDENTITY FULL; DELETE FROM t WHERE a = 2; ALTER TABLE t REPLICA IDENTITY DEFAULT")],
+    ids=["a trigger came and went", "a full identity came and went"],
+)
+@pytest.mark.parametrize("is_rewritten_first", [False, True])
+def test_a_followed_table_never_takes_a_default_that_is_logged_as_null(cluster, upstream, key, change, is_rewritten_first):
+    upstream.sql(f"CREATE TABLE t AS SELECT generate_series(1, 2) a; ALTER TABLE t ADD b int DEFAULT 5, ADD PRIMARY KEY ({key})")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE MATERIALIZED VIEW v AS SELECT sum(b) FROM t")
+    cluster.kill()
+    as_release_15_5(upstream)(change)
+    upstream.sql("VACUUM FULL t" if is_rewritten_first else "SELECT")
+    cluster.start()
+    if not is_rewritten_first:
+        assert re.search("VACUUM FULL public.t.*REFRESH TABLE", patiently(await_error, cluster, "t", "stopped"))
+        with refused("55000", 'logs NULL for the default of column "b"'):
+            cluster.sql("SELECT * FROM v")
+        upstream.sql("VACUUM FULL public.t")
+        cluster.sql("REFRESH TABLE t")
     agree(cluster, upstream, "SELECT * FROM t")
+    assert cluster.sql("SELECT * FROM v") == upstream.sql("SELECT sum(b) FROM t")
 
 
 def test_ddl_that_changes_no_value_stops_nothing(cluster, upstream):

@@ -140,6 +140,7 @@ impl Link {
         let columns = self.shape.columns.iter().map(|then| {
             let same = now.columns.iter().find(|column| column.number == then.number && column.name == then.name);
             let same = same.ok_or_else(|| self.lost(then))?;
+            now.check_default_is_logged(&same.name)?;
             match (then.local_type(self.in_c), same.local_type(self.in_c)) {
                 (Ok(before), Ok(after))
                     if before == after || before.foreign().is_none() && behave_alike(before, after) =>
@@ -212,7 +213,7 @@ impl Link {
                 return Err(format!("a label of the enum in {column} was renamed"));
             } else if before.parts_version != after.parts_version {
                 return Err(format!("a type that is part of {column} was altered"));
-            } else if before.unsent_defaults != after.unsent_defaults {
+            } else if before.has_stored_default && now.unsent_defaults.is_some() && is_rewritten {
                 return Err(format!("the default of {column} may have been logged as NULL"));
             }
         }

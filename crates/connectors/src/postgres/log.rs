@@ -14,7 +14,6 @@ use seamline_core::source_writer::Batch;
 use seamline_core::write::RowSizes;
 use seamline_core::{RelationId, Result};
 
-use super::defaults::Defaults;
 use super::link::Link;
 use super::mirror::Mirror;
 use super::names::Use;
@@ -25,7 +24,6 @@ use super::wire::{Event, Lsn, Value, violation};
 struct Follower {
     link: Link,
     mirror: Mirror,
-    defaults: Defaults,
     position: LsnWithToken,
     /// Whether the log has been read up to its offset, and agrees with its history token.
     is_reached: bool,
@@ -83,7 +81,7 @@ pub struct Misfit(pub RelationId, pub SourceState);
 impl Misfit {
     /// It no longer fits upstream.
     pub fn stop(table: RelationId, reason: Reason) -> Self {
-        Self(table, SourceState::Stopped(reason))
+        Self(table, SourceState::Stopped(format!("{reason}. Once the cause is gone, REFRESH TABLE copies it again")))
     }
 
     /// Its rows may be wrong, which a new copy mends.
@@ -94,11 +92,10 @@ impl Misfit {
 
 impl Log {
     /// The log from a slot's `start`, for tables whose offsets are no earlier, and whose links are all from one check.
-    pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Defaults, Link, LsnWithToken)>) -> Self {
-        let followers = Vec::from_iter(tables.map(|(mirror, defaults, link, position)| Follower {
+    pub fn new(start: Lsn, tables: impl Iterator<Item = (Mirror, Link, LsnWithToken)>) -> Self {
+        let followers = Vec::from_iter(tables.map(|(mirror, link, position)| Follower {
             link,
             mirror,
-            defaults,
             position,
             is_reached: position.offset == start,
             truncated_by: if let HistoryToken::Copy { truncated_by, .. } = position.history_token {
@@ -223,14 +220,14 @@ impl Log {
                     }
                 }
             }
-            (Event::Change { at, table, is_update, old, new }, Some(transaction)) => {
+            (Event::Change { at, table, old, new }, Some(transaction)) => {
                 self.last = transaction;
                 let width = old.iter().chain(&new).map(Vec::len).min().unwrap_or(0);
                 for &index in self.routes.get(&table).into_iter().flatten() {
                     if !self.followers[index].is_under_way() {
                         continue;
                     }
-                    let Follower { link, mirror, defaults, noted, places, .. } = &mut self.followers[index];
+                    let Follower { link, mirror, noted, places, .. } = &mut self.followers[index];
                     let places = match places.get(&table) {
                         Some(Ok(places)) if places.iter().all(|&place| place < width) => places,
                         Some(Err(reason)) => return Ok(vec![Misfit::recopy(mirror.table(), reason.clone())]),
@@ -246,10 +243,6 @@ impl Log {
                             self.evidence.note(mirror.table(), Use::Label(column, label.to_owned()), at);
                         }
                     }
-                    let old = match defaults.restore(table, places, old.as_deref(), new.as_deref(), is_update) {
-                        Ok(old) => old,
-                        Err(reason) => return Ok(vec![Misfit::recopy(mirror.table(), reason)]),
-                    };
                     let before = mirror.bytes();
                     mirror.change(places, old.as_deref(), new.as_deref());
                     self.bytes += (mirror.bytes() - before).max(sizes.displaced_by(mirror.table(), 1));

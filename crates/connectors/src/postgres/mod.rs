@@ -11,7 +11,6 @@
 mod alter;
 mod connection;
 mod copy;
-mod defaults;
 mod difference;
 mod encoding;
 mod follow;

@@ -17,7 +17,6 @@ use tokio::time::{sleep, timeout};
 
 use super::connection::within;
 use super::copy::TableCopy;
-use super::defaults::Defaults;
 use super::encoding::UNCONVERTIBLE;
 use super::follow::Follow;
 use super::link::Link;
@@ -44,7 +43,6 @@ struct Table {
     target: Target,
     link: Link,
     rejects: Rejects,
-    defaults: Defaults,
     /// None while it needs a copy.
     position: Option<LsnWithToken>,
 }
@@ -162,11 +160,7 @@ impl<'a> Session<'a> {
             let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
             let position = offset.as_ref().map(LsnWithToken::read).transpose()?;
             let target = Target::new(id, relation);
-            let defaults = match position {
-                Some(_) => Defaults::read(&target, &link, snapshot).await?,
-                None => Defaults::default(),
-            };
-            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, defaults, target, link, position });
+            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, position });
         }
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
@@ -238,9 +232,7 @@ impl<'a> Session<'a> {
         let mirror = |table: &Table| Mirror::new(table.target.clone(), &table.link, table.rejects.clone());
         // The committed links may be from different checks, and one table's partition would then hide that another lacks it.
         let links = validator.lock().await.links().clone();
-        let tables = self
-            .copied()
-            .map(|(it, position)| (mirror(it), it.defaults.clone(), links[&it.target.table].clone(), position));
+        let tables = self.copied().map(|(it, position)| (mirror(it), links[&it.target.table].clone(), position));
         let log = Log::new(start, tables);
         let (job, database, slot) = (self.job, &self.database, self.slot);
         let (connection, encoding) = within(CHECK_TIMEOUT, Follow::connect(job, database, slot, start)).await?;

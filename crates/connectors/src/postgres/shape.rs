@@ -45,6 +45,9 @@ pub struct Shape {
     pub departures: String,
     /// The names of all its columns that are logged, in their order.
     layout: Vec<String>,
+    /// Only on PostgreSQL 15.0 to 15.5, 16.0 and 16.1: the columns that have a [stored default](Column::has_stored_default) in any
+    /// member. Those releases log NULL in its place.
+    pub unsent_defaults: Option<BTreeSet<String>>,
     /// The index that is its replica identity, or else its primary key.
     pub key_index: Option<u32>,
     /// The columns of that index.
@@ -88,8 +91,6 @@ pub struct Column {
     pub is_generated: bool,
     /// Whether older rows take its value from the catalog (`atthasmissing`). Any rewrite of the table clears this.
     pub has_stored_default: bool,
-    /// The members whose stored default the log may have as NULL, by OID. See [`super::defaults`].
-    pub unsent_defaults: BTreeMap<u32, UnsentDefault>,
     /// The OID of its default expression, which `ALTER ... TYPE` creates anew.
     pub default: Option<u32>,
     pub type_oid: u32,
@@ -110,15 +111,6 @@ pub struct Column {
     prints_names: bool,
     /// Changes with any enum or composite type among those parts, except for the enum that has `labels`.
     pub parts_version: String,
-}
-
-/// A column's stored default in one member, on a server that sends NULL for it.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct UnsentDefault {
-    /// As it prints.
-    pub value: String,
-    /// Whether the member has a `BEFORE UPDATE` trigger that may return `OLD`, and so have that row written again as it is.
-    pub may_keep_old_row: bool,
 }
 
 /// How a column's collation differs from `C`.
@@ -177,6 +169,18 @@ impl Shape {
     /// Whether its rows can be told apart without a key. A new partition wouldn't inherit `REPLICA IDENTITY FULL`.
     pub fn needs_no_key(&self) -> bool {
         self.has_full_identity() && !self.is_partitioned()
+    }
+
+    /// Fails if the log may have NULL for a value of this column.
+    pub fn check_default_is_logged(&self, column: &str) -> Result<(), Reason> {
+        match self.unsent_defaults.as_ref().is_some_and(|columns| columns.contains(column)) {
+            true => Err(format!(
+                "this release of PostgreSQL logs NULL for the default of column \"{column}\" in rows that are older than the \
+                 column; upgrade it to 15.6, 16.2 or later, or run VACUUM FULL {}",
+                self.name
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Fails if the log would lack some of its rows, or if publishing it would make PostgreSQL refuse writes to it.

@@ -29,6 +29,9 @@ SELECT json_build_object(
         (SELECT string_agg(h.xmin::text, ',' ORDER BY inhrelid) FROM pg_inherits h
             WHERE inhparent = ANY(family.oids) AND inhrelid <> ALL(family.oids))),
     'layout', logged.names,
+    'unsent_defaults', CASE WHEN current_setting('server_version_num') ~ '^(15000[0-5]|16000[01])$' THEN ARRAY(
+        SELECT attname FROM pg_attribute JOIN pg_class m ON m.oid = attrelid
+        WHERE attrelid = ANY(family.oids) AND m.relkind = 'r' AND atthasmissing) END,
     'key_index', i.indexrelid::int8,
     'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),
     'publications', (
@@ -42,25 +45,6 @@ SELECT json_build_object(
             'version', a.xmin::text,
             'is_generated', a.attgenerated <> '',
             'has_stored_default', a.atthasmissing,
-            'unsent_defaults', (
-                SELECT coalesce(json_object_agg(m.oid, json_build_object(
-                    'value', array_to_string(own.attmissingval, ''), 'may_keep_old_row', may_keep_old_row)), '{}')
-                FROM pg_class m JOIN pg_attribute own ON own.attrelid = m.oid,
-                    LATERAL (SELECT EXISTS (
-                        SELECT FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid JOIN pg_language ON pg_language.oid = prolang
-                        -- The bits of tgtype are 1 for ROW, 2 for BEFORE and 16 for UPDATE.
-                        WHERE tgrelid = m.oid AND tgtype & 19 = 19 AND CASE
-                            -- Whether it names OLD, other than in the ways that can't make that an update's result.
-                            WHEN lanname = 'plpgsql' THEN regexp_replace(prosrc, concat_ws('|',
-                                '^\s*--.*', 'old\s*\.(?!\s*\*)', 'old(\.\*)?\s+is\M', 'distinct\s+from\s+old',
-                                '\m((row_)?to_jsonb?|hstore|row)\s*\(\s*old(\.\*)?\s*\)', 'old\.\*\s*(<>|!=|=)',
-                                'if[\s(]+tg_op\s*=\s*''delete''[\s)]*then\s+return\s+old'), ' ', 'gin') ~* '\mold\M'
-                            WHEN lanname = 'c' THEN probin !~ '/(autoinc|insert_username|lo|moddatetime)$'
-                            ELSE lanname !~ '^(internal|plperl|plpython|pltcl)' END)) t(may_keep_old_row)
-                WHERE current_setting('server_version_num') ~ '^(15000[0-5]|16000[01])$' AND m.oid = ANY(family.oids)
-                    AND own.attname = a.attname AND own.atthasmissing
-                    -- A key needs its default even if the identity was FULL only between two checks.
-                    AND (m.relreplident = 'f' OR a.attnum = ANY(i.indkey) OR may_keep_old_row)),
             'default', (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = c.oid AND adnum = a.attnum),
             'type_oid', a.atttypid::int8,
             'base_oid', base.oid::int8,

@@ -26,7 +26,7 @@ fn log(offsets: &[Lsn]) -> Log {
 fn log_at(positions: &[LsnWithToken]) -> Log {
     let column = |name, number, oid, base_name| {
         json!({"name": name, "number": number, "version": "1", "is_generated": false, "has_stored_default": false,
-            "unsent_defaults": {}, "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
+            "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
             "part_types": [], "part_relations": [], "prints_names": false, "counts_bytes": false, "parts_version": ""})
     };
     let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "was_truncated": false,
@@ -48,7 +48,7 @@ fn log_at(positions: &[LsnWithToken]) -> Log {
         50,
         positions.iter().zip(0..).map(|(&position, id)| {
             let target = Target::new(RelationId(id), relation.clone().into());
-            (Mirror::new(target.clone(), &link, Rejects::new(&target)), Default::default(), link.clone(), position)
+            (Mirror::new(target.clone(), &link, Rejects::new(&target)), link.clone(), position)
         }),
     )
 }

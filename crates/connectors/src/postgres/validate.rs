@@ -49,8 +49,6 @@ const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
         SELECT 'c', xmin FROM pg_class WHERE oid = ANY($1)
         UNION ALL SELECT 'a', xmin FROM pg_attribute WHERE attrelid = ANY($1) AND attnum > 0
         UNION ALL SELECT 'i', xmin FROM pg_index WHERE indrelid = ANY($1)
-        UNION ALL SELECT 't', xmin FROM pg_trigger WHERE tgrelid = ANY($1)
-        UNION ALL SELECT 'f', xmin FROM pg_proc WHERE oid = ANY(ARRAY(SELECT tgfoid FROM pg_trigger WHERE tgrelid = ANY($1)))
         UNION ALL SELECT 'h', xmin FROM pg_inherits WHERE inhparent = ANY($1)
         UNION ALL SELECT $DEPARTURES, xmin FROM pg_class
             WHERE oid = ANY($1) AND (relkind = 'p' OR relhassubclass) AND current_setting('server_version_num')::int >= 150000

@@ -21,7 +21,6 @@ pub enum Event<'a> {
         /// Where it was logged, which may be long before its commit.
         at: Lsn,
         table: u32,
-        is_update: bool,
         old: Option<Vec<Value<'a>>>,
         new: Option<Vec<Value<'a>>>,
     },
@@ -162,7 +161,7 @@ impl<'a> Cursor<'a> {
                 let columns = (0..self.count()?).map(|_| self.attribute()).collect::<Result<_>>()?;
                 Event::Relation(table, Layout { is_full: identity == b'f', columns })
             }
-            kind @ (b'I' | b'U' | b'D') => {
+            b'I' | b'U' | b'D' => {
                 let (table, mut old, mut new) = (self.word()?, None, None);
                 while !self.0.is_empty() {
                     match (self.byte()?, self.tuple()?) {
@@ -170,7 +169,7 @@ impl<'a> Cursor<'a> {
                         (_, values) => old = Some(values),
                     }
                 }
-                Event::Change { at, table, is_update: kind == b'U', old, new }
+                Event::Change { at, table, old, new }
             }
             b'T' => {
                 let (count, _options) = (self.word()?, self.byte()?);
