@@ -452,17 +452,14 @@ def test_rows_of_an_unlogged_partition_arrive_though_it_moves_to_another_tablesp
     agree(cluster, upstream, "SELECT * FROM t")
 
 
-TRACELESS = known_issue("a move of a partition that gives its indexes new files too is taken for a truncation once its tablespace has left no trace")
-
-
 @pytest.mark.parametrize(
     "between, is_counted",
     [
         (["ALTER TABLE low SET TABLESPACE pg_default"], False),
         (["ALTER TABLE low SET TABLESPACE pg_default", "ALTER INDEX low_pkey SET TABLESPACE pg_default"], False),
         (["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"], True),
-        pytest.param(["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"], False, marks=TRACELESS),
-        pytest.param(["ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"], False, marks=TRACELESS),
+        (["ALTER TABLE low SET TABLESPACE pg_default; ALTER INDEX low_pkey SET TABLESPACE pg_default"], False),
+        (["ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"], False),
     ],
     ids=["alone", "before its index", "with its index", "with its index and no statistics", "reindexed with no statistics"],
 )
@@ -524,35 +521,28 @@ def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_partition_whose_detachment_is
 @pytest.mark.parametrize("earlier, later", [("SELECT", "SELECT"), ("SELECT", "ANALYZE t"), (f"{INHERIT_HIGH}; DROP TABLE high", "SELECT")])
 def test_no_epoch_of_a_backlog_lacks_the_rows_of_a_child_that_came_and_went(cluster, upstream, earlier, later):
     """`relhassubclass` is set by the first child, and cleared by `ANALYZE`."""
-
-    def await_statistics():
-        deleted = "SELECT pg_stat_get_tuples_deleted('pg_inherits'::regclass)"
-        until(lambda: upstream.sql(deleted) == [(1 + earlier.count("DROP"),)], "the drop has been reported")
-
     tables = f"CREATE TABLE t (id int PRIMARY KEY); {earlier}"
-    read_backlog(cluster, upstream, INHERIT_HIGH, f"DROP TABLE high; {later}", then=await_statistics, tables=tables)
+    read_backlog(cluster, upstream, INHERIT_HIGH, f"DROP TABLE high; {later}", tables=tables)
 
 
-COMMITTING = known_issue("a check misses a full table whose attachment is logged but not yet visible, if it goes before the next", strict=False)
+LOAD_LOW = UNLOGGED("INSERT INTO t VALUES (20)")
 FILL_HIGH = f"{CREATE_HIGH}; INSERT INTO t VALUES (200)"
 
 
 @pytest.mark.parametrize(
     "is_committing, arrival",
-    [(False, FILL_HIGH), (True, FILL_HIGH), pytest.param(True, ATTACH_HIGH, marks=COMMITTING)],
-    ids=["created", "committing its creation", "committing its attachment"],
+    [(False, FILL_HIGH), (True, FILL_HIGH), (True, ATTACH_HIGH), (True, LOAD_LOW)],
+    ids=["created", "committing its creation", "committing its attachment", "committing an unlogged load"],
 )
 def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition_has_come(cluster, upstream, is_committing, arrival):
-    """Upstream, `t` has the row 200 just when `marker` has one. The second partition comes and goes when half of the backlog is read.
+    """Upstream, `t` has the arriving row just when `marker` has one. The second partition comes and goes when half of the backlog is read.
     If it `is_committing`, its commit has been logged before, and waits for a standby until then. The backlog may then be held back
     until the drop, so the stream also goes on once the cluster has given it up for silent, and has been read after that."""
     come = f"{arrival}; INSERT INTO marker VALUES (1)"
+    row, departure = (20, "TRUNCATE t") if arrival == LOAD_LOW else (200, "DROP TABLE high")
     waiters = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
     filler = "INSERT INTO other (note) SELECT repeat('x', 1000) FROM generate_series(1, {})".format
     has_come, has_stalled, was_given_up, was_read = (threading.Event() for _ in range(4))
-
-    def come_and_go(*statements):
-        upstream.sql(*statements, "SELECT pg_stat_force_next_flush()", "SELECT")
 
     def watch(connection, data, is_request):
         connection.sent = getattr(connection, "sent", 0) + len(data)
@@ -564,7 +554,7 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
         elif connection.sent > 30e6 and not has_come.is_set():
             has_come.set()
             arrive = f"SELECT pg_cancel_backend(pid) {waiters}; LOCK t" if is_committing else come
-            come_and_go(arrive, f"{filler(12000)}; DELETE FROM marker; DROP TABLE high", "INSERT INTO t VALUES (3)")
+            upstream.sql(arrive, f"{filler(12000)}; DELETE FROM marker; {departure}", "INSERT INTO t VALUES (3)")
 
     def has_ended():
         if is_settled := was_given_up.is_set():
@@ -574,7 +564,7 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
             if has_backlog or is_settled:
                 afterwards.callback(was_read.set)
             [(last, markers)] = patiently(cluster.sql, "SELECT (SELECT max(id) FROM t), (SELECT count(*) FROM marker)")
-            assert last == 200 or not markers
+            assert last == row or not markers
             return last == 3
 
     upstream.administer("ALTER DATABASE app SET synchronous_commit = local")
@@ -586,7 +576,7 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
         cluster.kill()
         # A keepalive would end the batch before the partition comes.
         relay.change = lambda data: data if was_read.is_set() else KEEPALIVE.sub(b"", data)
-        come_and_go(*[filler(1000)] * 60, CREATE_HIGH, "DROP TABLE high")
+        upstream.sql(*[filler(1000)] * 60, CREATE_HIGH, "DROP TABLE high")
         if is_committing:
             in_background(upstream.sql, "SET synchronous_commit = on", come)
             until(lambda: upstream.sql(f"SELECT 1 {waiters}"), "the commit has been logged")
@@ -595,7 +585,6 @@ def test_a_backlog_that_is_applied_at_once_does_not_end_where_the_next_partition
 
 
 def test_a_crash_upstream_does_not_hide_a_partition_that_came_and_went(cluster, upstream):
-    """It resets the statistics that would have shown it."""
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=lambda: (upstream.crash(), upstream.start()))
 
 
@@ -607,9 +596,7 @@ def test_a_reset_of_statistics_does_not_hide_a_partition_that_came_and_went(clus
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high", then=reset)
 
 
-@known_issue("a partition that comes and goes between two checks is missed unless upstream's statistics show it by then", strict=False)
 def test_a_partition_that_came_and_went_is_noticed_without_statistics(cluster, upstream):
-    """With them, the same holds for the seconds that a connection takes to report its own."""
     upstream.administer("ALTER DATABASE app SET track_counts = off")
     read_backlog(cluster, upstream, ATTACH_HIGH, "DROP TABLE high")
 
@@ -654,6 +641,48 @@ def test_another_tables_partition_is_dropped_without_a_second_copy(cluster, upst
         upstream.sql(change, f"INSERT INTO t VALUES ({id})")
         agree(cluster, upstream, "SELECT * FROM t")
     assert not cluster.logged("has been copied again")
+
+
+@pytest.mark.parametrize("is_hidden", [False, True], ids=["by the same user", "by another"])
+@pytest.mark.parametrize("work", ["ANALYZE t", "CREATE INDEX ON t (id)", "ALTER TABLE t ADD extra int", ATTACH_HIGH], ids=lambda it: it[:12])
+def test_no_lock_on_a_partitioned_table_holds_up_the_log(cluster, upstream, work, is_hidden):
+    upstream.sql(WITH_LOW, "INSERT INTO t VALUES (1); CREATE TABLE other (id int PRIMARY KEY)")
+    follow(cluster, upstream, "t", "other")
+    with upstream.superuser() if is_hidden else upstream.connect() as maintainer, maintainer.transaction():
+        maintainer.execute(f"SET LOCAL ROLE app; {work}")
+        for id in range(3):
+            upstream.sql(f"INSERT INTO other VALUES ({id})")
+            until(lambda: cluster.value("SELECT max(id) FROM other") == id, "the row has arrived")
+    agree(cluster, upstream, "SELECT id FROM t")
+
+
+def test_following_an_idle_partitioned_table_writes_nothing_upstream(cluster, upstream):
+    upstream.sql(WITH_LOW, "INSERT INTO t VALUES (1)")
+    follow(cluster, upstream, "t")
+
+    def stays_idle():
+        [[first]] = upstream.sql("SELECT txid_snapshot_xmax(txid_current_snapshot())")
+        time.sleep(3)
+        return upstream.sql("SELECT txid_snapshot_xmax(txid_current_snapshot())") == [(first,)]
+
+    until(stays_idle, "no transaction takes an id")
+
+
+def test_a_partitioned_table_moves_on_while_it_is_truncated_again_and_again(cluster, upstream):
+    upstream.sql(WITH_LOW, CREATE_HIGH)
+    follow(cluster, upstream, "t")
+    ids, seen = itertools.count(), set()
+    with upstream.connect() as writer:
+
+        def has_moved_thrice():
+            for id in itertools.islice(ids, 10):
+                writer.execute(f"TRUNCATE t; INSERT INTO t VALUES ({id})")
+            seen.add(cluster.value("SELECT max(id) FROM t"))
+            return len(seen) > 3
+
+        until(has_moved_thrice, "the table has moved on")
+    agree(cluster, upstream, "SELECT * FROM t")
+    assert not cluster.logged("is copied again")
 
 
 def read_backlog(cluster, upstream, load, unload, then=lambda: None, tables=WITH_LOW):

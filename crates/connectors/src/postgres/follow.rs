@@ -122,8 +122,6 @@ impl Follow<'_, '_> {
         let (mut silence, mut has_heard, mut was_idle) = (pin!(sleep(SILENCE)), false, false);
         // The log up to just this place is admitted at once, like one transaction. The message that passes it is put off.
         let (mut held_until, mut put_off) = (None, None);
-        // What the check at that place has seen, and the id of the latest transaction in the log.
-        let (mut was_seen, mut transaction) = (self.validator.lock().await.has_seen(), 0);
         let mut restarts = if self.has_stale_caches().await? { log.offsets_ahead() } else { BTreeSet::new() };
         loop {
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
@@ -152,13 +150,6 @@ impl Follow<'_, '_> {
                     if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
                         return Ok(misfits);
                     }
-                    match event {
-                        Event::Begin(.., id) => transaction = id,
-                        // A partition that was logged before the check but visible only after it, and that has gone again. It
-                        // would be missing at the check's place, so the next check sets another.
-                        _ if log.is_unknown(&event) && !was_seen(transaction) => held_until = None,
-                        _ => {}
-                    }
                     if let misfits = log.take(event, &row_sizes)? && !misfits.is_empty() {
                         // The catalog knows better whether a new copy would help.
                         return Ok(Some(self.validate(&mut log).await?).filter(|it| !it.is_empty()).unwrap_or(misfits));
@@ -183,13 +174,16 @@ impl Follow<'_, '_> {
             if !misfits.is_empty() {
                 return Ok(misfits);
             }
-            // Only once for a batch, or else frequent truncations could keep it from ending. A check has seen the catalog as it
-            // was at that very place, so no rows are missing there, whatever has come and gone since.
-            if let (None, Some(from)) = (held_until.take(), log.whole_from()) {
-                let mut validator = self.validator.lock().await;
-                was_seen = validator.has_seen();
-                held_until = Some(from.min(within(TIMEOUT, validator.keeper().flush()).await?));
+            match self.batch_end(&mut log).await? {
+                Ok(end) => held_until = Some(end).filter(|&end| end > log.position()),
+                Err(misfits) => return Ok(misfits),
+            }
+            if held_until.is_some() {
                 continue;
+            } else if let misfits = log.settle_truncations()
+                && !misfits.is_empty()
+            {
+                return Ok(misfits);
             }
             let last = log.cut()?;
             if let Some(harmed) = spool.prepare(&last).await? {
@@ -218,6 +212,11 @@ impl Follow<'_, '_> {
 
     async fn is_server_idle(&self) -> Result<bool> {
         within(TIMEOUT, self.validator.lock().await.keeper().is_sender_idle()).await
+    }
+
+    async fn batch_end(&self, log: &mut Log) -> Result<Result<Lsn, Vec<Misfit>>> {
+        let mut validator = self.validator.lock().await;
+        validator.batch_end(log.position()).await.inspect(|_| log.relink(validator.links()))
     }
 
     /// Checks all that the log has brought so far against upstream's catalog.

@@ -34,9 +34,12 @@ pub struct Link {
     enums: BTreeMap<String, u32>,
     /// The names at earlier checks, oldest first, each with the end of the log when others were seen.
     earlier: Vec<(Lsn, Names)>,
-    /// The place of the last check to find a truncation, or a departure of a partition or a child, that may have covered up rows
-    /// which the log lacks. No offset should fall short of it, but for the place of an earlier check.
-    pub whole_from: Lsn,
+    /// The place of the last check to find a new [version](Shape::version). Before it, the table may have had a child.
+    whole_from: Lsn,
+    /// The transactions that seem to have truncated partitions which may have been unlogged, by id, each with the place of the
+    /// check that found it. The log must show that truncation before that place.
+    #[serde(default)]
+    pub truncations: BTreeMap<u32, Lsn>,
 }
 
 impl Link {
@@ -83,7 +86,16 @@ impl Link {
         });
         let key = key.iter().map(|&index| table.columns[index].name.clone()).collect();
         let (own, enums) = (shape.with_columns(columns), enums.collect());
-        let link = Self { shape: own, key, in_c, casts, enums, earlier: Vec::new(), whole_from: 0 };
+        let link = Self {
+            shape: own,
+            key,
+            in_c,
+            casts,
+            enums,
+            earlier: Vec::new(),
+            whole_from: 0,
+            truncations: BTreeMap::new(),
+        };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
                 non-ASCII text; with the option collation = 'C' they treat it as the C collation does";
@@ -152,7 +164,13 @@ impl Link {
         });
         let shape = now.with_columns(columns.collect::<Result<_, _>>()?);
         self.check_key(now.needs_no_key() && self.key.is_empty(), &now.key)?;
-        self.check_collations(Self { shape, earlier: Vec::new(), whole_from: 0, ..self.clone() })
+        self.check_collations(Self {
+            shape,
+            earlier: Vec::new(),
+            whole_from: 0,
+            truncations: BTreeMap::new(),
+            ..self.clone()
+        })
     }
 
     /// The link for a table that its user wants copied again from `shape`, whose columns are found anew by their names.
@@ -191,7 +209,7 @@ impl Link {
         if let Some((_, member)) = then.members.iter().find(|(oid, _)| !now.members.contains_key(oid)) {
             return Err(format!("{} was detached from {name}, or dropped", member.name));
         }
-        if let Some(leaf) = now.perhaps_unlogged_since(then).find(|leaf| !leaf.was_truncated) {
+        if let Some(leaf) = now.perhaps_unlogged_since(then).find(|leaf| leaf.truncated_in.is_none()) {
             return Err(format!("{} was rewritten, and may have been unlogged", leaf.name));
         }
         // A new partition's first file is not known.
@@ -220,14 +238,22 @@ impl Link {
         Ok(())
     }
 
-    /// The `next` link, with the names that the rows from `log_start` to `log_end` may have been written under.
-    pub fn succeeded_by(&self, next: Self, log_start: Lsn, log_end: Lsn) -> Self {
+    /// The `next` link, with the names that the rows from `log_start` to `log_end` may have been written under. If its check
+    /// has made a `boundary`, the truncations that it has found are due there.
+    pub fn succeeded_by(&self, next: Self, log_start: Lsn, log_end: Lsn, boundary: Option<Lsn>) -> Self {
         let names = Names::of(&self.shape);
         let replaced = (names != Names::of(&next.shape)).then_some((log_end, names));
         let earlier = self.earlier.iter().filter(|(until, _)| *until > log_start).cloned().chain(replaced);
-        let is_covered_up = next.shape.departures != self.shape.departures
-            || next.shape.perhaps_unlogged_since(&self.shape).next().is_some();
-        Self { earlier: earlier.collect(), whole_from: if is_covered_up { log_end } else { self.whole_from }, ..next }
+        let due = boundary.unwrap_or(log_end);
+        let found = next.shape.perhaps_unlogged_since(&self.shape).filter_map(|it| Some((it.truncated_in?, due)));
+        let truncations = self.truncations.clone().into_iter().filter(|&(_, by)| by > log_start).chain(found).collect();
+        let whole_from = if next.shape.version == self.shape.version { self.whole_from } else { log_end };
+        Self { earlier: earlier.collect(), whole_from, truncations, ..next }
+    }
+
+    /// Whether upstream may have had rows `at` this place that neither the log nor any check shows. See [`super::boundary`].
+    pub fn needs_boundary(&self, at: Lsn) -> bool {
+        self.shape.may_have_children || at < self.whole_from
     }
 
     /// The names at the last check before a row was logged, unless they are still the same.

@@ -29,6 +29,8 @@ struct Follower {
     is_reached: bool,
     /// See [`HistoryToken::Copy`]. Until that truncation it takes nothing, and keeps its offset.
     truncated_by: Option<Lsn>,
+    /// The ids of the transactions that have truncated it in this batch.
+    truncations: BTreeSet<u32>,
     /// The members whose places are in the evidence.
     noted: BTreeSet<u32>,
     /// Where its columns lie in the rows of each member, as of the last description of that. It may be from before the
@@ -54,6 +56,8 @@ pub struct Log {
     last: HistoryToken,
     /// The transaction that is under way.
     transaction: Option<HistoryToken>,
+    /// The id of the latest transaction.
+    transaction_id: u32,
     bytes: usize,
     evidence: Evidence,
 }
@@ -103,12 +107,23 @@ impl Log {
             } else {
                 None
             },
+            truncations: BTreeSet::new(),
             noted: BTreeSet::new(),
             places: BTreeMap::new(),
         }));
         let last = HistoryToken::before(start, followers.iter().map(|follower| follower.position.history_token));
         let (routes, evidence) = (routes(&followers), Evidence::default());
-        Self { followers, routes, position: start, cut_at: start, last, transaction: None, bytes: 0, evidence }
+        Self {
+            followers,
+            routes,
+            position: start,
+            cut_at: start,
+            last,
+            transaction: None,
+            transaction_id: 0,
+            bytes: 0,
+            evidence,
+        }
     }
 
     /// Whether `event` describes a table that no link has: perhaps a new partition, of which [`Self::relink`] must tell first.
@@ -150,9 +165,15 @@ impl Log {
         self.transaction.is_some()
     }
 
-    /// A place ahead, if the log may lack rows until then. See [`Link::whole_from`].
-    pub fn whole_from(&self) -> Option<Lsn> {
-        self.followers.iter().map(|follower| follower.link.whole_from).max().filter(|&from| from > self.position)
+    /// For the end of a batch: the tables whose links have taken new files for a truncation that the batch doesn't have.
+    pub fn settle_truncations(&mut self) -> Vec<Misfit> {
+        let misfit = |Follower { link, mirror, position, truncations, .. }: &mut Follower| {
+            let (seen, batch) = (take(truncations), position.offset + 1..=self.position);
+            link.truncations.iter().find(|(id, by)| batch.contains(by) && !seen.contains(id))?;
+            let reason = format!("a partition of {} was rewritten, and may have been unlogged", link.shape.name);
+            Some(Misfit::recopy(mirror.table(), reason))
+        };
+        self.followers.iter_mut().filter_map(misfit).collect()
     }
 
     /// Whether there is anything to cut.
@@ -185,7 +206,7 @@ impl Log {
     pub fn take(&mut self, event: Event, sizes: &RowSizes) -> Result<Vec<Misfit>> {
         match (event, self.transaction) {
             (Event::Begin(at, time, id), None) => {
-                self.transaction = Some(HistoryToken::Commit { at, time });
+                (self.transaction, self.transaction_id) = (Some(HistoryToken::Commit { at, time }), id);
                 self.evidence.transactions.push(id);
                 return Ok(self.reach(at));
             }
@@ -203,7 +224,8 @@ impl Log {
             }
             (Event::Truncate(tables), Some(transaction)) => {
                 self.last = transaction;
-                for Follower { link, mirror, truncated_by, .. } in self.followers.iter_mut().filter(|it| it.is_reached)
+                for Follower { link, mirror, truncated_by, truncations, .. } in
+                    self.followers.iter_mut().filter(|it| it.is_reached)
                 {
                     let (emptied, kept): (Vec<_>, Vec<_>) =
                         link.shape.leaves().partition(|(oid, _)| tables.contains(oid));
@@ -211,6 +233,7 @@ impl Log {
                         None => {}
                         Some(_) if kept.is_empty() => {
                             mirror.truncate();
+                            truncations.insert(self.transaction_id);
                             *truncated_by = None;
                         }
                         // Nothing here says which rows were that partition's.

@@ -9,6 +9,7 @@
 //! starts from the offsets that are committed. So a handover is no different from a crash, and there is only one path.
 
 mod alter;
+mod boundary;
 mod connection;
 mod copy;
 mod difference;

@@ -275,7 +275,7 @@ impl<'a> Session<'a> {
         loop {
             is_tidy = is_tidy || within(CHECK_TIMEOUT, validator.lock().await.keeper().publish_only(&followed)).await?;
             sleep(CHECK_EVERY).await;
-            let misfits = validator.lock().await.check(&Evidence::default()).await?;
+            let misfits = validator.lock().await.poll().await?;
             if !misfits.is_empty() {
                 return Ok(misfits);
             }

@@ -10,12 +10,6 @@ const BPCHAR: u32 = 1042;
 const BPCHAR_ARRAY: u32 = 1014;
 const INET: u32 = 869;
 
-/// The SQL for a part of [`Shape::departures`]: the rows deleted from `pg_inherits`, and since when. A crash resets that count along with
-/// the server's statistics, and `pg_stat_reset` along with the database's.
-pub const DEPARTURES: &str = "concat(pg_stat_get_tuples_deleted('pg_inherits'::regclass), ' since ',
-    extract(epoch FROM greatest(pg_stat_get_bgwriter_stat_reset_time(),
-        (SELECT pg_stat_get_db_stat_reset_time(oid) FROM pg_database WHERE datname = current_database()))))";
-
 /// Why a table can't follow.
 pub type Reason = String;
 
@@ -40,9 +34,12 @@ pub struct Shape {
     has_children: bool,
     /// The table itself and its partitions at all levels, by OID.
     pub members: BTreeMap<u32, Member>,
-    /// Changes soon after a partition or an inheriting child has left it, and at times without that. One that came and went
-    /// between two checks leaves no other trace.
-    pub departures: String,
+    /// Whether a partition or an inheriting child could come and go without a trace: it is partitioned, or has `relhassubclass`.
+    #[serde(default)]
+    pub may_have_children: bool,
+    /// That of its row in `pg_class`. It changes when a first child sets that flag, and when `ANALYZE` clears it after the last.
+    #[serde(default)]
+    pub version: String,
     /// The names of all its columns that are logged, in their order.
     layout: Vec<String>,
     /// Only on PostgreSQL 15.0 to 15.5, 16.0 and 16.1: the columns that have a [stored default](Column::has_stored_default) in any
@@ -71,8 +68,8 @@ pub struct Member {
     pub file: u32,
     /// The OID of its TOAST table. A rewrite by `ALTER TABLE` changes it, but `VACUUM FULL`, `CLUSTER` and `TRUNCATE` don't.
     toast: Option<u32>,
-    /// Whether that file is known to have come from a `TRUNCATE`, and not from a rewrite.
-    pub was_truncated: bool,
+    /// The id of the transaction that made that file, if it looks like the work of a `TRUNCATE`, and not of a rewrite.
+    pub truncated_in: Option<u32>,
     /// Its own [`Shape::layout`], if that differs.
     layout: Option<Vec<String>>,
     /// Changes if it, or a partition above it, is detached and attached again.
@@ -130,7 +127,7 @@ pub enum Collation {
 impl Shape {
     /// The query for the shapes of the tables whose OIDs this SQL lists.
     pub fn query(oids: &str) -> String {
-        include_str!("shape.sql").replace("$DEPARTURES", DEPARTURES).replace("$OIDS", oids)
+        include_str!("shape.sql").replace("$OIDS", oids)
     }
 
     /// The same table with only these columns.

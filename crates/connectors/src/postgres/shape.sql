@@ -21,13 +21,8 @@ SELECT json_build_object(
         FROM generate_series(1, 127) code, chr(code) x, format('%1$sj a%1$sa 1%1$s1a', x) words),
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
     'members', family.members,
-    'departures', concat_ws(' ',
-        CASE WHEN c.relkind = 'p' OR c.relhassubclass THEN $DEPARTURES END,
-        -- A plain table's first child sets relhassubclass, which ANALYZE clears once the last is gone.
-        CASE WHEN c.relkind <> 'p' THEN c.xmin END,
-        -- DETACH CONCURRENTLY hides a partition long before it deletes its row.
-        (SELECT string_agg(h.xmin::text, ',' ORDER BY inhrelid) FROM pg_inherits h
-            WHERE inhparent = ANY(family.oids) AND inhrelid <> ALL(family.oids))),
+    'may_have_children', c.relkind = 'p' OR c.relhassubclass,
+    'version', c.xmin::text,
     'layout', logged.names,
     'unsent_defaults', CASE WHEN current_setting('server_version_num') ~ '^(15000[0-5]|16000[01])$' THEN ARRAY(
         SELECT attname FROM pg_attribute JOIN pg_class m ON m.oid = attrelid
@@ -125,15 +120,12 @@ CROSS JOIN LATERAL (
         'file', relfilenode::int8,
         'toast', nullif(reltoastrelid::int8, 0),
         -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
-        -- SET TABLESPACE can number the files just as TRUNCATE does, so this holds only where there has been none to move to.
-        'was_truncated', CASE
-            WHEN c.relkind <> 'p' OR pg_stat_get_tuples_deleted('pg_tablespace'::regclass) > 0
-                OR EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')) THEN false
-            -- Statistics may lack a drop. But a move leaves the indexes alone, whereas TRUNCATE builds them all anew.
-            ELSE (
-                SELECT coalesce(min(part.relfilenode::int8) = m.relfilenode::int8 + 1 AND bool_and(part.xmin = m.xmin), false)
-                FROM pg_class part
-                WHERE part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))) END,
+        -- SET TABLESPACE can number the files just as TRUNCATE does, so this holds only where there is none to move to.
+        'truncated_in', (
+            SELECT m.xmin::text::int8 FROM pg_class part
+            WHERE c.relkind = 'p' AND NOT EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global'))
+                AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))
+            HAVING min(part.relfilenode::int8) = m.relfilenode::int8 + 1 AND bool_and(part.xmin = m.xmin)),
         'layout', nullif(ARRAY(
             SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
             ORDER BY attnum), logged.names),

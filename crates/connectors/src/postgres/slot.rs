@@ -111,10 +111,12 @@ impl Keeper {
         Ok(self.connection.query_as_login_role(&busy).await?.is_empty())
     }
 
-    /// The end of the log, which the slot's reader will soon pass: a transaction with an id has its commit flushed.
-    pub async fn flush(&mut self) -> Result<Lsn> {
-        let ends = self.connection.column("SELECT pg_current_wal_insert_lsn(), txid_current()").await?;
-        wire::lsn(ends.first().ok_or_else(violation)?)
+    /// Has the log flushed up to `place`, so that the slot's reader soon passes it: a transaction with an id has its commit flushed.
+    pub async fn flush(&mut self, place: Lsn) -> Result<()> {
+        let sql = format!(
+            "SET LOCAL synchronous_commit = local; SELECT txid_current() WHERE pg_current_wal_flush_lsn() - '0/0' < {place}"
+        );
+        self.connection.query(&sql).await.map(drop)
     }
 
     pub async fn remove(&mut self) -> Result<()> {

@@ -29,10 +29,10 @@ fn log_at(positions: &[LsnWithToken]) -> Log {
             "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
             "part_types": [], "part_relations": [], "prints_names": false, "counts_bytes": false, "parts_version": ""})
     };
-    let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "was_truncated": false,
+    let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1,
         "has_unlogged_identity": false, "attachment": "", "was_born_attached": true});
     let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_c_default": true, "has_linguistic_default": false,
-        "has_other_byte_order": false, "layout": ["id", "note"], "has_children": false, "departures": "",
+        "has_other_byte_order": false, "layout": ["id", "note"], "has_children": false,
         "encoding": "UTF8", "odd_case": {"lower": "", "upper": "", "initcap": ""},
         "members": {"7": own}, "key": ["id"], "publications": {},
         "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});

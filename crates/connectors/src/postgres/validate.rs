@@ -15,10 +15,11 @@ use futures::future::try_join_all;
 use seamline_core::{RelationId, Result};
 use tokio::time::{Instant, sleep};
 
+use super::boundary::{self, Boundary};
 use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
-use super::shape::{DEPARTURES, Shape};
+use super::shape::Shape;
 use super::slot::Keeper;
 use super::standby::check_synchronous_names;
 use super::wire::{Lsn, violation};
@@ -41,8 +42,7 @@ const PREPARE_COMMITTING: &str = "PREPARE committing(oid[], oid[], numeric) AS
         AND bool_or((relation = ANY($1) OR objid = ANY($2)) AND mode !~ '^(AccessShare|Row)')
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = locks.pid AND state LIKE 'idle in%')";
 
-/// A snapshot, the synchronous standbys, and a digest of the catalog rows about the relations `$1` and the types `$2`. Before PostgreSQL 15, statistics
-/// are too costly to read this often.
+/// A snapshot, the synchronous standbys, and a digest of the catalog rows about the relations `$1` and the types `$2`.
 const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
     SELECT txid_current_snapshot(), current_setting('synchronous_standby_names'),
         md5(string_agg(concat(kind, xmin), ',' ORDER BY kind, xmin::text)) FROM (
@@ -50,8 +50,6 @@ const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
         UNION ALL SELECT 'a', xmin FROM pg_attribute WHERE attrelid = ANY($1) AND attnum > 0
         UNION ALL SELECT 'i', xmin FROM pg_index WHERE indrelid = ANY($1)
         UNION ALL SELECT 'h', xmin FROM pg_inherits WHERE inhparent = ANY($1)
-        UNION ALL SELECT $DEPARTURES, xmin FROM pg_class
-            WHERE oid = ANY($1) AND (relkind = 'p' OR relhassubclass) AND current_setting('server_version_num')::int >= 150000
         UNION ALL SELECT 'r', xmin FROM pg_publication_rel WHERE prrelid = ANY($1)
         UNION ALL SELECT 'p', xmin FROM pg_publication
         UNION ALL SELECT 'e', xmin FROM pg_enum WHERE enumtypid = ANY($2)) rows(kind, xmin)";
@@ -65,8 +63,16 @@ pub struct Validator<'a> {
     links: BTreeMap<RelationId, Link>,
     /// The digest at the last check that all links passed.
     valid_digest: Option<String>,
-    /// The snapshot in which the last check began.
-    snapshot: String,
+    /// The boundaries that the log has yet to pass, each with its [unseen DDL](Boundary::unseen_ddl).
+    boundaries: BTreeMap<Lsn, BTreeSet<u32>>,
+}
+
+/// The catalog, as a check has read it after a change.
+struct Changed {
+    digest: String,
+    shapes: Vec<Shape>,
+    /// A place behind all DDL that the check has seen.
+    log_end: Lsn,
 }
 
 impl<'a> Validator<'a> {
@@ -76,9 +82,9 @@ impl<'a> Validator<'a> {
         slot: &'a str,
         links: BTreeMap<RelationId, Link>,
     ) -> Result<Self> {
-        let prepare = format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}").replace("$DEPARTURES", DEPARTURES);
+        let prepare = format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}; {}", boundary::PREPARE);
         within(TIMEOUT, keeper.connection().query(&prepare)).await?;
-        Ok(Self { job, keeper, slot, links, valid_digest: None, snapshot: String::new() })
+        Ok(Self { job, keeper, slot, links, valid_digest: None, boundaries: BTreeMap::new() })
     }
 
     pub fn keeper(&mut self) -> &mut Keeper {
@@ -90,26 +96,17 @@ impl<'a> Validator<'a> {
         &self.links
     }
 
-    /// Tells whether the last check is sure to have seen a transaction, also after later checks.
-    pub fn has_seen(&self) -> impl Fn(u32) -> bool + use<> {
-        let snapshot = self.snapshot.clone();
-        move |transaction| sees_all(&snapshot, &[transaction]) == Some(true)
-    }
-
     /// Returns the tables that must not take the transactions that `evidence` is of, nor any later ones.
     pub async fn check(&mut self, evidence: &Evidence) -> Result<Vec<Misfit>> {
         if let Some(end) = evidence.end {
             within(TIMEOUT, self.await_ddl(end)).await?;
         }
-        let digest = within(TIMEOUT, self.digest_after(&evidence.transactions)).await?;
-        if self.valid_digest.as_ref() != Some(&digest) {
-            let (shapes, log_end) = within(TIMEOUT, self.keeper.published()).await?;
-            let misfits = self.advance(&shapes, log_end).await?;
-            if !misfits.is_empty() {
-                return Ok(misfits);
-            }
-            // If the links now have other members or types, the next digest covers those, and so differs.
-            self.valid_digest = Some(digest);
+        self.boundaries.retain(|_, unseen| !evidence.transactions.iter().any(|id| unseen.contains(id)));
+        if let Some(changed) = self.read_catalog(&evidence.transactions).await?
+            && let misfits = self.advance(changed, None).await?
+            && !misfits.is_empty()
+        {
+            return Ok(misfits);
         }
         let misread = evidence
             .uses
@@ -118,11 +115,68 @@ impl<'a> Validator<'a> {
         Ok(BTreeMap::from_iter(misread).into_iter().map(|(table, reason)| Misfit::recopy(table, reason)).collect())
     }
 
+    /// A check between batches. It leaves a boundary, so that a reader that is behind needn't take all of its backlog at once.
+    pub async fn poll(&mut self) -> Result<Vec<Misfit>> {
+        match self.links.values().any(|link| link.shape.may_have_children) {
+            true => self.add_boundary().await,
+            false => self.check(&Evidence::default()).await,
+        }
+    }
+
+    /// The first place at which a batch may end, once its transactions up to `position` have been checked; or else misfits.
+    pub async fn batch_end(&mut self, position: Lsn) -> Result<Result<Lsn, Vec<Misfit>>> {
+        self.boundaries = self.boundaries.split_off(&position);
+        while self.links.values().any(|link| link.needs_boundary(position)) {
+            match self.boundaries.keys().next().copied() {
+                Some(place) if place == position => break,
+                Some(place) => return within(TIMEOUT, self.keeper.flush(place)).await.map(|()| Ok(place)),
+                None if let misfits = self.add_boundary().await?
+                    && !misfits.is_empty() =>
+                {
+                    return Ok(Err(misfits));
+                }
+                None => {}
+            }
+        }
+        Ok(Ok(position))
+    }
+
+    /// A check that also makes the log's end a boundary, unless partitions change just then.
+    async fn add_boundary(&mut self) -> Result<Vec<Misfit>> {
+        let members = array(self.members());
+        let boundary = within(TIMEOUT, Boundary::begin(self.keeper.connection(), &members)).await?;
+        let changed = self.read_catalog(&[]).await?;
+        within(TIMEOUT, self.keeper.connection().query("COMMIT")).await?;
+        let Some(boundary) = boundary else { return Ok(Vec::new()) };
+        if let Some(changed) = changed
+            && let misfits = self.advance(changed, Some(boundary.place)).await?
+            && !misfits.is_empty()
+        {
+            return Ok(misfits);
+        }
+        self.boundaries.insert(boundary.place, boundary.unseen_ddl(&self.members().copied().collect()));
+        Ok(Vec::new())
+    }
+
+    /// The catalog in a snapshot that sees these transactions, unless it is as it was when all links last passed.
+    async fn read_catalog(&mut self, transactions: &[u32]) -> Result<Option<Changed>> {
+        let digest = within(TIMEOUT, self.digest_after(transactions)).await?;
+        if self.valid_digest.as_ref() == Some(&digest) {
+            return Ok(None);
+        }
+        let (shapes, log_end) = within(TIMEOUT, self.keeper.published()).await?;
+        Ok(Some(Changed { digest, shapes, log_end }))
+    }
+
+    /// The OIDs of the followed tables and their partitions.
+    fn members(&self) -> impl Iterator<Item = &u32> {
+        self.links.values().flat_map(|link| link.shape.members.keys())
+    }
+
     /// The relations and the types that the links depend on, as two arguments.
     fn objects(&self) -> String {
         let columns = || self.links.values().flat_map(|link| &link.shape.columns);
-        let tables = self.links.values().flat_map(|link| link.shape.members.keys());
-        let relations = array(tables.chain(columns().flat_map(|column| &column.part_relations)));
+        let relations = array(self.members().chain(columns().flat_map(|column| &column.part_relations)));
         format!("{relations}, {}", array(columns().flat_map(|it| &it.part_types)))
     }
 
@@ -144,7 +198,6 @@ impl<'a> Validator<'a> {
             let [snapshot, standbys, digest] = <[String; 3]>::try_from(row).map_err(|_| violation())?;
             check_synchronous_names(&standbys)?;
             if sees_all(&snapshot, transactions).ok_or_else(violation)? {
-                self.snapshot = snapshot;
                 return Ok(digest);
             }
             sleep(VISIBILITY_POLL).await;
@@ -152,14 +205,15 @@ impl<'a> Validator<'a> {
     }
 
     /// Commits the links that have moved on, since the next comparison must be with the latest shape, even after a crash.
-    async fn advance(&mut self, shapes: &[Shape], log_end: Lsn) -> Result<Vec<Misfit>> {
+    async fn advance(&mut self, changed: Changed, boundary: Option<Lsn>) -> Result<Vec<Misfit>> {
+        let Changed { digest, shapes, log_end } = changed;
         let (mut misfits, mut moved) = (Vec::new(), Vec::new());
         for (&table, link) in &self.links {
-            match successor(table, link, shapes, self.slot) {
+            match successor(table, link, &shapes, self.slot) {
                 Ok(next) if next.shape == link.shape => {}
                 Ok(next) => {
                     let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
-                    moved.push((table, link.succeeded_by(next, log_start, log_end)));
+                    moved.push((table, link.succeeded_by(next, log_start, log_end, boundary)));
                 }
                 Err(misfit) => misfits.push(misfit),
             }
@@ -167,6 +221,8 @@ impl<'a> Validator<'a> {
         try_join_all(moved.iter().map(|(table, link)| self.job.set_settings(*table, plain(link), link.types())))
             .await?;
         self.links.extend(moved);
+        // If the links now have other members or types, the next digest covers those, and so differs.
+        self.valid_digest = misfits.is_empty().then_some(digest);
         Ok(misfits)
     }
 }
