@@ -453,6 +453,18 @@ def test_what_upstream_cannot_send_stops_only_its_own_table(cluster, upstream, e
     agree(cluster, upstream, "SELECT * FROM other")
 
 
+def test_an_offset_is_behind_the_written_log_only_by_what_has_not_committed(cluster, upstream):
+    """Upstream writes an open transaction's log a page at a time, and so up to the middle of a record."""
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    with upstream.connect() as writer, writer.transaction():
+        [[committed]] = upstream.sql("INSERT INTO t VALUES (0)", "SELECT pg_current_wal_lsn() - '0/0'")
+        writer.execute("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 100000))")
+        written = "SELECT pg_current_wal_lsn() - '0/0'"
+        until(lambda: upstream.sql(written)[0][0] > committed + 90_000, "the whole pages are written")
+        until(lambda: cluster.value("SELECT last_offset FROM seamline.source_offsets") >= committed, "the commit is passed")
+        assert cluster.sql("SELECT * FROM t") == [(0,)]
+
+
 def follow_in_encoding(cluster, upstream, encoding, keys):
     upstream.administer("DROP DATABASE app", f"CREATE DATABASE app OWNER app ENCODING '{encoding}' TEMPLATE template0")
     source = upstream.source("t")
@@ -532,12 +544,43 @@ def test_the_keys_of_jsonb_come_in_upstreams_order_or_not_at_all(cluster, upstre
             agree(cluster, upstream, query + "= 'é'")
 
 
-@known_issue("a jsonb that a client gets whole has its keys in the order of UTF-8, though upstream's encoding is another")
-def test_a_whole_jsonb_has_its_keys_in_upstreams_order(cluster, upstream):
-    follow_in_encoding(cluster, upstream, "LATIN1", "('é')")
-    query = "SELECT jsonb_build_object(k, 1, 'ab', 2) FROM t"
-    with contextlib.suppress(psycopg.errors.FeatureNotSupported):
-        assert list(cluster.value(query)) == list(upstream.sql(query)[0][0])
+@pytest.mark.parametrize("encoding", ["UTF8", "LATIN1", "SQL_ASCII"])
+def test_a_whole_jsonb_is_shown_and_sorted_in_upstreams_order_or_not_at_all(cluster, upstream, encoding):
+    source = upstream.source("docs")
+    follow_in_encoding(cluster, upstream, encoding, "('a')")
+    upstream.sql("""CREATE TABLE docs (id int PRIMARY KEY, d jsonb); INSERT INTO docs VALUES (1, '{"a": "é", "größe": 1}'), (2, '{}')""")
+    cluster.sql(f"CREATE TABLE docs {source}", f"CREATE TABLE listed (id int PRIMARY KEY, d text) {source}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM docs")
+    upstream.sql("CREATE VIEW v AS SELECT * FROM docs")
+    queries = [
+        "SELECT * FROM docs",
+        "SELECT ARRAY[d] FROM v",
+        "SELECT id FROM docs ORDER BY d LIMIT 1",
+        """SELECT id FROM docs WHERE d < '{"b": 1, "cd": 2}'""",
+        "SELECT d < ANY(ARRAY(SELECT d FROM v)) FROM docs",
+        "SELECT greatest(d, '{}') ? 'a' FROM docs",
+        "SELECT id, rank() OVER (ORDER BY d) FROM docs",
+        "SELECT jsonb_agg(DISTINCT d ORDER BY d) -> 0 ? 'a' FROM docs",
+        "SELECT DISTINCT d FROM docs ORDER BY d",
+        "SELECT DISTINCT ON (d) id FROM docs ORDER BY d, id",
+        "SELECT count(*) FROM docs GROUP BY d ORDER BY d",
+        "SELECT d FROM docs UNION SELECT d FROM v ORDER BY 1",
+    ]
+    agree(cluster, upstream, *queries)
+    assert cluster.sql("SELECT d FROM docs ORDER BY id DESC") == upstream.sql("SELECT d FROM docs ORDER BY id DESC")
+    upstream.sql("""INSERT INTO docs VALUES (3, '{"é": 1, "ab": 2}')""")
+    agree(cluster, upstream, "SELECT d -> 'é' FROM v", "SELECT * FROM docs WHERE id < 3", "SELECT count(DISTINCT d) FROM docs WHERE d <> '{}'")
+    for query in queries:
+        if encoding == "LATIN1":
+            with refused("0A000", "list the column as text"):
+                cluster.sql(query)
+        else:
+            agree(cluster, upstream, query)
+    assert cluster.sql("SELECT d FROM listed WHERE id = 3") == upstream.sql("SELECT d::text FROM docs WHERE id = 3")
+    assert cluster.sql("VERIFY MATERIALIZED VIEW v") == []
+    if encoding == "LATIN1":
+        with refused("0A000", "list the column as text"):
+            cluster.sql("SET statement_timeout = '20s'", "SUBSCRIBE v")
 
 
 @pytest.mark.parametrize("encoding", ["UTF8", "LATIN1"])

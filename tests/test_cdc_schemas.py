@@ -71,12 +71,25 @@ def test_a_boolean_that_is_followed_as_text_is_cast_as_upstream_casts_it(cluster
     agree(cluster, upstream, "SELECT id, b::text, f::text, w FROM t")
 
 
-@known_issue("an XML declaration that upstream doesn't print is missing from the value's cast to text")
-def test_xml_is_cast_to_text_with_its_declaration(cluster, upstream):
-    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, x xml)")
+def test_xml_is_cast_to_text_only_by_listing_it_so(cluster, upstream):
+    """Upstream's cast keeps a declaration that the log leaves out."""
+    upstream.sql("CREATE DOMAIN page AS xml; CREATE TABLE t (id int PRIMARY KEY, x xml, p page, many xml[])")
     follow(cluster, upstream, "t")
-    upstream.sql("""INSERT INTO t VALUES (1, '<?xml version="1.0"?><a/>')""")
-    agree(cluster, upstream, "SELECT x::text FROM t")
+    cluster.sql(f"CREATE TABLE listed (id int PRIMARY KEY, x text) {upstream.source('t')}", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    upstream.sql("""INSERT INTO t SELECT 1, x, x, ARRAY[x] FROM CAST('<?xml version="1.0"?><a/>' AS xml) x""")
+    agree(cluster, upstream, "SELECT x, p, many::text, x::name AS printed FROM t")
+    for cast in ["x::text", "p::varchar(9)", "text(x)", "ARRAY[x]::text[]"]:
+        with refused("0A000", "list the column as text"):
+            cluster.sql(f"SELECT {cast} FROM t")
+    assert cluster.sql("VERIFY MATERIALIZED VIEW v") == []
+    cluster.sql("REFRESH TABLE listed", "REFRESH TABLE t")
+    assert cluster.value("SELECT x::text FROM listed WHERE x LIKE '<%'") == "<a/>"
+
+
+def test_a_blank_char_keeps_its_space_in_a_cast_to_the_type_of_one_byte(cluster, upstream):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, c char(3)); INSERT INTO t VALUES (1, ''), (2, ' a'), (3, 'ab'), (4, NULL)")
+    follow(cluster, upstream, "t")
+    agree(cluster, upstream, 'SELECT id, c::"char" AS a, c::text::"char" AS b, c::name AS n, c::varchar AS v FROM t')
 
 
 @pytest.mark.parametrize(
@@ -473,6 +486,18 @@ def test_rows_of_an_unlogged_partition_arrive_though_it_has_been_in_a_tablespace
     upstream.sql(UNLOGGED("INSERT INTO t VALUES (1)"), "ALTER TABLE low SET TABLESPACE cold", *between)
     upstream.administer(f"SET track_counts = {is_counted}", "DROP TABLESPACE cold")
     until(lambda: upstream.sql("SELECT pg_stat_get_tuples_deleted('pg_tablespace'::regclass)") == [(int(is_counted),)], "it is counted")
+    cluster.start()
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+@known_issue("a partition that one transaction truncates, loads unlogged, moves and reindexes looks merely truncated once the tablespace is gone")
+def test_rows_of_an_unlogged_partition_arrive_though_their_transaction_has_truncated_and_moved_it(cluster, upstream):
+    upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
+    upstream.sql(WITH_LOW)
+    follow(cluster, upstream, "t")
+    cluster.kill()
+    moves = "ALTER TABLE low SET TABLESPACE cold; ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"
+    upstream.sql(f"TRUNCATE t; {UNLOGGED('INSERT INTO t VALUES (1)')}; {moves}", "DROP TABLESPACE cold")
     cluster.start()
     agree(cluster, upstream, "SELECT * FROM t")
 

@@ -74,6 +74,61 @@ def test_a_copy_leaves_the_slot_of_a_running_original_alone_even_if_it_is_adopte
     agree(cluster, upstream, "SELECT * FROM t")
 
 
+@pytest.mark.parametrize("is_copy_running", [False, True])
+def test_an_original_whose_slot_a_copy_has_adopted_by_mistake_stops_and_can_be_refreshed(cluster, copy_of, upstream, is_copy_running):
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    copy = copy_of(cluster)
+    copy.start()
+    patiently(copy.sql, "ALTER SYSTEM ADOPT SOURCES")
+    [[written]] = upstream.sql("INSERT INTO t VALUES (1)", "SELECT pg_current_wal_lsn()")
+    until(lambda: upstream.sql(f"{SLOTS} WHERE confirmed_flush_lsn >= '{written}'"), "the copy has moved the slot")
+    if not is_copy_running:
+        copy.kill()
+    upstream.sql("INSERT INTO t VALUES (2)")
+
+    cluster.start()
+    if is_copy_running:
+        assert "ADOPT SOURCES" in patiently(await_error, cluster, "t", "stopped")
+        copy.kill()
+        until(lambda: not upstream.sql(f"{SLOTS} WHERE active"), "upstream has noticed")
+        cluster.sql("ALTER SYSTEM ADOPT SOURCES")
+    assert "REFRESH TABLE" in patiently(await_error, cluster, "t", "stopped")
+    with refused("55000", "no longer has the log"):
+        cluster.sql("SELECT * FROM v")
+    cluster.sql("REFRESH TABLE t")
+    assert cluster.value("SELECT * FROM v") == 3
+    copy.start()
+    patiently(await_error, copy, "t", "stopped")
+    upstream.sql("INSERT INTO t VALUES (3)")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_repeated_adoption_costs_an_earlier_original_only_a_refresh(cluster, copy_of, launch, upstream, tmp_path):
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    [(slot, _, _)] = upstream.sql(f"{SLOTS} WHERE NOT temporary")
+    staging = copy_of(cluster)
+    staging.start()
+    await_error(staging, "t", "stopped")
+    mirror(staging, upstream, "own", "n int PRIMARY KEY")
+    staging.kill()
+    staging.nodes = []
+    staging = launch(store=shutil.move(staging.folder / "store", tmp_path / "store"))
+    await_error(staging, "own", "stopped")
+    upstream.sql("INSERT INTO t VALUES (1)")
+    staging.sql("ALTER SYSTEM ADOPT SOURCES", "ALTER SYSTEM ADOPT SOURCES")
+    until(lambda: (slot,) not in leftovers(upstream), "the original's slot and publication are gone")
+
+    cluster.start()
+    assert "REFRESH TABLE" in patiently(await_error, cluster, "t", "stopped")
+    cluster.sql("REFRESH TABLE t")
+    upstream.sql("INSERT INTO t VALUES (2)")
+    for each in cluster, staging:
+        agree(each, upstream, "SELECT * FROM t")
+        assert each.value("SELECT * FROM v") == 3
+
+
 def test_a_copy_never_says_that_it_follows_the_originals_upstream(launch, upstream, tmp_path):
     """Its barriers are slow, which draws out those commits."""
     original = launch(workers=1)

@@ -331,6 +331,7 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
         {
             Ok(own)
         }
+        (Some(own @ (Text | Varchar(_))), Foreign(self::Foreign::XML)) => Ok(own),
         (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
         (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_)))
         | (Some(own @ Foreign(self::Foreign::Composite(_))), Foreign(self::Foreign::Composite(_))) => Ok(own),

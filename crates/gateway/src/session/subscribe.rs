@@ -58,7 +58,7 @@ struct Delivered {
 impl Session {
     /// It starts from the latest commit, whichever its transaction reads: it is to pass that one anyway.
     pub(super) async fn subscribe(&self, subscription: Subscription, bound_at: Arc<dyn Snapshot>) -> Result<Rows> {
-        let Subscription { relation, columns, since, fields } = subscription;
+        let Subscription { relation, columns, since, fields, guarded } = subscription;
         let bound = bound_at.catalog().get(relation).expect("it was bound there").clone();
         let retention = self.settings.subscribe_retention();
         if retention.is_zero() || retention > MOST_RETENTION {
@@ -78,7 +78,10 @@ impl Session {
             Result::<_>::Ok(Some((change_feed, (subscriber, epoch))))
         });
         let columns = fields[2..].to_vec();
-        let batches = first.chain(later.try_flatten()).map_ok(move |change_feed| batch_of(change_feed, &columns));
+        let batches = first.chain(later.try_flatten()).map(move |change_feed| {
+            let batch = batch_of(change_feed?, &columns);
+            guarded.iter().try_for_each(|&at| columns[at - 2].ty.require_key_order(batch.column(at))).map(|()| batch)
+        });
         Ok(Rows::new(fields, batches.boxed(), None).live(true))
     }
 }

@@ -167,14 +167,13 @@ impl Binder<'_> {
 
     /// Fails if PostgreSQL would put these values in order by the default collation of a followed table's database.
     pub(super) fn check_sortable<'s>(&mut self, values: impl IntoIterator<Item = &'s Scalar>) -> Result<()> {
-        let is_jsonb = |value: &Scalar| value.ty.element().unwrap_or(value.ty) == Type::Jsonb;
         if !self.has_linguistic_default() {
-            self.in_c.has_unchecked_order |= values.into_iter().any(|it| it.ty.is_collatable() || is_jsonb(it));
+            self.in_c.has_unchecked_order |= values.into_iter().any(|it| it.ty.is_collatable() || it.ty.has_jsonb());
             return Ok(());
         }
         self.learn_scopes();
         let values = Vec::from_iter(values);
-        if values.iter().any(|value| is_jsonb(value)) {
+        if values.iter().any(|value| value.ty.has_jsonb()) {
             // Its strings are always in the default collation.
             return Err(refusal("the order of jsonb"));
         }

@@ -9,8 +9,9 @@ use seamline_core::Result;
 use seamline_core::catalog::Relation;
 use seamline_core::source::{EnumLabel, OddCase, UpstreamTypes};
 
-use super::Binder;
 use super::expr::Value;
+use super::{Binder, Table};
+use crate::rel::Sort;
 use crate::scalar::{Arrays, Documents, Function, Patterns, Scalar, Strings, Templates};
 use crate::value::{Foreign, Type};
 
@@ -84,18 +85,41 @@ impl<'a> Binder<'a> {
     }
 
     /// Whether `jsonb` may have its keys in another order upstream. `SQL_ASCII` has the bytes of UTF-8.
-    fn has_other_key_order(&mut self) -> bool {
+    pub(super) fn has_other_key_order(&mut self) -> bool {
         self.in_c.has_guardable_call = true;
         self.followed.iter().any(|types| types.has_other_encoding && !types.counts_bytes)
     }
 
-    /// A value that is about to be printed or listed, made to fail if it has `jsonb` whose keys may be in another order upstream.
+    /// A value that is about to be printed, listed or put in order, made to fail if it has `jsonb` whose keys may be in another order upstream.
     pub(super) fn guard_key_order(&mut self, value: Scalar) -> Scalar {
         let ty = value.ty;
-        match ty.element().unwrap_or(ty) == Type::Jsonb && self.has_other_key_order() {
+        match ty.has_jsonb() && self.has_other_key_order() {
             true => Scalar::call(Function::Documents(Documents::RequireKeyOrder), vec![value], ty),
             false => value,
         }
+    }
+
+    /// The same for several values, in place.
+    pub(super) fn guard_key_orders<'s>(&mut self, values: impl IntoIterator<Item = &'s mut Scalar>) {
+        for value in values.into_iter().filter(|value| value.ty.has_jsonb()) {
+            *value = self.guard_key_order(value.clone());
+        }
+    }
+
+    /// A value with the guard that `order` has put on it, if any, so that `DISTINCT` finds it among those keys.
+    pub(super) fn guard_as_in(&mut self, order: &[Sort], value: Scalar) -> Scalar {
+        let guarded = self.guard_key_order(value.clone());
+        if order.iter().any(|sort| sort.key == guarded.clone().key()) { guarded } else { value }
+    }
+
+    /// The rows for a client, with that guard on each column.
+    pub(super) fn guard_output(&mut self, table: Table) -> Result<Table> {
+        if !table.columns.iter().any(|column| column.var.ty.has_jsonb()) || !self.has_other_key_order() {
+            return Ok(table);
+        }
+        let columns = table.columns.into_iter().map(|it| (it.name, self.guard_key_order(it.var.into()).into()));
+        let columns = columns.collect();
+        self.table(table.rel, columns)
     }
 
     /// In place of a call that prints a part of a `jsonb`, one that guards the keys of that part, if they need it.

@@ -244,6 +244,7 @@ impl<'a> Binder<'a> {
                 self.now = self.context.epoch_time;
                 self.outermost_select = query.body.as_select().map(|select| select.select_token.0.span.start);
                 let table = self.query(query).and_then(|table| self.with_names(table))?;
+                let table = self.guard_output(table)?;
                 check_extent(&table.rel, VERIFY_OPERATORS)?;
                 let mut query = Query { effects: std::mem::take(&mut self.effects), ..self.finish(table) };
                 query.effects.iter().for_each(|&(index, effect)| query.fields[index].ty = effect.result_type());

@@ -86,14 +86,7 @@ impl Documents {
                 false => change(value, &array::split(path)?, Some(new), create),
             }),
             Self::StripNulls => rows.map(jsonb::strip_nulls),
-            Self::RequireKeyOrder => {
-                for row in 0..rows.0[0].len() {
-                    if let Some(text) = first.to_text(&rows.0[0], row).filter(|text| !text.is_ascii()) {
-                        check_key_order(Json(&from(first, &text)?))?;
-                    }
-                }
-                Ok(rows.0[0].clone())
-            }
+            Self::RequireKeyOrder => first.require_key_order(&rows.0[0]).map(|()| rows.0[0].clone()),
             Self::From => rows.each(|row| first.to_text(&rows.0[0], row).map(|text| from(first, &text)).transpose()),
             Self::Object | Self::Array => {
                 let parts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
@@ -192,6 +185,19 @@ fn follow<'a, D: Document<'a>>(value: D, path: &[Item]) -> Result<Option<D>> {
     next.map_or(Ok(None), |next| follow(next, rest))
 }
 
+impl Type {
+    /// Whether it is `jsonb`, or an array of that.
+    pub(crate) fn has_jsonb(self) -> bool {
+        self.element().unwrap_or(self) == Self::Jsonb
+    }
+
+    /// Fails if any of these values has `jsonb` whose keys could be in another order in some encoding.
+    pub fn require_key_order(self, values: &ArrayRef) -> Result<()> {
+        let mut texts = (0..values.len()).filter_map(|row| self.to_text(values, row)).filter(|text| !text.is_ascii());
+        texts.try_for_each(|text| check_key_order(Json(&from(self, &text)?)))
+    }
+}
+
 /// Fails unless each key is shorter than the next in every encoding, or both are in ASCII. `jsonb` sorts them by length first.
 #[recursive]
 fn check_key_order(value: Json) -> Result<()> {
@@ -201,7 +207,7 @@ fn check_key_order(value: Json) -> Result<()> {
             if !(key.is_ascii() && next.is_ascii()) && most_bytes(key) >= next.chars().count() {
                 return Err(SqlState::NOT_SUPPORTED.error(format!(
                     "the order of the keys \"{key}\" and \"{next}\" in the encoding of a followed table's database is \
-                     not supported; select the members by their keys"
+                     not supported; select the members by their keys, or list the column as text in CREATE TABLE"
                 )));
             }
         }

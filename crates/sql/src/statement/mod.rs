@@ -35,6 +35,8 @@ pub struct Subscription {
     pub since: Option<Epoch>,
     /// An epoch and a weight, then the relation's columns.
     pub fields: Vec<Field>,
+    /// The indices of the fields that must pass [`Type::require_key_order`](crate::Type::require_key_order).
+    pub guarded: Vec<usize>,
 }
 
 /// What a session is to do.

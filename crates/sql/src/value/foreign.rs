@@ -33,6 +33,9 @@ pub enum Foreign {
 }
 
 impl Foreign {
+    /// `xml`, which prints without the declaration that its cast to text keeps.
+    pub const XML: Self = Self::Other(142);
+
     /// The one that prints as this name, with these modifiers.
     pub(super) fn named(name: &str, modifiers: &[u32]) -> Option<Self> {
         match (name, modifiers) {
@@ -79,6 +82,10 @@ impl Foreign {
             }
             Self::Collated | Self::Nondeterministic => {
                 "add COLLATE \"C\" to use it as text, or create its table with the option collation = 'C'"
+            }
+            Self::XML => {
+                "it can be shown; list the column as text in CREATE TABLE to use it as PostgreSQL prints it, which may be \
+                 without its XML declaration"
             }
             Self::Inet | Self::Other(_) | Self::Composite(_) => "it can be shown; cast it to text for anything else",
         }

@@ -83,6 +83,9 @@ impl Binder<'_> {
         });
         let mut values: Vec<_> = values.collect::<Result<_>>()?;
         let mut order = call.order.iter().map(|item| self.sort(item)).collect::<Result<Vec<_>>>()?;
+        if call.distinct && (call.name.ends_with("_agg") || !order.is_empty()) {
+            self.guard_key_orders(&mut values);
+        }
         if call.distinct && order.iter().any(|sort| values.iter().all(|value| value.clone().key() != sort.key)) {
             return Err(INVALID_COLUMN_REFERENCE
                 .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));

@@ -182,9 +182,10 @@ impl Binder<'_> {
                 items.iter().map(|item| literal(item.as_deref()).into()).collect(),
             );
         }
-        let sides = self.aligned("=", [value, array.into()], [false, true])?;
+        let mut sides = self.aligned("=", [value, array.into()], [false, true])?;
         if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) {
             self.check_sortable(&sides)?;
+            self.guard_key_orders(&mut sides);
         }
         Ok(arrays(Arrays::Any(comparison), sides, Type::Boolean))
     }

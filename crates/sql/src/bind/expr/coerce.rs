@@ -264,6 +264,10 @@ impl Binder<'_> {
     fn foreign_as_text(&mut self, foreign: Foreign, value: Scalar, to: Type) -> Result<Scalar> {
         let definition = match foreign {
             Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
+            // `VERIFY` compares a view's values by their text.
+            Foreign::XML if matches!(to, Type::Text | Type::Varchar(_)) && self.rebound.is_none() => {
+                return Err(foreign.refusal("a cast"));
+            }
             Foreign::Char(_) | Foreign::ByteChar(_) if to == Type::Char => "a",
             Foreign::Char(_) | Foreign::ByteChar(_) => "rtrim(a, ' ')",
             Foreign::Inet if to == Type::Name => "a",

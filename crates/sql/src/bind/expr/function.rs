@@ -122,7 +122,7 @@ impl Binder<'_> {
         let text = |text: &str| Scalar::literal(Type::Text, text);
         match (name, arguments.as_slice()) {
             ("coalesce" | "greatest" | "least", [_, ..]) => {
-                let values = self.unify(arguments, &name.to_ascii_uppercase())?;
+                let mut values = self.unify(arguments, &name.to_ascii_uppercase())?;
                 let function = match name {
                     "coalesce" => Function::Coalesce,
                     "greatest" => Function::Greatest,
@@ -132,6 +132,7 @@ impl Binder<'_> {
                 if function != Function::Coalesce {
                     ty.refuse_foreign(name)?;
                     self.check_sortable(&values)?;
+                    self.guard_key_orders(&mut values);
                     refuse([(ty.element().unwrap_or(ty) == Type::Json, "comparing values of type json")])?;
                 }
                 Ok(Scalar::call(function, values, ty))

@@ -173,9 +173,10 @@ impl Binder<'_> {
         }
         let [left, right] =
             [left, right].map(|side| if let Value::Typed(side) = side { Ok(side) } else { self.convert(side, known) });
-        let (left, right) = (left?, right?);
+        let (mut left, mut right) = (left?, right?);
         if !is_equality {
             self.check_sortable([&left, &right])?;
+            self.guard_key_orders([&mut left, &mut right]);
         }
         Ok(if let Some(right) = narrow(&right, left.ty, ty) {
             (left, right)

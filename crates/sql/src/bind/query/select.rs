@@ -76,9 +76,16 @@ impl Binder<'_> {
         let order = order.iter().map(|item| self.sort_by_output(item, &list, &outputs));
         let mut order: Vec<_> = order.collect::<Result<_>>()?;
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
-        let distinct_on =
-            distinct_on.iter().map(|key| self.output_or_expr(key, &list, &outputs, "DISTINCT ON")?.equality_key());
+        let distinct_on = distinct_on.iter().map(|key| {
+            let key = self.output_or_expr(key, &list, &outputs, "DISTINCT ON")?;
+            self.guard_as_in(&order, key).equality_key()
+        });
         let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
+        if select.distinct.is_some() {
+            let typed =
+                outputs.iter_mut().filter_map(|(_, it)| if let Value::Typed(it) = it { Some(it) } else { None });
+            typed.for_each(|value| *value = self.guard_as_in(&order, value.clone()));
+        }
 
         let scope = self.scope();
         let is_grouped =

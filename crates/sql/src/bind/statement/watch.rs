@@ -35,7 +35,8 @@ impl Binder<'_> {
         }
         self.note_followed(relation)?;
         let fields = fields([("_epoch", Type::BigInt), ("_weight", Type::BigInt)], relation);
-        Ok(Subscription { relation: id, columns: relation.visible(), since, fields })
+        let guarded = (0..fields.len()).filter(|&at| fields[at].ty.has_jsonb() && self.has_other_key_order()).collect();
+        Ok(Subscription { relation: id, columns: relation.visible(), since, fields, guarded })
     }
 
     fn epoch(&mut self, expr: &Expr) -> Result<Epoch> {
