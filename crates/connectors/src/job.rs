@@ -108,6 +108,13 @@ impl Job {
     }
 }
 
+/// Takes back its reports, which the table's next job, as after an adoption, doesn't know of.
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.troubles.get_mut().keys().for_each(|&table| self.source_writer.report(table, None));
+    }
+}
+
 /// Turns a panic into an error, so that a source whose input finds a bug shows as down.
 pub async fn contained(session: impl Future<Output = Result<()>>) -> Result<()> {
     AssertUnwindSafe(session).catch_unwind().await.unwrap_or_else(|_| Err(panicked()))
