@@ -1,8 +1,10 @@
 """What follows from a rejected Kafka message: a keyed table is unreadable until the reject is dealt with."""
 
+import os
 import random
 import signal
 from datetime import datetime, timedelta
+from pathlib import Path
 
 import pytest
 
@@ -100,6 +102,18 @@ def test_a_new_option_applies_the_rejects_in_order_though_the_topic_has_lost_the
     assert (cluster.sql("SELECT * FROM v ORDER BY id"), rejected(cluster)) == ([(1, at(10)), (3, at(30))], [])
 
 
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_reject_whose_key_needed_the_option_replaces_no_later_row(cluster, mock, is_followed):
+    messages = [{"at": str(at(1)), "n": 1}, {"at": 1, "n": 2}, {"at": 1, "n": 3}]
+    mock.send("t", messages + [{"at": str(at(1)), "n": 4}] * is_followed)
+    cluster.sql(f"CREATE TABLE t (at timestamp PRIMARY KEY, n int) {mock.source('t')}")
+    cluster.sql("ALTER TABLE t SET (time_unit = 's')")
+    if is_followed:
+        assert_blocked(cluster, "t")
+        cluster.sql("REFRESH TABLE t")
+    assert cluster.sql("SELECT * FROM t") == [(at(1), 3 + is_followed)]
+
+
 @pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
 @pytest.mark.parametrize("crashes", [False, True])
 def test_an_option_that_is_set_while_messages_flow_loses_and_doubles_none(cluster, mock, key, crashes):
@@ -136,3 +150,27 @@ def test_a_table_with_more_rejects_than_fit_in_memory_stops_until_they_are_mende
     assert "more rejects" in await_state(cluster, "stopped")
     cluster.sql("ALTER TABLE t SET (time_unit = 's')")
     assert cluster.value("SELECT count(*) FROM t") == 200_000
+
+
+@pytest.mark.skipif("SEAMLINE_RELEASED" not in os.environ, reason="set SEAMLINE_RELEASED to the first release's binary")
+def test_a_keyed_table_of_the_first_release_stays_readable_beside_its_rejects(launch, mock, monkeypatch):
+    """Its topic was trimmed before it was created, which that release allowed."""
+    for id in range(2):
+        mock.send("t", [{"id": id}])
+    mock.trim("t", 1)
+    with monkeypatch.context() as earlier:
+        earlier.setattr("harness.cluster.BINARY", Path(os.environ["SEAMLINE_RELEASED"]))
+        cluster = launch()
+        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp) {mock.source('t', format='upsert-json')}")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(id) FROM t")
+        mock.send("t", [{"id": 10, "at": 1}])
+        await_offsets(cluster, {"t/0": 2})
+        cluster.kill()
+    mock.send("t", [{"id": 100}, {"id": 1000, "at": 1}])
+    cluster.start()
+    await_offsets(cluster, {"t/0": 4})
+    assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2, 4])
+    cluster.sql("ALTER TABLE t SET (on_error = 'block', time_unit = 's', history = 'partial')")
+    assert_blocked(cluster, "t")
+    cluster.sql("REFRESH TABLE t")
+    assert cluster.value("SELECT * FROM v") == 1111

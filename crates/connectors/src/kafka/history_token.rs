@@ -39,6 +39,8 @@ pub struct LastRead {
     pub refreshes: u32,
     /// The [revision](super::settings::Settings::revision) of the options by which the partition's rejects were rejected.
     pub revision: u32,
+    /// See [`Rejects::followed_through`](super::rejects::Rejects::followed_through).
+    pub followed_through: i64,
 }
 
 impl LastRead {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Int64Array, RecordBatch, StringArray,
+    TimestampMicrosecondArray,
 };
 use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
 use arrow::row::{RowConverter, Rows, SortField};
@@ -35,6 +36,8 @@ pub struct Reject {
     pub rejected_at: i64,
     /// That of the row which it is about, if that is known.
     pub row_key: Option<RowKey>,
+    /// Of one that is read from the table: whether it had a `row_key` when it was written.
+    pub was_filed: bool,
     /// How many rows of its batch came before it.
     pub rows_before: usize,
 }
@@ -50,6 +53,8 @@ pub fn row_keys(columns: &[ArrayRef], key: &[usize]) -> Result<Rows> {
 pub struct RejectsTable<'a> {
     pub id: RelationId,
     pub settings: &'a Settings,
+    /// Whether the first release made it, with no key and without the last column. Then it is only ever added to.
+    pub is_history: bool,
 }
 
 impl RejectsTable<'_> {
@@ -60,7 +65,7 @@ impl RejectsTable<'_> {
         if !deletes.is_empty() {
             deletes.resize(all.len(), false);
         }
-        let columns: Vec<ArrayRef> = vec![
+        let mut columns: Vec<ArrayRef> = vec![
             Arc::new(StringArray::from_iter_values(all.iter().map(|it| self.settings.producer(it.place.0)))),
             Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.place.1 as i64))),
             Arc::new(StringArray::from_iter_values(all.iter().map(|it| shortened(&it.reason)))),
@@ -68,6 +73,9 @@ impl RejectsTable<'_> {
             Arc::new(BinaryArray::from_iter(all.iter().map(|it| it.message.as_deref()))),
             Arc::new(TimestampMicrosecondArray::from_iter_values(all.iter().map(|it| it.rejected_at))),
         ];
+        if !self.is_history {
+            columns.push(Arc::new(BooleanArray::from_iter(all.iter().map(|it| it.row_key.is_some()))));
+        }
         Put { deletes, ..Put::new(self.id, batch_of(columns, all.len())) }
     }
 
@@ -100,7 +108,7 @@ impl RejectsTable<'_> {
 
     async fn read(&self, snapshot: &dyn Snapshot, pins: Vec<Pin>) -> Result<BoxStream<'static, Result<Vec<Reject>>>> {
         let selection = Selection { pins, ..Selection::default() };
-        let streams = snapshot.read(Read { relation: self.id, selection, columns: (0..6).collect() }).await?;
+        let streams = snapshot.read(Read { relation: self.id, selection, columns: (0..7).collect() }).await?;
         Ok(stream::iter(streams).flatten().map_ok(|batch| rejects_in(&batch)).boxed())
     }
 }
@@ -119,6 +127,7 @@ fn rejects_in(batch: &RecordBatch) -> Vec<Reject> {
             key: bytes(3),
             message: bytes(4),
             rejected_at: batch.column(5).as_primitive::<TimestampMicrosecondType>().value(row),
+            was_filed: batch.column(6).as_boolean().value(row),
             ..Reject::default()
         })
     };

@@ -5,7 +5,7 @@
 //! So each reject is filed under its row's key, and goes in the commit that supersedes it. An update that omits a value
 //! supersedes nothing: it would take that value from a row which is out of date, and so is rejected too. By this rule the rejects
 //! of a key are always its latest messages, and can be applied later, in their order, once the table's options let them be decoded.
-//! A reject whose key can't be told stays until then, or until a user deletes it.
+//! Nothing clears a reject whose key can't be told. So it can be applied later only if no row at all has followed it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -31,12 +31,12 @@ pub struct Rejects<'a> {
     pub table: RejectsTable<'a>,
     /// The columns of the followed table's key.
     key: Vec<usize>,
-    /// Whether single rejects can be removed. Those of a table from the first release can't.
-    is_tracked: bool,
     /// The rejects of each key. A user may have deleted some of them since.
     index: HashMap<RowKey, Vec<Place>>,
     index_bytes: usize,
     last_rejected_at: i64,
+    /// In a keyed table, the `rejected_at` of the last reject after which any row has been written.
+    pub followed_through: i64,
 }
 
 /// What one batch does to the list.
@@ -47,17 +47,23 @@ struct Changes {
 }
 
 impl<'a> Rejects<'a> {
-    pub fn new(table: RejectsTable<'a>, key: Vec<usize>, is_tracked: bool) -> Self {
-        Self { table, key, is_tracked, index: HashMap::new(), index_bytes: 0, last_rejected_at: 0 }
+    pub fn new(table: RejectsTable<'a>, key: Vec<usize>, followed_through: i64) -> Self {
+        Self { table, key, index: HashMap::new(), index_bytes: 0, last_rejected_at: followed_through, followed_through }
     }
 
     /// Takes note of a reject that is in the list.
     pub fn remember(&mut self, reject: &Reject) {
         self.last_rejected_at = self.last_rejected_at.max(reject.rejected_at);
-        if let Some(key) = reject.row_key.clone().filter(|_| self.is_tracked) {
+        if let Some(key) = reject.row_key.clone().filter(|_| !self.table.is_history) {
             self.index_bytes += key.len() + BYTES_PER_REJECT;
             self.index.entry(key).or_insert_with(|| Vec::with_capacity(1)).push(reject.place);
         }
+    }
+
+    /// Whether a reject from the list has a message that can be applied now without replacing a later one.
+    pub fn may_retry(&self, reject: &Reject) -> bool {
+        (reject.key.is_some() || reject.message.is_some())
+            && (reject.was_filed || reject.rejected_at > self.followed_through)
     }
 
     pub fn is_too_large(&self) -> bool {
@@ -83,6 +89,8 @@ impl<'a> Rejects<'a> {
             }
             let is_kept = self.file(&keys, rejects, incomplete, &unwritten, &mut changes);
             replay = filtered(replay, is_kept)?;
+        } else if replay.put.rows.num_rows() > 0 {
+            self.followed_through = self.last_rejected_at;
         }
         let list = self.table.put(changes.removed, changes.added.into_values().collect());
         let list = Replay { truncates: replay.truncates, ..list.into() };
@@ -113,6 +121,7 @@ impl<'a> Rejects<'a> {
                 let superseded = self.remove(keys.row(row).data()).into_iter();
                 changes.removed.extend(superseded.filter(|place| changes.added.remove(place).is_none()));
                 is_kept.push(true);
+                self.followed_through = self.last_rejected_at;
                 continue;
             };
             let [old, new] = [row, row + 1].map(|row| keys.row(row).data());
@@ -124,6 +133,8 @@ impl<'a> Rejects<'a> {
             if is_rejected {
                 // A later message for the new key wouldn't remove the old one's row.
                 self.add(Reject { row_key: (old == new).then(|| new.into()), ..reject }, changes);
+            } else {
+                self.followed_through = self.last_rejected_at;
             }
             is_kept.extend([!is_rejected; 2]);
         }

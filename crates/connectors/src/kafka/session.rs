@@ -127,7 +127,7 @@ impl Session<'_> {
                             return Err(stop::other_topic(&self.settings.topic, was, id.as_deref()));
                         } else if matches!(self.source.state, SourceState::Bound(_)) && !offsets.is_empty() {
                             // The id must be in the offsets before the table's state changes.
-                            drop(job.admit(self.batch(Vec::new(), &offsets)).await?);
+                            drop(job.admit(self.batch(Vec::new(), &offsets, &rejects)).await?);
                         }
                         topic_id = id;
                     }
@@ -135,7 +135,7 @@ impl Session<'_> {
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
                         let writes = rejects.writes(job, *decoded, Vec::new()).await?;
-                        let admitted = job.admit(self.batch(writes, &offsets)).await;
+                        let admitted = job.admit(self.batch(writes, &offsets, &rejects)).await;
                         *damage = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
                         let acknowledgement = admitted?;
                         unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
@@ -178,10 +178,15 @@ impl Session<'_> {
     }
 
     /// If a refresh comes first, the batch's writes do nothing, and its offsets are void.
-    fn batch(&self, writes: Vec<Write>, offsets: &LastReads) -> Batch {
+    fn batch(&self, writes: Vec<Write>, offsets: &LastReads, rejects: &Rejects) -> Batch {
         let binding = Binding::default().with(Premise::refreshes(self.table, self.relation));
         let offset = |(&partition, read): (&i32, &LastRead)| {
-            let read = LastRead { refreshes: self.source.refreshes, revision: self.settings.revision, ..read.clone() };
+            let read = LastRead {
+                refreshes: self.source.refreshes,
+                revision: self.settings.revision,
+                followed_through: rejects.followed_through,
+                ..read.clone()
+            };
             (self.table, self.settings.producer(partition), (&read).into())
         };
         let writes = writes.into_iter().map(|write| write.bound(binding.clone())).collect();
@@ -203,20 +208,23 @@ impl Session<'_> {
 
     /// The rejects of the partitions that have these `offsets`. Those that older options have rejected are decoded again first.
     async fn rejects(&self, snapshot: Arc<dyn Snapshot>, offsets: &LastReads) -> Result<Rejects<'_>> {
-        let table = RejectsTable { id: rejects_of(self.table), settings: &self.settings };
-        let is_tracked = snapshot.catalog().get(table.id).is_some_and(|it| !it.key().is_empty());
-        let mut rejects = Rejects::new(table, self.relation.key().to_vec(), is_tracked);
+        let id = rejects_of(self.table);
+        let is_history = snapshot.catalog().get(id).is_some_and(|rejects| rejects.key().is_empty());
+        let table = RejectsTable { id, settings: &self.settings, is_history };
+        let followed_through = offsets.values().map(|read| read.followed_through).max().unwrap_or(0);
+        let mut rejects = Rejects::new(table, self.relation.key().to_vec(), followed_through);
         let is_outdated = offsets.values().any(|read| read.revision != self.settings.revision);
         let mut to_retry = Vec::new();
-        if is_tracked && (is_outdated || !self.relation.key().is_empty() && !offsets.is_empty()) {
+        if !is_history && (is_outdated || !self.relation.key().is_empty() && !offsets.is_empty()) {
             let mut batches = rejects.table.scan(&*snapshot).await?;
             while let Some(mut batch) = batches.try_next().await?.filter(|_| !rejects.is_too_large()) {
                 batch.retain(|reject| offsets.contains_key(&reject.place.0));
-                if is_outdated {
-                    // One that was too large to be kept has nothing to decode.
-                    let kept = batch.iter().filter(|it| it.key.is_some() || it.message.is_some());
-                    to_retry.extend(kept.map(|it| (it.rejected_at, it.place, bytes_of(it))));
-                } else {
+                for reject in batch.extract_if(.., |it| is_outdated && rejects.may_retry(it)).collect::<Vec<_>>() {
+                    rejects.remember(&reject);
+                    to_retry.push((reject.rejected_at, reject.place, bytes_of(&reject)));
+                }
+                // Not before a retry, whose rows may be older than the rejects that stay, and must not clear them.
+                if !is_outdated {
                     batch = self.with_decoder(|decoder| decoder.find_row_keys(&mut batch).map(|()| batch)).await?;
                 }
                 batch.iter().for_each(|reject| rejects.remember(reject));
@@ -234,12 +242,12 @@ impl Session<'_> {
             let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
             let decoded = self.with_decoder(|decoder| decode_again(decoder, batch)).await?;
             let writes = rejects.writes(self.job, decoded, places.into_iter().collect()).await?;
-            drop(self.job.admit(self.batch(writes, &LastReads::new())).await?);
+            drop(self.job.admit(self.batch(writes, &LastReads::new(), &rejects)).await?);
         }
         if rejects.is_too_large() {
             return Err(stop::too_many_rejects());
         } else if is_outdated {
-            drop(self.job.admit(self.batch(Vec::new(), offsets)).await?);
+            drop(self.job.admit(self.batch(Vec::new(), offsets, &rejects)).await?);
         }
         Ok(rejects)
     }

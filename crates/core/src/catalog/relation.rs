@@ -188,7 +188,9 @@ impl Relation {
         } else {
             let time = ("rejected_at", DataType::Timestamp(TimeUnit::Microsecond, None), "timestamp with time zone");
             let origin = [text("producer"), bigint("source_offset")];
-            (origin.into_iter().chain([text("reason"), bytea("key"), bytea("message"), time]).collect(), vec![0, 1])
+            let rest =
+                [text("reason"), bytea("key"), bytea("message"), time, ("row_is_known", DataType::Boolean, "boolean")];
+            (origin.into_iter().chain(rest).collect(), vec![0, 1])
         };
         let column = |(name, data_type, sql_type): (&str, _, &str)| Column {
             name: name.into(),

@@ -250,8 +250,8 @@ impl Reader {
         let (name, list) = (&table.name, &catalog.get(rejects_of(id)).expect("it goes with its table").name);
         Err(SqlState::DATA_EXCEPTION.error(format!(
             "table \"{name}\" may be out of date, as it has rejected the message at offset {offset} of {producer}: {reason}. \
-             It is readable again once \"{list}\" is empty: send the row again, correct the table's options, or DELETE \
-             the reject. To read it regardless, run ALTER TABLE ... SET (on_error = 'skip')"
+             It is readable again once \"{list}\" is empty: send the row again, correct the table's options, REFRESH \
+             TABLE, or DELETE the reject. To read it regardless, run ALTER TABLE ... SET (on_error = 'skip')"
         )))
     }
 
