@@ -7,6 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import psycopg
 import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
@@ -176,6 +177,12 @@ def test_a_kafka_message_that_unpacks_to_more_than_memory_is_rejected_alone(laun
         assert offset == 1 and "--memory" in reason
 
 
+def messages_read(cluster):
+    """The rows and the rejects of the Kafka table `t`, or None while it is being copied."""
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        return patiently(cluster.value, "SELECT (SELECT count(*) FROM t) + count(*) FROM t_rejected")
+
+
 def test_a_small_worker_rejects_no_kafka_message_that_a_larger_one_would_take(launch):
     """What is too large for all of them is still rejected."""
     cluster = launch(workers=2, memory="512MiB")
@@ -187,7 +194,7 @@ def test_a_small_worker_rejects_no_kafka_message_that_a_larger_one_would_take(la
         for partition in range(2):
             broker.send("t", [b'{"n": 1, "ignored": "%s"}' % (b"x" * size) for size in (40_000_000, 10_000_000)], partition)
         patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
-        are_read = lambda: patiently(cluster.value, "SELECT (SELECT count(*) FROM t) + count(*) FROM t_rejected") == 4  # noqa: E731
+        are_read = lambda: messages_read(cluster) == 4  # noqa: E731
         waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
         until(lambda: patiently(cluster.sql, waiting) or are_read(), "the small worker has met its messages")
         cluster.restart("worker-1", memory="512MiB")
@@ -208,7 +215,7 @@ def test_a_kafka_message_waits_for_a_larger_worker_while_that_is_away(launch, me
         broker.create("t", 4)
         one_batch(broker, "zstd", [b'{"n": 1, "ignored": "%s"}' % (b"x" * 10_000_000)])
         patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
-        is_read = lambda: patiently(cluster.value, "SELECT (SELECT count(*) FROM t) + count(*) FROM t_rejected")  # noqa: E731
+        is_read = lambda: messages_read(cluster)  # noqa: E731
         waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
         until(lambda: patiently(cluster.sql, waiting) or is_read(), "the small worker has met the message")
         assert not is_read()
