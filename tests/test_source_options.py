@@ -47,7 +47,15 @@ def test_a_kafka_password_is_replaced_and_outlasts_other_changes(launch, tmp_pat
         assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources") + cluster.sql("SHOW CREATE TABLE t"))
         cluster.kill()
         assert not cluster.files_with("hunter2")
+
+        keys.secret.write_text(keys.secret.read_text().strip()[::-1])
         cluster.start()
+        until(lambda: "encrypted under" in patiently(await_state, cluster, "down"), "the key is missed")
+        with refused("F0000"):
+            cluster.sql("ALTER TABLE t SET (group_id = 'h')")
+        cluster.sql("ALTER TABLE t SET (sasl_password = 'hunter2')")
+        tansu.send("t", [{"n": 4}])
+        until(lambda: cluster.value("SELECT sum(n) FROM t") == 7, "the table goes on under the new key")
 
 
 def test_another_format_has_the_topic_read_again(cluster, mock):

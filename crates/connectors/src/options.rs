@@ -72,6 +72,11 @@ impl Options {
         Ok(options)
     }
 
+    /// Whether `changes` leave none of a source's secret options as it is.
+    pub fn replaces_all_secrets(source: &Source, changes: &[(String, Option<Secret>)]) -> bool {
+        source.options.iter().all(|(name, value)| value != MASK || changes.iter().any(|(changed, _)| changed == name))
+    }
+
     pub fn text(&mut self, name: &'static str) -> Option<String> {
         let value = self.hidden(name)?;
         self.show(name, &value);

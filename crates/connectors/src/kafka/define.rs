@@ -62,16 +62,22 @@ pub async fn alter(
 ) -> Result<Altered> {
     let table = catalog.get(id).expect("bound in this catalog");
     let old = table.source.clone().expect("a table with a source");
-    let before: Settings = vault.open(&old.settings)?;
+    // A table whose key is lost can be given all its secrets again.
+    let before = match vault.open::<Settings>(&old.settings) {
+        Err(_) if Options::replaces_all_secrets(&old, &changes) => None,
+        opened => Some(opened?),
+    };
     let sets_history = changes.iter().any(|(name, _)| name == "history");
     let sets_decoding = changes.iter().any(|(name, _)| !NOT_OF_DECODING.iter().any(|it| name.starts_with(it)));
 
-    let mut options = Options::changed(&old, before.secrets(), changes, |name| FIXED.contains(&name))?;
+    let mut options =
+        Options::changed(&old, before.iter().flat_map(Settings::secrets), changes, |name| FIXED.contains(&name))?;
     let mut settings = Settings::new(&table.name, &mut options)?;
     let (has_secrets, accepts_loss) = (options.has_secrets(), sets_history && settings.is_partial);
     let mut new = Box::new(Source { options: options.into_shown(), ..*old.clone() });
     check(&Relation { source: Some(new.clone()), ..Relation::clone(table) }, &settings)?;
-    settings.revision = before.revision + u32::from(sets_decoding);
+    let before = before.unwrap_or_else(|| settings.clone());
+    settings.revision = if sets_decoding { rand::random() } else { before.revision };
     (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);
 
     let (bounds, mut notices) = (probe(&settings).await?, Vec::new());

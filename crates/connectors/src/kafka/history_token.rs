@@ -38,7 +38,7 @@ pub struct LastRead {
     /// The table's [refreshes](seamline_core::source::Source::refreshes) at the time. Another refresh voids the offset.
     pub refreshes: u32,
     /// The [revision](super::settings::Settings::revision) of the options by which the partition's rejects were rejected.
-    pub revision: u32,
+    pub revision: u64,
     /// See [`Rejects::followed_through`](super::rejects::Rejects::followed_through).
     pub followed_through: i64,
 }

@@ -40,10 +40,6 @@ const RETRY_BATCH_BYTES: usize = 2 << 20;
 
 /// Follows a table's topic for as long as the table has had just so many refreshes.
 pub async fn run(job: Job, table: RelationId, refreshes: u32) {
-    if refreshes > 0 {
-        // The job before the refresh may have left a report.
-        job.source_writer.report(table, None);
-    }
     let mut damage = None;
     loop {
         if let Err(error) = contained(session(&job, table, refreshes, &mut damage)).await {

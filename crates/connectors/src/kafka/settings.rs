@@ -51,9 +51,9 @@ pub struct Settings {
     /// Whether the user vouches that each key stays in one partition.
     #[serde(default)]
     has_fixed_partitions: bool,
-    /// How many times `ALTER TABLE` has set an option that says how to decode. Rejects are decoded again after each.
+    /// Drawn anew whenever `ALTER TABLE` sets an option that says how to decode. The rejects are then decoded again.
     #[serde(default)]
-    pub revision: u32,
+    pub revision: u64,
     /// librdkafka's properties, of those few that options can set.
     properties: Vec<(String, String)>,
 }
