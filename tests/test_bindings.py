@@ -245,11 +245,11 @@ def test_a_prepared_statement_in_a_block_is_described_by_its_own_definitions(clu
     assert cluster.sql("SELECT * FROM s.v") == []
 
 
-def test_a_block_refuses_what_would_need_the_rows_of_its_own_relations(cluster):
+def test_a_block_refuses_to_explain_or_build_a_view_on_its_own_relations(cluster):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS a")
-    reads = ["SELECT * FROM t", "EXPLAIN SELECT * FROM t", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t JOIN t u USING (a)"]
+    reads = ["EXPLAIN SELECT * FROM t", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t JOIN t u USING (a)"]
     with cluster.connect() as connection:
-        for statements in [["CREATE TABLE t AS VALUES (5)"], *(["CREATE TABLE t (a int)", read] for read in reads)]:
+        for statements in (["CREATE TABLE t (a int)", read] for read in reads):
             with refused("0A000"):
                 run_block(connection, "DROP TABLE t", *statements)
             connection.execute("ROLLBACK")

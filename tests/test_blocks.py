@@ -37,19 +37,19 @@ def test_rows_appear_at_the_commit_and_a_rollback_or_an_error_undoes_them(cluste
 
 
 def test_what_cannot_be_honoured_is_refused_with_nothing_applied(cluster, block):
+    cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t")
     for first, second in [
-        ("UPDATE t SET n = n - 1", "UPDATE t SET n = n + 2"),
-        ("INSERT INTO t VALUES (2, 0)", "INSERT INTO u VALUES (2)"),
-        ("INSERT INTO t VALUES (2, 0)", "SELECT count(*) FROM t"),
-        ("DELETE FROM t", "INSERT INTO t VALUES (2, 0)"),
-        ("CREATE TABLE w (k int)", "INSERT INTO w VALUES (1)"),
+        ("UPDATE t SET n = n - 1", "DROP TABLE u"),
+        ("CREATE TABLE w (k int)", "INSERT INTO t VALUES (2, 0)"),
+        ("INSERT INTO t VALUES (2, 0)", "SELECT * FROM total"),
+        ("CREATE MATERIALIZED VIEW v AS SELECT 1", "DELETE FROM t"),
         ("DROP TABLE u", "CREATE MATERIALIZED VIEW v AS SELECT 1"),
     ]:
         block.execute(first)
         with refused("0A000", "autocommit"):
             block.execute(second)
         block.commit()
-        assert (cluster.sql("FLUSH", ROWS), cluster.sql(RELATIONS)) == ([(1, 0)], [("t",), ("u",)])
+        assert (cluster.sql("FLUSH", ROWS), cluster.sql(RELATIONS)) == ([(1, 0)], [("t",), ("total",), ("u",)])
 
 
 def test_an_update_commits_only_with_the_count_that_it_reported(cluster, block):
@@ -62,8 +62,7 @@ def test_an_update_commits_only_with_the_count_that_it_reported(cluster, block):
         block.commit()
     assert block.execute("DELETE FROM t WHERE n = 0").rowcount == 0
     cluster.sql("INSERT INTO t VALUES (2, 0)")
-    with refused("40001"):
-        block.commit()
+    block.commit()
     assert block.execute(ROWS).fetchall() == [(1, 20), (2, 0)]
 
 

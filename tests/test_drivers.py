@@ -38,7 +38,7 @@ def same(cluster, lookalike):
 
 
 def engine(url):
-    """Each statement commits by itself, as a transaction can't read its own writes."""
+    """Each statement commits by itself, as a block can't create both a table and its index."""
     return sqlalchemy.create_engine(url.replace("postgresql:", "postgresql+psycopg:"), isolation_level="AUTOCOMMIT")
 
 

@@ -431,14 +431,16 @@ def test_no_driver_is_told_to_repeat_a_request_that_has_written(cluster):
     cluster.sql("CREATE TABLE t (id int)")
     select = message(b"B", b"\0s\0" + bytes(6)) + message(b"E", bytes(5)) + message(b"S")
     insert = message(b"P", b"\0INSERT INTO t VALUES (1)\0\0\0") + message(b"B", bytes(8)) + message(b"E", bytes(5))
+    flush = message(b"P", b"\0FLUSH\0\0\0") + message(b"B", bytes(8)) + message(b"E", bytes(5))
     with cluster.connect() as connection, bare_socket(connection) as bare:
         bare.sendall(message(b"P", b"s\0SELECT * FROM t\0\0\0") + message(b"S"))
         assert [kind for kind, _ in answers(bare)] == [b"1"]
         connection.execute("ALTER TABLE t ADD n int")
-        for request, may_repeat in (select, True), (insert + select, False):
+        for request, may_repeat in (select, True), (insert + select, True), (insert + flush + select, False):
             bare.sendall(request)
             error = dict(answers(bare))[b"E"]
             assert b"C0A000" in error and (b"RRevalidateCachedQuery" in error) == may_repeat
+            assert cluster.sql("FLUSH", "SELECT id FROM t") == ([] if may_repeat else [(1,)])
 
 
 def started_with(cluster, query="SELECT 1", **parameters):

@@ -117,6 +117,11 @@ impl Changes {
         }
     }
 
+    /// The rows whose weights are positive.
+    pub fn added(&self) -> Self {
+        self.filter(&self.weights.iter().map(|&weight| weight > 0).collect())
+    }
+
     /// One batch from several of the same types. There must be at least one.
     pub fn concat<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
         let parts: Vec<_> = parts.into_iter().collect();

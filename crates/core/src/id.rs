@@ -17,4 +17,9 @@ impl RelationId {
     pub(crate) const FIRST_OF_USERS: Self = Self(2);
     /// The first of the provisional ids, which a block's new relations have until the leader gives them real ones.
     pub(crate) const FIRST_PROVISIONAL: Self = Self(1 << 28);
+
+    /// How many relations its transaction has created before this one, if the id is provisional.
+    pub fn provisional_place(self) -> Option<u32> {
+        self.0.checked_sub(Self::FIRST_PROVISIONAL.0)
+    }
 }

@@ -4,12 +4,12 @@
 //! empty or not, and waits for one from each. The frame is the barrier: it carries all views' rows for that peer, so the
 //! number of messages doesn't depend on the number of views.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use seamline_core::write::Dml;
+use seamline_core::write::{Dml, Step};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
 use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
@@ -151,6 +151,21 @@ impl Arrived {
     }
 }
 
+/// What one worker needs of a [`Transaction`](seamline_core::write::Transaction) to vote on it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub predicates: Vec<Dml>,
+    /// The steps, each with just the keys that this worker owns.
+    pub steps: BTreeMap<RelationId, Vec<Step>>,
+    /// Its keys of the puts that have generated ones: see `write::generated`.
+    pub proposed: BTreeMap<RelationId, Changes>,
+    /// How many rows the transaction writes to each table, on all workers.
+    pub row_counts: BTreeMap<RelationId, u64>,
+    /// Whether the transaction has puts, which follow the vote in rounds of their own.
+    pub has_puts: bool,
+    pub postponements: u32,
+}
+
 /// All that one worker sends another in one round.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Frame {
@@ -175,6 +190,8 @@ pub struct Frame {
     pub(crate) refused: Vec<i64>,
     /// Statements for all workers to evaluate.
     pub(crate) dmls: Vec<Dml>,
+    /// Its shares of the transactions that all workers vote on.
+    pub(crate) transactions: Vec<Share>,
     /// The rows that the sender's part of a DML statement would write, or why it fails.
     pub(crate) vote: Option<Result<u64>>,
     /// Whether the sender knows of work for a later round.

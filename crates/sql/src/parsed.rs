@@ -90,12 +90,6 @@ impl Parsed {
         self.tag
     }
 
-    /// Whether it is an `INSERT` that looks at no rows, and so comes to a `Put` whatever was written before it.
-    pub fn is_blind_insert(&self) -> bool {
-        matches!(&*self.syntax, Syntax::Insert(insert) if insert.on.is_none() && insert.returning.is_none())
-            && !self.reads_relations()
-    }
-
     /// Whether it has a query with a `FROM` that names anything.
     pub fn reads_relations(&self) -> bool {
         let any = |_: &_| ControlFlow::Break(());
@@ -108,11 +102,6 @@ impl Parsed {
             Syntax::Insert(insert) => visit_relations(&insert.source, any).is_break(),
             syntax => matches!(syntax, Syntax::ShowCreate(_) | Syntax::Subscribe(..) | Syntax::Verify(_)),
         }
-    }
-
-    /// Whether it changes the rows of a table.
-    pub fn writes_rows(&self) -> bool {
-        matches!(*self.syntax, Syntax::Insert(_) | Syntax::Update(_) | Syntax::Delete(_) | Syntax::Copy { .. })
     }
 
     /// Checks it, and infers the types of the parameters for which the client gave none.

@@ -204,7 +204,7 @@ pub enum Change {
 pub enum Ending {
     Commit,
     Rollback,
-    /// It writes to a second table, which is refused, and then says `COMMIT`.
+    /// It also creates a materialized view, which is refused, and then says `COMMIT`.
     Overreach,
     /// The client hangs up, on a whim or after an error.
     HangUp,
@@ -393,6 +393,20 @@ pub enum Event {
     /// The one row of a query of that table and its views.
     EvolutionRead {
         cells: Row,
+        call: Call,
+    },
+    /// A transfer between two tables has ended.
+    Transferred {
+        amount: i64,
+        /// Whether it had a balance returned, which another transfer may then change.
+        sees_balance: bool,
+        /// Whether its last statement divides by zero.
+        is_doomed: bool,
+        call: Call,
+    },
+    /// A 0 with the two tables' totals as their view has them, and then the amount of each logged transfer.
+    BooksRead {
+        rows: Rows,
         call: Call,
     },
     /// This many surges have been acknowledged.

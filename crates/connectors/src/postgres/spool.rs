@@ -70,12 +70,12 @@ impl<'a> Spool<'a> {
     pub async fn prepare(&mut self, part: &Batch) -> Result<Option<Misfit>> {
         for write in &part.writes {
             if matches!(write, Write::Replay(replay) if replay.truncates) {
-                self.overtaken.insert(write.table(), self.parts.len());
+                self.overtaken.insert(write.tables()[0], self.parts.len());
             }
             match self.job.source_writer.try_write(write).await {
                 // Only a new copy undoes a stop, and the store may yet relent.
                 Err(error) if error.state == SqlState::UNREADABLE => return Err(error),
-                Err(error) if error.is_damage() => return self.blame(write.table(), error).await.map(Some),
+                Err(error) if error.is_damage() => return self.blame(write.tables()[0], error).await.map(Some),
                 tried => tried?,
             }
         }
@@ -101,7 +101,7 @@ impl<'a> Spool<'a> {
         let (mut unfinished, mut releases) = (Unfinished(Some(&*self.job.source_writer)), BTreeMap::new());
         for (number, part) in take(&mut self.parts).iter().enumerate() {
             let mut writes: Vec<Write> = file.read(part).await?;
-            writes.retain(|write| overtaken.get(&write.table()).is_none_or(|&until| number >= until));
+            writes.retain(|write| overtaken.get(&write.tables()[0]).is_none_or(|&until| number >= until));
             for write in &mut writes {
                 let Write::Replay(replay) = write else { unreachable!("a log is only replayed") };
                 replay.is_staged = true;

@@ -44,11 +44,12 @@ pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) 
     Ok((definitions, outcome))
 }
 
-/// Makes a command's changes in a block's [draft](Catalog::draft), for its later statements to be bound against. One that
-/// fails makes none, and the leader gives its error at `COMMIT`. Users are left alone, as rights count only once committed.
-pub fn try_out(draft: &mut Catalog, command: Command) {
-    let (definitions, _) = decide(draft, command).unwrap_or_default();
+/// Makes a command's changes in a transaction's [draft](Catalog::draft), for its later statements to be bound against, and
+/// returns them. One that fails makes none. Users are left alone, as rights count only once committed.
+pub fn try_out(draft: &mut Catalog, command: Command) -> Result<Vec<Definition>> {
+    let (definitions, _) = decide(draft, command)?;
     definitions.iter().filter(|it| !matches!(it, Definition::SetUser(..))).for_each(|it| draft.apply(it));
+    Ok(definitions)
 }
 
 fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {

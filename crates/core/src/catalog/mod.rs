@@ -187,6 +187,17 @@ impl Catalog {
         labels.into_iter().try_for_each(|label| label.check(&types)).map(|()| types)
     }
 
+    /// A relation, and all that it reads through any views.
+    pub fn with_all_upstream(&self, id: RelationId) -> BTreeSet<RelationId> {
+        let (mut found, mut open) = (BTreeSet::new(), vec![id]);
+        while let Some(id) = open.pop() {
+            if found.insert(id) {
+                open.extend(self.get(id).iter().flat_map(|relation| relation.upstream()));
+            }
+        }
+        found
+    }
+
     /// The relation with this id.
     pub fn get(&self, id: RelationId) -> Option<&Arc<Relation>> {
         self.relations.get(&id)

@@ -192,22 +192,22 @@ impl Command {
     /// Puts real ids, from `first` on, in place of the provisional ones of a block's [draft](crate::Catalog::draft). If its
     /// commands then create other relations than they did there, the bindings of those that name them fail.
     pub fn assign_ids(&mut self, first: RelationId) {
-        let renumber = |id: &mut RelationId| {
-            if let Some(place) = id.0.checked_sub(RelationId::FIRST_PROVISIONAL.0) {
-                *id = RelationId(first.0 + place);
-            }
-        };
+        self.renumber(&|id| *id = id.provisional_place().map_or(*id, |place| RelationId(first.0 + place)));
+    }
+
+    /// Changes each id in it that may be provisional.
+    pub fn renumber(&mut self, renumber: &impl Fn(&mut RelationId)) {
         match self {
-            Self::Together(commands) => commands.iter_mut().for_each(|command| command.assign_ids(first)),
+            Self::Together(commands) => commands.iter_mut().for_each(|command| command.renumber(renumber)),
             Self::Bound(binding, command) => {
                 binding.renumber(renumber);
-                command.assign_ids(first);
+                command.renumber(renumber);
             }
             Self::Create { relation: Relation { kind: Kind::PlainView(sql), .. }, .. }
             | Self::Replace(Relation { kind: Kind::PlainView(sql), .. }) => {
                 sql.references.iter_mut().for_each(|reference| renumber(&mut reference.relation));
             }
-            Self::SetExpiry(id, _) => renumber(id),
+            Self::SetExpiry(id, _) | Self::AddWriterZone(id, _) | Self::AdvanceSerial { table: id, .. } => renumber(id),
             // The others go by name, or can't share a block.
             _ => {}
         }

@@ -36,6 +36,7 @@ use seamline_core::catalog::{Kind, View};
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, IndexCandidate};
 use seamline_core::plan::Plan;
+use seamline_core::write::HIDDEN_KEY;
 use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
@@ -47,9 +48,6 @@ use crate::host::spending::FlowNumber;
 use crate::operator::Operator;
 use crate::output::{Measure, Sink, Target, Transform};
 use crate::scalar::Scalar;
-
-/// The type of the last column, and the key, of a table that was given no key.
-pub(crate) const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
 
 /// Which of a view's arrangements has its errors.
 pub(crate) const ERRORS: u32 = 1;

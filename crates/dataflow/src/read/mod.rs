@@ -161,17 +161,6 @@ fn check_source(table: &Relation) -> Result<()> {
     Err(SqlState::NOT_READY.error(format!("table \"{}\" {why}", table.name)))
 }
 
-/// A view fails if any that it is built on does. Those come first, as they are the cause.
-pub(crate) fn with_all_upstream(catalog: &Catalog, id: RelationId) -> BTreeSet<RelationId> {
-    let (mut found, mut open) = (BTreeSet::new(), vec![id]);
-    while let Some(id) = open.pop() {
-        if found.insert(id) {
-            open.extend(catalog.get(id).iter().flat_map(|relation| relation.upstream()));
-        }
-    }
-    found
-}
-
 /// Each row as many times as its weight says, in batches of about `max_bytes` at most.
 fn copies(rows: Changes, max_bytes: usize) -> impl Iterator<Item = RecordBatch> {
     let weights = rows.weights.clone();
@@ -201,7 +190,8 @@ impl Reader {
             return Err(SqlState::NOT_READY.error(format!("materialized view \"{name}\" trails at epoch {epoch}")));
         }
         catalog.get(relation).map(|relation| catalog.upstream_types(relation)).transpose()?;
-        for view in with_all_upstream(catalog, relation) {
+        // A view fails if any that it is built on does. Those come first, as they are the cause.
+        for view in catalog.with_all_upstream(relation) {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
             for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
                 match catalog.get(view).filter(|table| table.source.is_some()) {

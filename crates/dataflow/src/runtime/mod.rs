@@ -45,7 +45,6 @@ use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
-use crate::read::with_all_upstream;
 use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::maintenance::Traffic;
 use crate::runtime::pacing::{Pacing, Timed};
@@ -374,7 +373,7 @@ impl Dataflow {
         {
             let mut maintenance = std::mem::take(&mut view.build.as_mut().expect("a new view").maintenance);
             if view.has_stepped_through(&self.state, Epoch::default()) {
-                let traffic = (&self.traffic, &with_all_upstream(&self.catalog, id));
+                let traffic = (&self.traffic, &self.catalog.with_all_upstream(id));
                 let has_stepped_through = |epoch| view.has_stepped_through(&self.state, epoch);
                 maintenance.observe(traffic, lags.sealed(), self.host.threads, has_stepped_through);
             }
@@ -414,7 +413,7 @@ impl Dataflow {
                 let trails = self.views.get(&id).is_some_and(|view| view.overrun().is_some());
                 trailing.extend(trails.then(|| rows_of(id)));
                 let is_doubtful =
-                    trails || with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
+                    trails || self.catalog.with_all_upstream(id).into_iter().any(|view| self.may_fail(view));
                 kept.insert(rows_of(id), (Milestone { at: barrier.uptime, is_doubtful }, *retention));
             }
         }

@@ -10,7 +10,6 @@ use seamline_core::{Barrier, Catalog, Overrun, RelationId};
 
 use crate::Host;
 use crate::host::quota::{Demand, Quota, Quotas, Sample};
-use crate::read::with_all_upstream;
 use crate::runtime::round::Stopped;
 use crate::runtime::view::View;
 
@@ -46,7 +45,7 @@ impl Pacing {
         self.sources.clear();
         for (view, _) in catalog.with_shadows().filter(|(_, relation)| relation.view().is_some() && relation.is_ready())
         {
-            let upstream = with_all_upstream(catalog, view).into_iter();
+            let upstream = catalog.with_all_upstream(view).into_iter();
             let sources = Vec::from_iter(upstream.filter(|id| readers.contains_key(id)));
             sources.iter().for_each(|table| *readers.entry(*table).or_default() += 1);
             self.sources.insert(view, sources);

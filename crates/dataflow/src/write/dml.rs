@@ -4,17 +4,16 @@
 //! takes effect only if no vote is an error. If it can change keys, a second vote says whether they are still unique.
 
 use arrow::array::{RecordBatch, UInt32Array};
-use seamline_core::cancel::Cancel;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, ConflictUpdate};
+use seamline_core::write::{Action, ConflictUpdate, duplicate_key, repeated_conflict};
 use seamline_core::{Changes, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Found, Key, Sorted, Trace, retry};
 
 use super::outbox::BYTES_PER_ROW;
 use super::put::one_for_each_key;
-use super::rest::{MAX_DML_WORK, Turn};
+use super::rest::Turn;
 use super::too_many_rows;
 use crate::exchange::{Exchange, Piece};
 use crate::host::pages;
@@ -52,15 +51,7 @@ impl DmlExecutor<'_> {
     pub async fn apply(&self, action: &Action) -> Result<Result<(u64, Sorted)>> {
         let layout = self.latest.layout();
         let sorted = |rows: &Changes| Sorted::new(layout, rows, self.partition_count());
-        let postponed = || SqlState::POSTPONED.error("the statement waits for an epoch with time for it");
-        let too_costly = || SqlState::LIMIT_EXCEEDED.error("the statement's expressions take too long; split it");
-        let propose = || async {
-            match self.turn {
-                Turn::Whole => Cancel::after(MAX_DML_WORK, too_costly).run(self.propose(action)).await?,
-                Turn::Brief(work) => Cancel::after(work, postponed).run(self.propose(action)).await?,
-                Turn::Postponed => Err(postponed()),
-            }
-        };
+        let propose = || self.turn.run(self.propose(action));
         let (vote, proposal) = match retry(propose).await {
             Ok(proposal) => (Ok(proposal.row_count), proposal),
             Err(error) => (Err(error), Proposal::default()),
@@ -125,13 +116,7 @@ impl DmlExecutor<'_> {
     }
 
     fn make_room(&self, bytes: usize) -> Result<()> {
-        let limit = self.host.tuning.dml_bytes;
-        if bytes > limit {
-            return Err(too_many_rows(self.host));
-        } else if self.earlier_bytes + bytes > limit {
-            return Err(SqlState::POSTPONED.error("the statement waits for an epoch with room for it"));
-        }
-        Ok(())
+        make_room(self.host, self.earlier_bytes, bytes)
     }
 
     /// The rows that go, and those that come.
@@ -145,8 +130,7 @@ impl DmlExecutor<'_> {
         let (layout, rows) = (self.latest.layout(), &Changes::of(rows, 1));
         let proposed = one_for_each_key(layout, rows, self.partition_count(), |rows| rows[0]);
         if on_conflict.is_some() && proposed.len() < rows.len() {
-            let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
-            return Err(SqlState::CARDINALITY_VIOLATION.error(message));
+            return Err(repeated_conflict());
         }
         let is_here = |&partition| self.exchange.ownership.owner(partition) == self.exchange.me;
         let proposed = proposed.filter(&proposed.partitions().iter().map(is_here).collect());
@@ -214,9 +198,7 @@ impl DmlExecutor<'_> {
         let keys = changes.keys(self.latest.layout());
         let copies = self.latest.with(changes).weights(&self.host.store, &keys, self.host.tuning.put_bytes).await?;
         if copies.into_iter().any(|copies| copies > 1) {
-            let message =
-                format!("duplicate key value violates unique constraint \"{}\"", self.table.constraint_name());
-            return Err(SqlState::UNIQUE_VIOLATION.error(message));
+            return Err(duplicate_key(self.table));
         }
         Ok(())
     }
@@ -224,6 +206,16 @@ impl DmlExecutor<'_> {
     fn partition_count(&self) -> usize {
         self.exchange.ownership.partition_count()
     }
+}
+
+/// Fails unless a DML statement's changes may take `bytes` on this worker, where the epoch's earlier DML statements have taken `earlier_bytes`.
+pub(super) fn make_room(host: &Host, earlier_bytes: usize, bytes: usize) -> Result<()> {
+    if bytes > host.tuning.dml_bytes {
+        return Err(too_many_rows(host));
+    } else if earlier_bytes + bytes > host.tuning.dml_bytes {
+        return Err(SqlState::POSTPONED.error("the statement waits for an epoch with room for it"));
+    }
+    Ok(())
 }
 
 fn slices(rows: &Changes, len: usize) -> impl Iterator<Item = Changes> {

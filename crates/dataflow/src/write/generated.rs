@@ -6,7 +6,7 @@
 
 use arrow::array::{BooleanArray, new_null_array};
 use seamline_core::write::Put;
-use seamline_core::{Changes, Result};
+use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_store::{Layout, Store, Trace, retry};
 use tokio::sync::Mutex;
 
@@ -15,6 +15,11 @@ use super::put::one_for_each_key;
 /// What names a put among all of an epoch's: its worker, and its place among that one's writes. It is positive.
 pub(super) fn ticket(worker: usize, place: usize) -> i64 {
     ((worker as i64 + 1) << 32) + place as i64
+}
+
+/// The error of a put that has been refused.
+pub(super) fn taken() -> Error {
+    SqlState::CONFLICT.error("another row has just taken the serial number of a new one; try again")
 }
 
 /// A put's rows with nothing but their keys. A generated one has the `ticket` as its weight, and any other -1.

@@ -1,9 +1,8 @@
 //! From writes, whose order matters, to changes, which add.
 //!
-//! An epoch's writes have one order that all workers know: the puts, then those with [`generated`] keys, then the DML
-//! statements, each by the worker that admitted them and then as it did; but DML statements that have been postponed
-//! are [fitted in](rest::in_turn) by how long they have waited. A key's owner applies them in that order, looking up
-//! the rows that they replace.
+//! An epoch's writes have one order that all workers know: the puts, then those with [`generated`] keys, then the DML statements and
+//! [transactions](transaction), each by the worker that admitted them and then as it did; but DML statements that have been postponed are [fitted in](rest::in_turn) by how
+//! long they have waited. A key's owner applies them in that order, looking up the rows that they replace.
 //!
 //! No size of a write, or of what it replaces, takes a worker past its memory. Puts are sent in passes ([`outbox`]), old rows
 //! are read in slices, and changes that are too large are stored as they come ([`spill`]). A DML statement is refused instead.
@@ -19,6 +18,7 @@ mod rest;
 mod search;
 mod spill;
 mod staging;
+mod transaction;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
-use seamline_core::write::{Action, Dml, Put, Replay, Write};
+use seamline_core::write::{Action, Dml, Put, Replay, Transaction, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
 use seamline_store::{Sorted, State, Trace, retry};
 use tokio::time::Instant;
@@ -41,7 +41,7 @@ pub(crate) use self::spill::ByTable;
 use self::spill::{Changed, Spill};
 pub(crate) use self::staging::Stages;
 use self::staging::Staging;
-use crate::exchange::Exchange;
+use crate::exchange::{Exchange, Share};
 use crate::graph::rows_of;
 use crate::host::quota::Demand;
 use crate::host::run_on;
@@ -85,9 +85,24 @@ struct Dispatched<'a> {
     outbox: Outbox<'a>,
     /// The puts with generated keys, each with its place in `outcomes`.
     deferred: Vec<(usize, Put)>,
-    /// Those of the DML statements, at `dml_places`, are yet to come.
+    /// Those of the DML statements, at `dml_places`, are yet to come, and so are those of the `transactions`.
     outcomes: Vec<Result<u64>>,
     dml_places: Vec<usize>,
+    /// For each transaction that needs a vote, its place in `outcomes` and the puts that wait for the vote.
+    transactions: Vec<(usize, Vec<Put>)>,
+}
+
+/// A write that all workers vote on.
+enum Voted {
+    Dml(Dml),
+    Transaction(Share),
+}
+
+impl Voted {
+    fn postponements(&self) -> u32 {
+        let (Self::Dml(Dml { postponements, .. }) | Self::Transaction(Share { postponements, .. })) = self;
+        *postponements
+    }
 }
 
 /// What an epoch's puts have done so far to this worker's partitions.
@@ -101,7 +116,8 @@ struct Resolved {
 impl<'a> Writer<'a> {
     pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches, rest: &mut Rest) -> Result<Written> {
         let began = Instant::now();
-        let Dispatched { mut frames, mut outbox, deferred, mut outcomes, dml_places } = self.dispatch(writes);
+        let Dispatched { mut frames, mut outbox, deferred, mut outcomes, dml_places, mut transactions } =
+            self.dispatch(writes);
         self.propose(&deferred, &mut frames).await?;
         let waiting = self.offer(&mut outbox, &mut frames).await?;
         let mut frames = self.exchange.peers.exchange(frames).await?;
@@ -111,7 +127,9 @@ impl<'a> Writer<'a> {
         for (sender, frame) in frames.iter_mut().enumerate() {
             truncated.append(&mut frame.truncated);
             proposed.append(&mut frame.proposed);
-            dmls.extend(frame.dmls.drain(..).enumerate().map(|(index, dml)| (sender, index, dml)));
+            let own_dmls = frame.dmls.drain(..).map(Voted::Dml).enumerate();
+            let shares = frame.transactions.drain(..).map(Voted::Transaction).enumerate();
+            dmls.extend(own_dmls.chain(shares).map(|(index, voted)| (sender, index, voted)));
         }
 
         let mut resolved = Resolved { truncated, changes: ByTable::new(), spill: Spill::new(self.host, self.state) };
@@ -120,42 +138,69 @@ impl<'a> Writer<'a> {
             let refused = self.refused(proposed, &resolved).await?;
             for (place, put) in deferred {
                 if refused.contains(&generated::ticket(self.exchange.me, place)) {
-                    let message = "another row has just taken the serial number of a new one; try again";
-                    outcomes[place] = Err(SqlState::CONFLICT.error(message));
+                    outcomes[place] = Err(generated::taken());
                 } else {
                     outbox.push(put.into());
                 }
             }
-            let mut frames = self.exchange.frames();
-            let waiting = self.offer(&mut outbox, &mut frames).await?;
-            self.take_turns(self.exchange.peers.exchange(frames).await?, &mut outbox, waiting, &mut resolved).await?;
+            self.send_rest(&mut outbox, &mut resolved).await?;
         }
         let restarted = self.truncate(&staging, &mut resolved).await?;
-        let mut changes = resolved.changes;
-        self.forget_offsets_of_dropped(&mut changes).await?;
-        changes.iter().filter(|(_, it)| it.is_bulk()).for_each(|(&table, _)| searches.forget_table(table));
+        self.forget_offsets_of_dropped(&mut resolved.changes).await?;
+        searches.forget_bulk(&resolved.changes);
 
         let (dmls_began, count, mut dml_changed_bytes, mut is_overdue) = (Instant::now(), dmls.len(), 0, false);
-        for (sender, index, dml) in rest::in_turn(dmls, |(.., dml)| dml.postponements) {
-            let (changes, turn) = (changes.entry(dml.table).or_default(), rest.turn(count, is_overdue));
-            let outcome = match self.selectors(&dml, turn, changes, searches).await? {
-                Ok(selectors) => self.dml(&dml, turn, selectors, changes, &mut dml_changed_bytes).await?,
-                Err(error) => Err(error),
-            };
-            if let Action::Delete(selection) | Action::Update(selection, _) = &dml.action {
-                searches.conclude(dml.table, &selection.filter, &outcome, self.barrier.at);
-            }
-            demands.extend(outcome.iter().map(|&rows| Demand { table: dml.table, rows, largest: rows }));
-            if sender == self.exchange.me {
-                outcomes[dml_places[index]] = outcome;
+        for (sender, index, voted) in rest::in_turn(dmls, |(.., voted)| voted.postponements()) {
+            let (turn, is_own) = (rest.turn(count, is_overdue), sender == self.exchange.me);
+            match voted {
+                Voted::Dml(dml) => {
+                    let changes = resolved.changes.entry(dml.table).or_default();
+                    let outcome =
+                        self.dml(&dml, turn, changes, searches, dml_changed_bytes).await?.map(|(rows, edited)| {
+                            dml_changed_bytes += edited.bytes();
+                            self.keep(dml.table, edited, changes);
+                            demands.push(Demand { table: dml.table, rows, largest: rows });
+                            rows
+                        });
+                    if is_own {
+                        outcomes[dml_places[index]] = outcome;
+                    }
+                }
+                Voted::Transaction(share) => {
+                    let verdict = self.transact(&share, turn, &mut resolved, searches, &mut dml_changed_bytes).await?;
+                    if verdict.is_ok() {
+                        demands.extend(share.row_counts.iter().map(|(&table, &rows)| Demand {
+                            table,
+                            rows,
+                            largest: rows,
+                        }));
+                    }
+                    if verdict.is_ok() && share.has_puts {
+                        let puts = if is_own { take(&mut transactions[index].1) } else { Vec::new() };
+                        puts.into_iter().for_each(|put| outbox.push(put.into()));
+                        self.send_rest(&mut outbox, &mut resolved).await?;
+                        searches.forget_bulk(&resolved.changes);
+                    }
+                    if is_own {
+                        outcomes[transactions[index].0] = verdict.map(|()| 0);
+                    }
+                }
             }
             is_overdue = dmls_began.elapsed() > self.host.tuning.timeout;
         }
         rest.end_epoch(self.barrier.commit, is_overdue);
+        let changes = resolved.changes;
         searches.follow(self.host, self.barrier, &changes);
         // No view works on staged rows, so their time says nothing of what the table can take.
         demands.retain(|demand| self.catalog.get(demand.table).is_some() && !staging.contains_key(&demand.table));
         Ok(Written { changes, outcomes, restarted, demands, staging, puts_took: dmls_began - began })
+    }
+
+    /// Applies the puts that have entered any worker's outbox since the epoch's first ones.
+    async fn send_rest(&self, outbox: &mut Outbox<'_>, resolved: &mut Resolved) -> Result<()> {
+        let mut frames = self.exchange.frames();
+        let waiting = self.offer(outbox, &mut frames).await?;
+        self.take_turns(self.exchange.peers.exchange(frames).await?, outbox, waiting, resolved).await
     }
 
     /// Applies all workers' puts, given the `first` frame of each. One that has more sends the rest, a pass in each round,
@@ -370,46 +415,52 @@ impl<'a> Writer<'a> {
         })
     }
 
-    /// Adds a DML statement's changes to the table's, and their size to `dml_changed_bytes`.
+    /// Has all workers evaluate a DML statement. The inner result is the statement's: the rows that it writes in all, and its changes here.
     async fn dml(
         &self,
         dml: &Dml,
         turn: Turn,
-        selectors: Vec<Selector>,
-        changes: &mut Changed,
-        dml_changed_bytes: &mut usize,
-    ) -> Result<Result<u64>> {
-        let executor = DmlExecutor {
+        changes: &Changed,
+        searches: &mut Searches,
+        earlier_bytes: usize,
+    ) -> Result<Result<(u64, Sorted)>> {
+        let executor = |selectors| DmlExecutor {
             turn,
             selectors,
-            earlier_bytes: *dml_changed_bytes,
+            earlier_bytes,
             host: self.host,
             exchange: self.exchange,
             table: self.catalog.get(dml.table).expect("checked by its sender"),
             id: rows_of(dml.table),
             latest: changes.applied_to(&self.state.trace(rows_of(dml.table))),
         };
-        let outcome = executor.apply(&dml.action).await?.and_then(|outcome| match dml.promised {
+        let outcome = match self.selectors(dml, turn, changes, searches).await? {
+            Ok(selectors) => executor(selectors).apply(&dml.action).await?,
+            Err(error) => Err(error),
+        };
+        if let Action::Delete(selection) | Action::Update(selection, _) = &dml.action {
+            searches.conclude(dml.table, &selection.filter, &outcome, self.barrier.at);
+        }
+        Ok(outcome.and_then(|outcome| match dml.promised {
             Some(promised) if promised != outcome.0 => Err(SqlState::CONFLICT.error(format!(
                 "the statement was to write {promised} rows, but other writes have made that {}; try again",
                 outcome.0
             ))),
             _ => Ok(outcome),
-        });
-        Ok(outcome.map(|(row_count, mut edited)| {
-            *dml_changed_bytes += edited.bytes();
-            // Parts of like sizes are merged, so that many small DML statements leave few, and a large part isn't
-            // copied for each.
-            let limit = self.host.tuning.batch_bytes;
-            while let Some(last) = changes.held.pop_if(|last| last.len() <= 2 * edited.len() && last.bytes() <= limit) {
-                edited = Sorted::merge(executor.latest.layout(), &[last, edited]);
-            }
-            changes.held.push(edited);
-            row_count
         }))
     }
 
-    /// Puts go to their keys' owners, and DML statements to everyone.
+    /// Adds to a table's `changes`. Parts of like sizes are merged, so that many small DML statements leave few, and a large part isn't
+    /// copied for each.
+    fn keep(&self, table: RelationId, mut edited: Sorted, changes: &mut Changed) {
+        let (trace, limit) = (self.state.trace(rows_of(table)), self.host.tuning.batch_bytes);
+        while let Some(last) = changes.held.pop_if(|last| last.len() <= 2 * edited.len() && last.bytes() <= limit) {
+            edited = Sorted::merge(trace.layout(), &[last, edited]);
+        }
+        changes.held.push(edited);
+    }
+
+    /// Puts go to their keys' owners, and DML statements and transactions to everyone.
     fn dispatch(&self, writes: Vec<Write>) -> Dispatched<'a> {
         let (mut frames, mut outcomes, mut dml_places) = (self.exchange.frames(), Vec::new(), Vec::new());
         // Keys that no committed row has: the epoch, the worker, and a count.
@@ -418,25 +469,31 @@ impl<'a> Writer<'a> {
         let (mut deferred, is_gone) = (Vec::new(), |table| self.catalog.get(table).is_none());
         let mut demands = BTreeMap::new();
         let mut staging = Staging::new();
+        let mut transactions = Vec::new();
+        let mut demand = |&Put { table, ref rows, .. }: &Put| {
+            let (demand, rows) =
+                (demands.entry(table).or_insert(Demand { table, rows: 0, largest: 0 }), rows.num_rows() as u64);
+            (demand.rows, demand.largest) = (demand.rows + rows, demand.largest.max(rows));
+        };
         for write in writes {
-            let table = write.table();
+            let tables = write.tables();
             if let Err(conflict) = write.binding().check(self.catalog) {
                 outcomes.push(Err(conflict));
                 continue;
-            } else if ![RelationId::OFFSETS, RelationId::CLOCK].contains(&table) && is_gone(table) {
+            } else if tables.iter().any(|&it| ![RelationId::OFFSETS, RelationId::CLOCK].contains(&it) && is_gone(it)) {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
-            } else if self.stages.has(table) && !matches!(write, Write::Replay(_)) {
+            } else if tables.iter().any(|&it| self.stages.has(it)) && !matches!(write, Write::Replay(_)) {
                 outcomes.push(Err(SqlState::CONFLICT.error("the table's source is in a transaction; try again")));
                 continue;
             }
             if let Write::Put(put) | Write::Replay(Replay { put, .. }) = &write {
-                let rows = put.rows.num_rows() as u64;
-                let demand = demands.entry(table).or_insert(Demand { table, rows: 0, largest: 0 });
-                (demand.rows, demand.largest) = (demand.rows + rows, demand.largest.max(rows));
+                demand(put);
             }
             match write {
-                Write::Put(put) if table == RelationId::OFFSETS && offsets::tables(put.rows.columns()).any(is_gone) => {
+                Write::Put(put)
+                    if put.table == RelationId::OFFSETS && offsets::tables(put.rows.columns()).any(is_gone) =>
+                {
                     outcomes.push(Ok(0));
                 }
                 Write::Put(put) if !put.generated.is_empty() => {
@@ -448,6 +505,7 @@ impl<'a> Writer<'a> {
                     outbox.push(put.into());
                 }
                 Write::Replay(replay) => {
+                    let table = replay.put.table;
                     outcomes.push(Ok(replay.put.rows.num_rows() as u64));
                     if replay.truncates && !frames[0].truncated.contains(&table) {
                         frames.iter_mut().for_each(|frame| frame.truncated.push(table));
@@ -463,11 +521,25 @@ impl<'a> Writer<'a> {
                     outcomes.push(Ok(0));
                     frames.iter_mut().for_each(|frame| frame.dmls.push(dml.clone()));
                 }
+                // Nothing can refuse it any more.
+                Write::Transaction(Transaction { predicates, steps, puts, .. })
+                    if predicates.is_empty() && steps.is_empty() && puts.iter().all(|put| put.generated.is_empty()) =>
+                {
+                    outcomes.push(Ok(0));
+                    puts.iter().for_each(&mut demand);
+                    puts.into_iter().for_each(|put| outbox.push(put.into()));
+                }
+                Write::Transaction(transaction) => {
+                    let shares = transaction::shares(&transaction, self.state, self.exchange);
+                    frames.iter_mut().zip(shares).for_each(|(frame, share)| frame.transactions.push(share));
+                    transactions.push((outcomes.len(), transaction.puts));
+                    outcomes.push(Ok(0));
+                }
             }
         }
         frames.iter_mut().for_each(|frame| frame.demands.extend(demands.values()));
         frames.iter_mut().for_each(|frame| frame.staging.extend(staging.clone()));
-        Dispatched { frames, outbox, deferred, outcomes, dml_places }
+        Dispatched { frames, outbox, deferred, outcomes, dml_places, transactions }
     }
 
     /// Adds the next pass to the frames. If it lacks stored values, it asks for those instead, and returns the pass.
@@ -552,7 +624,7 @@ impl<'a> Writer<'a> {
 
 fn too_many_rows(host: &Host) -> Error {
     SqlState::LIMIT_EXCEEDED.error(format!(
-        "one statement can change at most {} MiB of rows on a worker with this --memory, counting the old and the new; \
+        "one statement or transaction can change at most {} MiB of rows on a worker with this --memory, counting the old and the new; \
          split it by a condition",
         host.tuning.dml_bytes >> 20
     ))

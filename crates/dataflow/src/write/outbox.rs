@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::Decimal128Array;
-use seamline_core::write::{Put, Replay};
+use seamline_core::write::{HIDDEN_KEY, Put, Replay};
 use seamline_core::{Catalog, Changes, RelationId, batches};
 use seamline_store::State;
 
 use super::replay::Puts;
-use crate::graph::{HIDDEN_KEY, rows_of};
+use crate::graph::rows_of;
 
 /// What a row takes beside its values while it is worked on: a weight, a hidden key, a partition and its place in a sort.
 pub(super) const BYTES_PER_ROW: usize = 40;

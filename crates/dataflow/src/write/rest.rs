@@ -9,10 +9,13 @@
 
 use std::collections::VecDeque;
 
+use seamline_core::cancel::Cancel;
+use seamline_core::{Result, SqlState};
+
 /// The most work, in the units of a cancellation's checkpoints, that a DML statement's expressions do on one worker: about two
-/// seconds. A DML statement runs within an epoch, where no client can cancel it and every commit waits for it.
+/// seconds. An dml runs within an epoch, where no client can cancel it and every commit waits for it.
 pub(super) const MAX_DML_WORK: usize = 1 << 29;
-/// The length of a rest. Its first commit may have been due before any postponed DML statement could be sent again.
+/// The length of a rest. Its first commit may have been due before any postponed dml could be sent again.
 const COMMITS_OF_REST: u32 = 2;
 
 /// The commits that are left of a rest.
@@ -28,6 +31,19 @@ pub(super) enum Turn {
     Brief(usize),
     /// Nothing.
     Postponed,
+}
+
+impl Turn {
+    /// Does a DML statement's `work`, unless that takes more than this turn allows.
+    pub(super) async fn run<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let postponed = || SqlState::POSTPONED.error("the statement waits for an epoch with time for it");
+        let too_costly = || SqlState::LIMIT_EXCEEDED.error("the statement's expressions take too long; split it");
+        match self {
+            Self::Whole => Cancel::after(MAX_DML_WORK, too_costly).run(work).await?,
+            Self::Brief(most) => Cancel::after(most, postponed).run(work).await?,
+            Self::Postponed => Err(postponed()),
+        }
+    }
 }
 
 impl Rest {

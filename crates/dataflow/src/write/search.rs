@@ -15,7 +15,6 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use arrow::array::BooleanArray;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -92,7 +91,7 @@ impl Searches {
     }
 
     /// Takes a statement's `outcome`. Its search is kept for it if it will be sent again, and else for others if it can serve them.
-    pub fn conclude(&mut self, table: RelationId, filter: &Option<Expr>, outcome: &Result<u64>, now: SystemTime) {
+    pub fn conclude<T>(&mut self, table: RelationId, filter: &Option<Expr>, outcome: &Result<T>, now: SystemTime) {
         if outcome.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) {
             for search in self.0.iter_mut().filter(|search| search.is_for(table, filter)) {
                 (search.awaited_at, search.commits_since) = (now, 0);
@@ -105,6 +104,11 @@ impl Searches {
     /// Forgets the searches of a table whose layout or rows have changed in a way that [`Self::follow`] is not shown.
     pub fn forget_table(&mut self, table: RelationId) {
         self.0.retain(|search| search.table != table);
+    }
+
+    /// The same for each table with bulk changes among `changes`.
+    pub fn forget_bulk(&mut self, changes: &ByTable) {
+        changes.iter().filter(|(_, it)| it.is_bulk()).for_each(|(&table, _)| self.forget_table(table));
     }
 
     pub fn forget(&mut self, table: RelationId, filter: &Option<Expr>) {
@@ -129,7 +133,7 @@ impl Searches {
             return Some(Found { passed: layout.nothing(), untested: keys.negated() });
         }
         let sums = Sorted::new(&layout, &keys, partition_count);
-        Some(Found { passed: inserted(sums.changes()), untested: inserted(&sums.changes().negated()) })
+        Some(Found { passed: sums.changes().added(), untested: sums.changes().negated().added() })
     }
 
     /// Takes the searches through an epoch's changes.
@@ -189,13 +193,13 @@ impl Sieve {
             let _ = budget.call(|| changes.iter().for_each(|part| keys.push(self.keys_of(host, part.changes()))));
         }
         let untested = &changes[keys.len()..];
-        keys.extend(untested.iter().map(|part| self.untested(&inserted(part.changes()))));
+        keys.extend(untested.iter().map(|part| self.untested(&part.changes().added())));
         keys
     }
 
     /// A row on which the filter fails is kept too: the statement must fail if that row is still there when it runs.
     fn keys_of(&self, host: &Host, rows: &Changes) -> Changes {
-        let rows = inserted(rows);
+        let rows = rows.added();
         let mut keys = self.untested(&rows);
         let Some(filter) = self.filter.as_ref().map(Scalar::from) else { return keys };
         let mut has_failed = false;
@@ -215,8 +219,4 @@ impl Sieve {
     fn bytes(&self) -> usize {
         self.keys.lock().iter().map(Changes::bytes).sum()
     }
-}
-
-fn inserted(rows: &Changes) -> Changes {
-    rows.filter(&rows.weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>())
 }

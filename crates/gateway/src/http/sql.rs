@@ -123,9 +123,10 @@ impl Answer {
 
     async fn fill(&mut self, session: &mut Session, Question { sql, limit }: Question) -> Result<()> {
         let start = |session: &Session| Interrupt::new(session.start_request(), session.settings().statement_timeout());
-        for statement in start(session).guard(compute(move || seamline_sql::parse(&sql))).await? {
-            let interrupt = start(session);
-            let outcome = match session.execute(&statement, Vec::new(), None, &interrupt).await? {
+        let statements = start(session).guard(compute(move || seamline_sql::parse(&sql))).await?;
+        for (place, statement) in statements.iter().enumerate() {
+            let (interrupt, is_last) = (start(session), place + 1 == statements.len());
+            let outcome = match session.execute(statement, Vec::new(), None, is_last, &interrupt).await? {
                 Response::Done(tag) => Outcome { tag, ..Outcome::default() },
                 Response::Rows(rows) if rows.is_live => {
                     return Err(SqlState::NOT_SUPPORTED.error("SUBSCRIBE needs a PostgreSQL client, such as psql"));
@@ -140,7 +141,7 @@ impl Answer {
             self.results.push(outcome);
         }
         match session.block() {
-            Block::Outside => Ok(()),
+            Block::Outside => session.commit_request(&start(session)).await,
             _ => Err(SqlState::ACTIVE_TRANSACTION.error("the transaction has no COMMIT, and ends with this request")),
         }
     }

@@ -70,6 +70,8 @@ pub struct Wire {
     last_heard: Instant,
     /// What is not yet sent.
     pub output: BytesMut,
+    /// How often the output has been sent.
+    pub flushes: u64,
     sql_encoding: Result<()>,
 }
 
@@ -78,7 +80,7 @@ impl Wire {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         context.authentication_in_progress = true;
         let (input, ahead, output) = Default::default();
-        Self { socket, context, input, ahead, last_heard: Instant::now(), output, sql_encoding: Ok(()) }
+        Self { socket, context, input, ahead, last_heard: Instant::now(), output, flushes: 0, sql_encoding: Ok(()) }
     }
 
     pub async fn start_tls(&mut self, tls: &Tls) -> Result<(), Failure> {
@@ -186,6 +188,15 @@ impl Wire {
         Ok(message)
     }
 
+    /// Whether a `Sync` has come, with nothing before it but `Flush` and `Close`.
+    pub fn is_sync_next(&self) -> bool {
+        let mut rest = &self.input[..];
+        while let Some(&[b'H' | b'C', ref length @ ..]) = rest.first_chunk::<5>() {
+            rest = rest.get(1 + u32::from_be_bytes(*length) as usize..).unwrap_or_default();
+        }
+        rest.first() == Some(&b'S')
+    }
+
     /// pgwire would take a gigabyte, and would quietly replace whatever in SQL is not UTF-8.
     fn inspect(&mut self) -> Result<(), Failure> {
         let [kind, ref frame @ ..] = self.input[..] else { return Ok(()) };
@@ -230,6 +241,7 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> Result<(), Failure> {
+        self.flushes += 1;
         let is_large = self.output.capacity() > READ_BYTES;
         self.socket.write_all_buf(&mut self.output).await.map_err(|_| Failure::Disconnected)?;
         if is_large {

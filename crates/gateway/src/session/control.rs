@@ -78,8 +78,7 @@ impl Session {
         }
         if commit && self.block() != Block::Failed {
             self.transaction().block = Block::Outside;
-            let held = std::mem::take(&mut self.transaction().held);
-            self.release(held, interrupt).await?;
+            self.release(interrupt).await?;
             self.commit();
             return Ok(Response::Done("COMMIT".into()));
         }

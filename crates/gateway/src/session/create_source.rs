@@ -13,7 +13,8 @@ use seamline_core::source::{Secret, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::{Instant, timeout};
 
-use super::create_view::{CANCEL_TIMEOUT, persist, undone};
+use super::create_view::{CANCEL_TIMEOUT, undone};
+use super::recovery::persist;
 use super::transaction::unless_refused;
 use super::{Interrupt, Session};
 

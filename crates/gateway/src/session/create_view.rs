@@ -15,11 +15,10 @@ use seamline_core::user::Role;
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
-use super::transaction::Block;
-use super::{Interrupt, Session};
+use super::recovery::persist;
+use super::{Block, Interrupt, Session};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cancelled statement tries to drop its view: enough to see a recovery through.
 pub(super) const CANCEL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The errors that end the wait for a view, and have it dropped.
@@ -203,17 +202,6 @@ pub(super) fn undone(
         return cause;
     };
     SqlState::OUTCOME_UNKNOWN.error(format!("{}; {name} {trace}", cause.message))
-}
-
-/// Repeats a call that is safe to repeat, for as long as the cluster is recovering.
-pub(super) async fn persist<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
-    loop {
-        match call().await {
-            Err(error) if [SqlState::UNAVAILABLE, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {}
-            result => return result,
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
 }
 
 fn progress(view: &ViewStatus) -> String {

@@ -10,14 +10,13 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use seamline_core::binding::Binding;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
 use seamline_sql::Query;
 
-use super::create_view::persist;
+use super::recovery::persist;
 use super::{Interrupt, Session};
 
 /// The bytes of rows in one write to a staging table.
@@ -26,20 +25,27 @@ const WRITE_BYTES: usize = 4 << 20;
 const WRITES_AT_ONCE: usize = 4;
 
 /// A staging table. Dropping this drops it, unless it has been moved into its target.
-struct Staging {
+pub struct Staging {
     cluster: Arc<dyn Cluster>,
-    id: RelationId,
+    pub id: RelationId,
 }
 
 impl Staging {
-    async fn create(cluster: &Arc<dyn Cluster>, target: &Relation) -> Result<Self> {
-        let (cluster, relation) = (cluster.clone(), Box::new(target.clone()));
+    /// One that is like `target`. If that `is_drafted` by a transaction, its schema may not be committed, so this goes in `public`.
+    pub async fn create(cluster: &Arc<dyn Cluster>, target: &Relation, is_drafted: bool) -> Result<Self> {
+        let name = if is_drafted { "transaction" } else { &target.name };
+        let (cluster, relation) = (cluster.clone(), Box::new(Relation { name: name.into(), ..target.clone() }));
         // In a task of its own, so that the table has an owner even if the statement is abandoned meanwhile.
         let creating = tokio::spawn(async move {
             let outcome = cluster.command(Command::Stage(relation)).await.map_err(interrupted)?;
             Ok(Self { cluster, id: outcome.relations[0] })
         });
         crate::guard::joined(creating.await)
+    }
+
+    /// Makes a write to staging tables, and returns its count.
+    pub async fn write(cluster: &dyn Cluster, write: Write) -> Result<u64> {
+        cluster.write(write).await.map_err(interrupted)
     }
 }
 
@@ -51,22 +57,21 @@ impl Drop for Staging {
 }
 
 impl Session {
-    /// `CREATE TABLE ... AS`. Returns how many rows it wrote.
-    pub(super) async fn create_table_as(
+    /// Stages the rows of a `CREATE TABLE ... AS`. Returns their table, their count, and the command that completes the statement.
+    pub(super) async fn stage_query(
         &mut self,
         table: Relation,
         query: Query,
-        binding: Binding,
         snapshot: Arc<dyn Snapshot>,
         interrupt: &Interrupt,
-    ) -> Result<u64> {
-        let staging = interrupt.guard(Staging::create(&self.cluster, &table)).await?;
+    ) -> Result<(Staging, u64, Command)> {
+        let staging = interrupt.guard(Staging::create(&self.cluster, &table, self.holds_changes())).await?;
         let (cluster, id) = (self.cluster.clone(), staging.id);
         let filling = async move { fill(&*cluster, id, query.run(cluster.clone(), snapshot).await?).await };
         let rows = interrupt.guard(self.evaluate(filling)).await?;
         let load = Command::Load { staging: id, table: table.name.clone() };
         let create = Command::Create { relation: table, if_not_exists: false };
-        self.command(Command::Together(vec![create, load]).bound(binding), interrupt).await.map(|_| rows)
+        Ok((staging, rows, Command::Together(vec![create, load])))
     }
 }
 
@@ -76,7 +81,7 @@ async fn fill(
     table: RelationId,
     batches: BoxStream<'static, Result<RecordBatch>>,
 ) -> Result<u64> {
-    let write = |rows| async move { cluster.write(Write::Put(Put::new(table, rows))).await.map_err(interrupted) };
+    let write = |rows| Staging::write(cluster, Write::Put(Put::new(table, rows)));
     gathered(batches).map_ok(write).try_buffered(WRITES_AT_ONCE).try_fold(0, async |all, rows| Ok(all + rows)).await
 }
 

@@ -1,7 +1,8 @@
 //! One SQL client's state, and what each of its statements does. It knows no socket and no wire format.
 //!
 //! A statement is planned against one snapshot, and reads that one alone. A statement that changes something answers
-//! only once the change is committed, or says that its outcome is unknown; in a block, `COMMIT` answers for it.
+//! only once the change is committed, or says that its outcome is unknown; unless its change is [`held`], and then
+//! the `COMMIT` or the end of the request answers for it.
 
 mod control;
 mod create_source;
@@ -11,6 +12,7 @@ mod effects;
 mod held;
 mod interrupt;
 mod load;
+mod recovery;
 mod rows;
 mod settings;
 mod subscribe;
@@ -28,7 +30,7 @@ use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Login;
 use seamline_core::memory::Account;
 use seamline_core::user::Role;
-use seamline_core::write::{Put, Write};
+use seamline_core::write::Write;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{
     Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Field, Parsed, Serials, Statement, Type,
@@ -43,7 +45,7 @@ use self::held::{Change, refusal};
 pub use self::interrupt::Interrupt;
 pub use self::rows::Rows;
 pub use self::settings::Settings;
-pub use self::transaction::Block;
+pub use self::transaction::Restart;
 use self::transaction::{Pin, Transaction, unless_refused};
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
@@ -61,6 +63,15 @@ pub const MAX_REPLANS: usize = 16;
 
 /// The value of a statement's parameter, as an array of one row.
 pub type Parameter = (Type, ArrayRef);
+
+/// Where a session stands between `BEGIN` and `COMMIT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Block {
+    Outside,
+    Open,
+    /// A statement has failed, and only the end of the block is accepted.
+    Failed,
+}
 
 /// What a statement came to.
 pub enum Response {
@@ -101,6 +112,8 @@ pub struct Session {
     cursors: Cursors,
     /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
     recent: Option<Arc<dyn Snapshot>>,
+    /// Whether the request is known to end with the statement that is running.
+    is_last: bool,
 }
 
 impl Session {
@@ -126,6 +139,7 @@ impl Session {
             transaction: None,
             cursors: Cursors::default(),
             recent: None,
+            is_last: false,
         }
     }
 
@@ -209,19 +223,25 @@ impl Session {
     }
 
     /// Runs a statement. One that fails because DDL overtook it has done nothing, and is planned again.
+    /// If it `is_last` in its request and no change is held, it commits by itself, which is quicker and never conflicts.
     /// If its columns have been `described` to the client, it fails before it changes anything unless it still has those.
     pub async fn execute(
         &mut self,
         parsed: &Parsed,
         parameters: Vec<Parameter>,
         described: Option<&[Field]>,
+        is_last: bool,
         interrupt: &Interrupt,
     ) -> Result<Response> {
-        let may_retry = parsed.control().is_none() && !self.is_atomic();
+        self.is_last = is_last;
         let mut replans = 0;
         loop {
+            let may_retry = parsed.control().is_none() && self.transaction().held.is_empty();
             match self.execute_once(parsed, parameters.clone(), described, interrupt).await {
-                Err(error) if may_retry && error.state == SqlState::CONFLICT && replans < MAX_REPLANS => replans += 1,
+                Err(error) if may_retry && error.state == SqlState::CONFLICT && replans < MAX_REPLANS => {
+                    (self.transaction().held, replans) = (Default::default(), replans + 1);
+                }
+                Err(error) => self.commit_early(error, interrupt).await?,
                 Ok(Response::Rows(rows)) => {
                     return check_fields(described, &rows.fields).map(|()| Response::Rows(rows));
                 }
@@ -244,7 +264,11 @@ impl Session {
             return self.control(control, tag, interrupt).await;
         }
         let (Planned { statement, binding }, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
-        self.recent = None;
+        let (is_held, is_in_block) = (self.holds_changes(), self.holds_changes() && self.block() == Block::Open);
+        // A pipeline of inserts shares one snapshot.
+        if !is_held || !matches!(statement, Statement::Mutation(_) | Statement::Returning(_)) {
+            self.recent = None;
+        }
         match statement {
             Statement::Query(_) | Statement::Explain(_) | Statement::Subscribe(_) | Statement::Verify(_) => {
                 return Ok(Response::Rows(self.read(statement, snapshot, interrupt).await?));
@@ -258,25 +282,35 @@ impl Session {
                 self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?);
             }
             Statement::Mutation(mutation) => {
-                let computing = mutation.into_write(self.cluster.clone(), snapshot, self.serials());
+                let computing = mutation.into_write(self.cluster.clone(), snapshot, self.serials(), self.take_claim());
                 let (write, claim) = interrupt.guard(self.evaluate(computing)).await?;
-                let rows = self.write(write, claim, 1, interrupt).await?;
+                let rows = self.write(write, claim, interrupt).await?;
                 return Ok(Response::Done(counted(tag, rows)));
             }
             Statement::Returning(returning) => {
                 let fields = returning.fields.clone();
                 check_fields(described, &fields)?;
+                if is_held {
+                    let (mutation, result) = returning.into_parts();
+                    let computing =
+                        mutation.into_write(self.cluster.clone(), snapshot, self.serials(), self.take_claim());
+                    let write;
+                    (write, self.transaction().held.claim) = interrupt.guard(self.evaluate(computing)).await?;
+                    let written = interrupt.guard(self.hold(write, true)).await?;
+                    let rows = interrupt.guard(compute(move || result(&written))).await?;
+                    return Rows::of_write(fields, rows, false).map(Response::Rows);
+                }
                 let is_serializable = self.transaction().is_serializable();
                 let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials(), is_serializable);
                 let (write, claim, rows) = interrupt.guard(self.evaluate(computing)).await?;
-                let rows = Rows::of_write(fields, rows, !self.is_atomic())?;
-                return self.write(write, claim, 1, interrupt).await.map(|_| Response::Rows(rows));
+                let rows = Rows::of_write(fields, rows, true)?;
+                return self.write(write, claim, interrupt).await.map(|_| Response::Rows(rows));
             }
             Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
-            Statement::CreateSource { .. } if self.is_atomic() => {
+            Statement::CreateSource { .. } if is_in_block => {
                 return Err(refusal("create a table with a connector"));
             }
-            Statement::CreateSink(..) if self.is_atomic() => return Err(refusal("create a sink")),
+            Statement::CreateSink(..) if is_in_block => return Err(refusal("create a sink")),
             Statement::CreateSink(mut relation, options) => {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
@@ -286,36 +320,40 @@ impl Session {
                     .await?;
                 self.command(Command::Create { relation, if_not_exists: false }.bound(binding), interrupt).await?;
             }
-            Statement::CreateTableAs(..) if self.is_atomic() => return Err(refusal("create a table from a query")),
             Statement::CreateTableAs(table, query) => {
-                let rows = self.create_table_as(table, query, binding, snapshot, interrupt).await?;
+                let (staging, rows, command) = self.stage_query(table, query, snapshot, interrupt).await?;
+                if is_held {
+                    self.recent = None;
+                    self.transaction().held.staging.push(staging);
+                    interrupt.guard(self.hold_change(Change::Command(command.bound(binding)))).await?;
+                } else {
+                    self.command(command.bound(binding), interrupt).await?;
+                }
                 return Ok(Response::Done(counted("SELECT", rows)));
             }
-            Statement::AlterSource(..) if self.is_atomic() => return Err(refusal("change the options of a source")),
+            Statement::AlterSource(..) if is_in_block => return Err(refusal("change the options of a source")),
             Statement::AlterSource(table, changes) => {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
                 self.alter_source(table, changes, &catalog, binding, interrupt).await?;
             }
-            Statement::RefreshTable(_) if self.is_atomic() => return Err(refusal("refresh a table")),
+            Statement::RefreshTable(_) if is_in_block => return Err(refusal("refresh a table")),
             Statement::RefreshTable(table) => {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
                 self.refresh_table(table, &catalog, binding, interrupt).await?;
             }
-            Statement::CreateView(command) if self.is_atomic() => {
-                self.transaction().held.add(Change::CreateView(command.bound(binding))).await?
+            Statement::CreateView(command) if is_in_block => {
+                interrupt.guard(self.hold_change(Change::CreateView(command.bound(binding)))).await?;
             }
-            Statement::Command(command)
-                if self.is_atomic() && !matches!(command, Command::Flush | Command::HoldCommits(_)) =>
-            {
-                self.transaction().held.add(Change::Command(command.bound(binding))).await?;
-            }
-            Statement::Command(Command::Refresh(view)) => {
+            Statement::Command(Command::Refresh(view)) if !is_in_block => {
                 let name = format!("materialized view \"{}\"", snapshot.catalog().get(view).expect("bound here").name);
                 drop(snapshot);
                 self.command(Command::Refresh(view).bound(binding), interrupt).await?;
                 interrupt.guard(self.await_backfill(view, &name)).await.map_err(unless_refused)?;
+            }
+            Statement::Command(command) if is_held && !self.runs_at_once(&command) => {
+                interrupt.guard(self.hold_change(Change::Command(command.bound(binding)))).await?;
             }
             Statement::Command(command) => {
                 drop(snapshot);
@@ -362,47 +400,54 @@ impl Session {
         Ok(Rows::new(fields, batches, expires))
     }
 
-    /// The rows of an `INSERT` that reads nothing, for [`Self::write`]. It is planned again if DDL overtakes it.
-    pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
-        for _ in 0..MAX_REPLANS {
-            match self.rows_of_insert_once(parsed, parameters.clone()).await {
-                Err(error) if error.state == SqlState::CONFLICT => self.recent = None,
-                outcome => return outcome,
+    /// The claim on memory under which a statement is to gather its rows. [`Self::write`] takes it back.
+    pub fn take_claim(&mut self) -> Claim {
+        self.held_claim().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// The claim of the changes that are held, if any are.
+    pub fn held_claim(&mut self) -> Option<&mut Claim> {
+        self.transaction.as_mut().filter(|it| !it.held.is_empty()).map(|it| &mut it.held.claim)
+    }
+
+    /// Applies or holds a statement's write, and returns how many rows it wrote.
+    pub async fn write(&mut self, write: Write, claim: Claim, interrupt: &Interrupt) -> Result<u64> {
+        if !self.holds_changes() {
+            return self.apply_write(write, interrupt).await;
+        }
+        self.transaction().held.claim = claim;
+        loop {
+            match interrupt.guard(self.hold(write.clone(), false)).await {
+                Ok(rows) => return Ok(rows.num_rows() as u64),
+                // It would have to be bound again.
+                Err(error) if self.transaction().held.has_commands() => return Err(error),
+                Err(error) => self.commit_early(error, interrupt).await?,
             }
         }
-        self.rows_of_insert_once(parsed, parameters).await
     }
 
-    async fn rows_of_insert_once(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
-        self.admit(parsed)?;
-        if let (Planned { statement: Statement::Mutation(insert), .. }, snapshot) =
-            self.plan(parsed, parameters).await?
-            && let computing = insert.into_write(self.cluster.clone(), snapshot, self.serials())
-            && let (Write::Put(put), claim) = self.evaluate(computing).await?
-        {
-            return Ok((put, claim));
-        }
-        unreachable!("an INSERT that reads nothing is a Put")
-    }
-
-    /// The write of a `COPY`'s rows, with numbers in its serial columns.
-    pub async fn with_serials(&mut self, put: Put) -> Result<Write> {
-        let (mut write, snapshot) = (Write::Put(put), self.snapshot().await?);
-        self.serials().assign(&mut write, &*self.cluster, &*snapshot).await.map(|()| write)
-    }
-
-    /// Applies the write of one or more `statements`, and returns how many rows it wrote.
-    pub async fn write(&mut self, write: Write, claim: Claim, statements: usize, interrupt: &Interrupt) -> Result<u64> {
-        if self.is_atomic() {
-            // The block has a claim of its own, which must not wait for this one.
-            drop(claim);
-            return interrupt.guard(self.hold(write)).await;
+    async fn apply_write(&mut self, mut write: Write, interrupt: &Interrupt) -> Result<u64> {
+        // Of the transactions that compete for a row in one epoch, the one that has lost most often goes first.
+        if let Write::Transaction(transaction) = &mut write {
+            transaction.postponements = self.transaction().restarts;
         }
         let (cluster, write) = (self.cluster.clone(), write.bound(Binding::to_role(&self.login, Role::Writer)));
-        self.apply(async move { cluster.write(write).await }, statements, interrupt).await
+        self.apply(async move { cluster.write(write).await }, interrupt).await
     }
 
-    /// Ends a request that had no error.
+    /// How the transaction stands, unless it holds changes.
+    pub fn restart_point(&mut self) -> Option<Restart> {
+        let settings = self.settings.clone();
+        self.transaction().restart_point(settings)
+    }
+
+    /// Takes the transaction back to `start`, and says whether it could.
+    pub fn restart(&mut self, start: &Restart) -> bool {
+        self.recent = None;
+        self.transaction().restart(start).map(|settings| self.settings = settings).is_some()
+    }
+
+    /// Ends a request, after [`Self::commit_request`] or [`Self::fail`].
     pub fn end_request(&mut self) {
         self.cursors.end_request();
         self.registration.note_change(false);
@@ -434,10 +479,16 @@ impl Session {
         None
     }
 
-    /// Whether changes are held until `COMMIT`.
-    pub fn is_atomic(&self) -> bool {
-        let has_held = self.transaction.as_ref().is_some_and(|transaction| !transaction.held.changes.is_empty());
-        self.block() == Block::Open && (has_held || self.settings.atomic_blocks())
+    /// Whether the change of the statement that is running is held, until `COMMIT` or the end of the request.
+    fn holds_changes(&self) -> bool {
+        let has_held = self.transaction.as_ref().is_some_and(|transaction| !transaction.held.is_empty());
+        has_held || self.settings.atomic_blocks() && (self.block() == Block::Open || !self.is_last)
+    }
+
+    /// Whether a command is carried out even while changes are held.
+    fn runs_at_once(&self, command: &Command) -> bool {
+        matches!(command, Command::Flush | Command::HoldCommits(_))
+            || matches!(command, Command::AdoptSources) && self.block() == Block::Outside
     }
 
     fn commit(&mut self) {
@@ -480,7 +531,7 @@ impl Session {
             Account::current().check_kept()?;
         }
         self.report_activity(Some(parsed));
-        self.transaction().held.admit(parsed)
+        Ok(())
     }
 
     /// The snapshot for a statement. It is confirmed once the statement is planned, and known to need that.
@@ -525,12 +576,15 @@ impl Session {
     }
 
     /// Has the table that a statement writes note this session's zone, for its retention. Like the reserving of serial
-    /// numbers, that is no part of the transaction.
+    /// numbers, that is no part of the transaction, unless that has created the table.
     async fn declare_zone(&mut self, statement: &Statement, catalog: &Catalog) -> Result<()> {
         let zone = self.settings.get("timezone")?;
         if zone != "UTC"
             && let Some(command) = statement.zone_to_add(catalog, zone)
         {
+            if statement.written_table().is_some_and(|table| table.provisional_place().is_some()) {
+                return self.hold_change(Change::Command(command)).await;
+            }
             self.recent = None;
             self.cluster.command(command.bound(Binding::to_role(&self.login, Role::Writer))).await?;
         }
@@ -568,21 +622,21 @@ impl Session {
         let outcome = if let Command::Flush = command {
             interrupt.guard(self.cluster.command(command)).await?
         } else {
-            let rights = Binding::to_role(&self.login, command.role(self.login.name()));
-            let (cluster, command) = (self.cluster.clone(), command.bound(rights));
-            self.apply(async move { cluster.command(command).await }, 1, interrupt).await?
+            let (cluster, command) = (self.cluster.clone(), self.with_rights(command));
+            self.apply(async move { cluster.command(command).await }, interrupt).await?
         };
         outcome.notices.into_iter().for_each(|notice| self.notice(notice));
         Ok(outcome.relations)
     }
 
+    /// A command, on condition that the client has the role for it.
+    fn with_rights(&self, command: Command) -> Command {
+        let rights = Binding::to_role(&self.login, command.role(self.login.name()));
+        command.bound(rights)
+    }
+
     /// Makes a change. Once sent it can't be called back, so an interrupt leaves its outcome unknown.
-    async fn apply<T>(
-        &mut self,
-        change: impl Future<Output = Result<T>>,
-        statements: usize,
-        interrupt: &Interrupt,
-    ) -> Result<T> {
+    async fn apply<T>(&mut self, change: impl Future<Output = Result<T>>, interrupt: &Interrupt) -> Result<T> {
         self.recent = None;
         // Until then, an interrupt is in time.
         interrupt.guard(async { Ok(()) }).await?;
@@ -603,7 +657,7 @@ impl Session {
             if in_block && self.transaction().applied == 0 {
                 self.warn(WARNING.error("each statement commits by itself, and ROLLBACK will not undo this one"));
             }
-            self.transaction().applied += statements;
+            self.transaction().applied += 1;
         }
         result
     }

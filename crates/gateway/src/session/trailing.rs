@@ -76,7 +76,7 @@ impl Session {
             }
             let mut planned = planned?;
             self.login.require(&catalog, planned.statement.role(self.login.name()))?;
-            self.transaction().held.admit_planned(&planned.statement)?;
+            self.transaction().held.admit(&planned.statement, &catalog)?;
             if matches!(planned.statement, Statement::Command(Command::AdoptSources)) && !self.has_read_its_epoch() {
                 let deadline = *adopting_deadline.get_or_insert_with(|| Instant::now() + MAX_DETACHING);
                 if timeout_at(deadline, awaits_detaching(&catalog, &self.vault)).await != Ok(false) {
@@ -97,6 +97,7 @@ impl Session {
                 self.move_on_from(snapshot).await;
                 continue;
             }
+            let snapshot = self.with_own_changes(&planned.statement, snapshot).await?;
             if let Some(statistics) = planned.statement.statistics(&*snapshot).await {
                 planned = self.in_context(catalog.clone(), &*snapshot, planning(Some(statistics))).await?;
             }

@@ -1,8 +1,7 @@
-//! What a transaction can mean where the cluster commits one write, or one command, at a time.
+//! A transaction's mode, its savepoints and its snapshot.
 //!
-//! One that only reads can have all its statements read one pinned commit. A block's changes are [`Held`] until its
-//! end. Outside a block, or with `atomic_blocks` off, each statement commits by itself; the transaction then counts
-//! those that took effect, and is never reported as rolled back once any has.
+//! One that only reads can have all its statements read one pinned commit. Changes are [`Held`] until the end. Where some are
+//! committed earlier, as with `atomic_blocks` off, the transaction counts those, and is never reported as rolled back.
 //!
 //! As in PostgreSQL, every statement is in a transaction. Outside a block, that is an implicit one, which lasts for one
 //! request: a string of statements, or a pipeline up to its `Sync`.
@@ -18,20 +17,12 @@ use seamline_sql::{Statement, TransactionMode};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Block;
 use super::held::Held;
 use super::settings::{MAX_PIN, Settings, on_or_off};
 
 const INVALID_SAVEPOINT: SqlState = SqlState::new("3B001");
 const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
-
-/// Where a session stands between `BEGIN` and `COMMIT`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Block {
-    Outside,
-    Open,
-    /// A statement has failed, and only the end of the block is accepted.
-    Failed,
-}
 
 pub struct Transaction {
     pub block: Block,
@@ -43,6 +34,8 @@ pub struct Transaction {
     pub isolation: &'static str,
     /// The statements that took effect, or may have.
     pub applied: usize,
+    /// How often it has been run again after a conflict.
+    pub restarts: u32,
     /// What a rollback restores.
     pub settings_before: Arc<Settings>,
     pub pin: Option<Pin>,
@@ -57,7 +50,14 @@ pub struct Savepoint {
     name: String,
     /// [`Transaction::savepoints_made`], just after it was made.
     pub number: usize,
-    held: usize,
+    applied: usize,
+    read_only: bool,
+    settings: Arc<Settings>,
+}
+
+/// How a transaction stood when it held no changes.
+pub struct Restart {
+    pub block: Block,
     applied: usize,
     read_only: bool,
     settings: Arc<Settings>,
@@ -73,6 +73,7 @@ impl Transaction {
             read_only: settings.default_read_only(),
             isolation: settings.default_isolation(),
             applied: 0,
+            restarts: 0,
             settings_before: settings.clone(),
             pin: None,
             held: Held::default(),
@@ -102,7 +103,7 @@ impl Transaction {
         self.isolation == "serializable"
     }
 
-    fn is_isolated(&self) -> bool {
+    pub fn is_isolated(&self) -> bool {
         matches!(self.isolation, "repeatable read" | "serializable")
     }
 
@@ -121,7 +122,6 @@ impl Transaction {
         self.savepoints.push(Savepoint {
             name: name.into(),
             number: self.savepoints_made,
-            held: self.held.changes.len(),
             applied: self.applied,
             read_only: self.read_only,
             settings,
@@ -144,12 +144,31 @@ impl Transaction {
         if let Some(not_undone) = self.not_undone().filter(|_| self.applied > savepoint.applied) {
             return Err(SqlState::NOT_SUPPORTED.error(format!("cannot roll back: {not_undone}")));
         }
-        self.held.truncate(savepoint.held);
+        self.held.roll_back_to(savepoint.number);
         (self.block, self.read_only) = (Block::Open, savepoint.read_only);
         if !self.reads_one_epoch() {
             self.pin = None;
         }
         Ok(savepoint.settings.clone())
+    }
+
+    /// How it stands, unless it holds changes.
+    pub fn restart_point(&self, settings: Arc<Settings>) -> Option<Restart> {
+        self.held.is_empty().then_some(Restart {
+            block: self.block,
+            applied: self.applied,
+            read_only: self.read_only,
+            settings,
+        })
+    }
+
+    /// Goes back to `start`, and returns the settings as they were then; unless it has committed something since.
+    pub fn restart(&mut self, start: &Restart) -> Option<Arc<Settings>> {
+        (self.applied == start.applied).then(|| {
+            (self.block, self.read_only, self.held, self.pin) = (start.block, start.read_only, Held::default(), None);
+            self.restarts += 1;
+            start.settings.clone()
+        })
     }
 
     /// Refuses a statement that changes something, if this transaction can't. Outside a block, a write is serializable
@@ -174,7 +193,7 @@ impl Transaction {
             1 => "1 earlier statement of this transaction is".into(),
             n => format!("{n} earlier statements of this transaction are"),
         };
-        Some(format!("{statements} not undone, as each statement commits by itself"))
+        Some(format!("{statements} already committed, and not undone"))
     }
 }
 

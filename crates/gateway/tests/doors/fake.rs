@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use std::time::SystemTime;
 
+use arrow::array::Decimal128Array;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -19,8 +20,8 @@ use seamline_core::cluster::{
     ViewStatus,
 };
 use seamline_core::subscription::ChangeFeedEvent;
-use seamline_core::write::{Put, Write};
-use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
+use seamline_core::write::{HIDDEN_KEY, Put, Write};
+use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState, ipc};
 use seamline_gateway::{Gateway, Port};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
@@ -54,13 +55,15 @@ pub struct State {
 }
 
 impl Fake {
-    /// A cluster with a SQL door, and a client that has run `setup`.
+    /// A cluster with a SQL door, and a client that has run each statement of `setup`.
     pub async fn start(setup: &str) -> (Self, Client) {
         let fake = Self::default();
         let (port, address) = port().await;
         tokio::spawn(seamline_gateway::serve_sql(port, fake.gateway()));
         let client = Client::connect(address).await;
-        client.run(setup).await.unwrap();
+        for statement in setup.split(';') {
+            client.run(statement).await.unwrap();
+        }
         (fake, client)
     }
 
@@ -216,7 +219,12 @@ impl Snapshot for FakeSnapshot {
             return Err(state.error("a planted error"));
         }
         let puts = self.puts.iter().filter(|put| put.table == read.relation);
-        let batches: Vec<_> = puts.map(|put| Ok(put.rows.project(&read.columns)?)).collect();
+        // No row is ever changed, so all can have the same hidden key.
+        let stored = puts.map(|Put { rows, .. }| {
+            let keys = Decimal128Array::from_value(0, rows.num_rows()).with_data_type(HIDDEN_KEY);
+            ipc::batch_of([rows.columns(), &[Arc::new(keys)]].concat(), rows.num_rows())
+        });
+        let batches: Vec<_> = stored.map(|rows| Ok(rows.project(&read.columns)?)).collect();
         Ok(vec![stream::iter(batches).boxed()])
     }
 }

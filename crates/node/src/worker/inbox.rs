@@ -20,7 +20,7 @@ use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
 use seamline_core::source_writer::{Batch, Offset};
-use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Write};
+use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Transaction, Write};
 use seamline_core::{Barrier, Epoch, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -131,8 +131,8 @@ impl Inbox {
 
     pub(super) async fn capacity_for(&self, writes: &[Write]) -> Result<CapacityPermit> {
         let (mut rows_by_table, mut bytes) = (BTreeMap::new(), BYTES_PER_WRITE);
-        for (table, rows) in writes.iter().filter_map(|write| Some((write.table(), rows_of(write)?))) {
-            bytes += self.row_sizes.displaced_by(table, rows.num_rows()).max(batches::charge(rows, 0));
+        for (table, rows) in writes.iter().flat_map(rows_of) {
+            bytes += self.row_sizes.displaced_by(table, rows.num_rows()).max(batches::charge(&rows, 0));
             *rows_by_table.entry(table).or_default() += rows.num_rows() as u64;
         }
         rows_by_table.retain(|_, rows| *rows > 0);
@@ -258,13 +258,18 @@ impl Inbox {
     }
 }
 
-/// The rows that a write brings, if it is of a kind that does.
-fn rows_of(write: &Write) -> Option<&RecordBatch> {
+/// The rows that a write brings, each with their table.
+fn rows_of(write: &Write) -> Vec<(RelationId, RecordBatch)> {
     match write {
-        Write::Put(Put { rows, .. })
-        | Write::Replay(Replay { put: Put { rows, .. }, .. })
-        | Write::Dml(Dml { action: Action::Insert { rows, .. }, .. }) => Some(rows),
-        Write::Dml(_) => None,
+        Write::Put(Put { table, rows, .. })
+        | Write::Replay(Replay { put: Put { table, rows, .. }, .. })
+        | Write::Dml(Dml { table, action: Action::Insert { rows, .. }, .. }) => vec![(*table, rows.clone())],
+        Write::Dml(_) => Vec::new(),
+        Write::Transaction(Transaction { steps, puts, .. }) => {
+            let steps =
+                steps.iter().flat_map(|(&table, steps)| steps.iter().map(move |it| (table, it.rows.to_batch())));
+            steps.chain(puts.iter().map(|put| (put.table, put.rows.clone()))).collect()
+        }
     }
 }
 

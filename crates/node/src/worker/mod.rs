@@ -39,7 +39,7 @@ use seamline_core::cluster::{
     CacheStats, Cluster, Command, Costs, Outcome, PartitionScan, Producer, SessionStatus, Sessions, Signal, Snapshot,
     Status,
 };
-use seamline_core::write::Write;
+use seamline_core::write::{Dml, Transaction, Write};
 use seamline_core::{Addresses, Epoch, Error, Generation, Partition, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
 use tokio::runtime::Handle;
@@ -287,9 +287,12 @@ impl Shared {
             return self.pass_on(write).await;
         }
         let assignment = self.assignment()?;
-        if let Write::Put(put) = &write
-            && assignment.terms.suspects_damage
-        {
+        let puts = match &write {
+            Write::Put(put) => std::slice::from_ref(put),
+            Write::Transaction(transaction) => &transaction.puts,
+            Write::Dml(_) | Write::Replay(_) => &[],
+        };
+        for put in puts.iter().filter(|_| assignment.terms.suspects_damage) {
             self.snapshots.try_put(put).await?;
         }
         assignment.inbox.uncongested().await;
@@ -376,8 +379,10 @@ impl Cluster for Worker {
         loop {
             match self.0.patiently(|| self.0.write(write.clone(), None)).await {
                 Err(error) if error.state == SqlState::POSTPONED => {
-                    if let Write::Dml(dml) = &mut write {
-                        dml.postponements += 1;
+                    if let Write::Dml(Dml { postponements, .. })
+                    | Write::Transaction(Transaction { postponements, .. }) = &mut write
+                    {
+                        *postponements += 1;
                     }
                     sleep(RETRY_AFTER).await;
                 }

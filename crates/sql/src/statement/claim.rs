@@ -24,9 +24,9 @@ fn max_bytes() -> usize {
 pub struct Claim(Turn);
 
 impl Claim {
-    /// Whether others may be waiting for it.
-    pub fn holds_any(&self) -> bool {
-        self.0.holds_any()
+    /// The most bytes that the rows of a statement or a transaction may take.
+    pub fn max_bytes() -> usize {
+        max_bytes()
     }
 
     /// Fails if no statement's rows may come to `bytes`.

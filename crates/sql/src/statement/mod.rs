@@ -105,23 +105,33 @@ impl Statement {
         matches!(self, Self::Query(query) if !query.tells_epoch) && !scanned.is_empty() && scanned.iter().all(is_status)
     }
 
-    /// The command that must be committed before it runs in a `zone` other than UTC, if it may give local times to a table
-    /// that doesn't yet have that zone among its writers'.
-    pub fn zone_to_add(&self, catalog: &Catalog, zone: &str) -> Option<Command> {
+    /// The table that it gives new rows, if any.
+    pub fn written_table(&self) -> Option<RelationId> {
         let written = |mutation: &Mutation| match &mutation.0 {
             Change::Insert(target, ..) => Some(target.table),
             Change::Dml(Dml { action: Action::Delete(_), .. }) => None,
             Change::Dml(dml) => Some(dml.table),
         };
-        let id = match self {
-            Self::Mutation(mutation) => written(mutation)?,
-            Self::Returning(returning) => written(&returning.mutation)?,
-            Self::CopyIn(copy) => copy.target.table,
-            _ => return None,
-        };
+        match self {
+            Self::Mutation(mutation) => written(mutation),
+            Self::Returning(returning) => written(&returning.mutation),
+            Self::CopyIn(copy) => Some(copy.target.table),
+            _ => None,
+        }
+    }
+
+    /// The command that must be committed before it runs in a `zone` other than UTC, if it may give local times to a table
+    /// that doesn't yet have that zone among its writers'.
+    pub fn zone_to_add(&self, catalog: &Catalog, zone: &str) -> Option<Command> {
+        let id = self.written_table()?;
         let table = catalog.get(id)?;
         let is_new = table.columns.iter().any(Column::has_local_times) && !table.writer_zones.contains(zone);
         is_new.then(|| Command::AddWriterZone(id, zone.into()))
+    }
+
+    /// Whether it reads one of the views in the schema `seamline`.
+    pub fn reads_system_views(&self) -> bool {
+        self.scanned().iter().any(|source| matches!(source, Source::System(_)))
     }
 
     /// Whether it reads `seamline.sources`.

@@ -58,6 +58,11 @@ fn evaluate(values: &[Scalar], row: &[Var], rows: &RecordBatch) -> Result<Record
 }
 
 impl Returning {
+    /// For a transaction, which finds the rows itself: the statement, and what computes its result from the rows that it writes.
+    pub fn into_parts(self) -> (Mutation, impl FnOnce(&RecordBatch) -> Result<RecordBatch>) {
+        (self.mutation, move |written: &RecordBatch| evaluate(&self.values, &self.row, written))
+    }
+
     /// The write, and the rows to return if it succeeds.
     pub async fn into_write(
         self,
@@ -66,7 +71,8 @@ impl Returning {
         serials: Arc<Serials>,
         is_serializable: bool,
     ) -> Result<(Write, Claim, RecordBatch)> {
-        let (mut write, mut claim) = self.mutation.into_write(cluster, snapshot.clone(), serials).await?;
+        let (mut write, mut claim) =
+            self.mutation.into_write(cluster, snapshot.clone(), serials, Claim::default()).await?;
         let written = match (&mut write, self.matching) {
             (Write::Put(put), _) => put.rows.clone(),
             (Write::Dml(dml), Some(matching)) => {

@@ -23,7 +23,7 @@ use seamline_core::catalog::Column;
 use seamline_core::cluster::{Cluster, Command, Read, Snapshot};
 use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, Dml, Put, Write};
-use seamline_core::{RelationId, Result, SqlState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 use crate::parse::quote_relation;
 use crate::scalar::{Comparison, Id, Scalar, Var};
@@ -52,6 +52,9 @@ pub struct Serials {
     reserved: Arc<Mutex<HashMap<RelationId, Block>>>,
     /// The keys that a transaction has given by hand, by table and column. No snapshot has them yet.
     uncommitted: Option<Mutex<HashMap<(RelationId, usize), Runs>>>,
+    /// The next number of each counter that a transaction has created or restarted, by table and count of restarts. No other
+    /// session can draw from those yet, so nothing is reserved.
+    private: Mutex<BTreeMap<(RelationId, u32), i64>>,
 }
 
 /// A set of numbers, as the first and the last of each of its runs. No two runs touch.
@@ -78,16 +81,26 @@ struct Numbered<'a> {
 impl Serials {
     /// The same numbers for one transaction, which holds its writes back. They skip the keys of all its earlier writes.
     pub fn for_transaction(&self) -> Self {
-        Self { reserved: self.reserved.clone(), uncommitted: Some(Mutex::default()) }
+        Self { reserved: self.reserved.clone(), uncommitted: Some(Mutex::default()), private: Mutex::default() }
+    }
+
+    /// The commands that move a transaction's own counters, as its `draft` has them, past the numbers that it has used.
+    pub fn advances(&self, draft: &Catalog) -> Vec<Command> {
+        let advance = |(&(table, restarts), &to): (&(RelationId, u32), &i64)| {
+            let from = draft.get(table).map(|_| draft.serial_counter(table))?;
+            (from.restarts == restarts && from.next < to).then_some(Command::AdvanceSerial { table, from, to })
+        };
+        self.private.lock().iter().filter_map(advance).collect()
     }
 
     /// Puts new numbers in place of the NULLs in the serial columns of an `INSERT` or a `COPY`.
     pub async fn assign(&self, write: &mut Write, cluster: &dyn Cluster, snapshot: &dyn Snapshot) -> Result<()> {
-        let table = write.table();
-        let (rows, binding, mut generated) = match write {
-            Write::Put(Put { rows, binding, generated, .. }) => (rows, binding, Some(generated)),
+        let (table, rows, binding, mut generated) = match write {
+            Write::Put(Put { table, rows, binding, generated, .. }) => (*table, rows, binding, Some(generated)),
             // `ON CONFLICT` says what becomes of any key that is taken.
-            Write::Dml(Dml { action: Action::Insert { rows, .. }, binding, .. }) => (rows, binding, None),
+            Write::Dml(Dml { table, action: Action::Insert { rows, .. }, binding, .. }) => {
+                (*table, rows, binding, None)
+            }
             _ => return Ok(()),
         };
         let Some(relation) = snapshot.catalog().get(table) else {
@@ -146,6 +159,10 @@ impl Serials {
     async fn take(&self, column: &Numbered<'_>, wanted: Range<i64>, cluster: &dyn Cluster) -> Result<Range<i64>> {
         let (table, restarts, count) = (column.table, column.restarts(), wanted.end - wanted.start);
         loop {
+            if let Some(next) = self.private.lock().get_mut(&(table, restarts)) {
+                *next = wanted.start.max(*next).checked_add(count).ok_or_else(|| Type::BigInt.overflow())?;
+                return Ok(*next - count..*next);
+            }
             if let Some(Block { numbers, .. }) =
                 self.reserved.lock().get_mut(&table).filter(|it| it.restarts == restarts)
                 && let start = numbers.start.max(wanted.start)
@@ -155,6 +172,14 @@ impl Serials {
                 return Ok(start..numbers.start);
             }
             let latest = cluster.snapshot().await?.catalog().clone();
+            if table.provisional_place().is_some()
+                || self.uncommitted.is_some()
+                    && latest.get(table).is_some()
+                    && restarts > latest.serial_counter(table).restarts
+            {
+                self.private.lock().insert((table, restarts), 1);
+                continue;
+            }
             Binding::from_iter([Premise::Restarts(table, restarts)]).check(&latest)?;
             let from = latest.serial_counter(table);
             let to =

@@ -160,16 +160,21 @@ impl Mutation {
         cluster: Arc<dyn Cluster>,
         snapshot: Arc<dyn Snapshot>,
         serials: Arc<Serials>,
+        mut claim: Claim,
     ) -> Result<(Write, Claim)> {
-        let (mut write, claim) = self.without_serials(cluster.clone(), snapshot.clone()).await?;
+        let mut write = self.without_serials(cluster.clone(), snapshot.clone(), &mut claim).await?;
         serials.assign(&mut write, &*cluster, &*snapshot).await?;
         Ok((write, claim))
     }
 
-    async fn without_serials(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<(Write, Claim)> {
-        let mut claim = Claim::default();
+    async fn without_serials(
+        self,
+        cluster: Arc<dyn Cluster>,
+        snapshot: Arc<dyn Snapshot>,
+        claim: &mut Claim,
+    ) -> Result<Write> {
         let (target, query, on_conflict) = match self.0 {
-            Change::Dml(dml) => return Ok((Write::Dml(dml), claim)),
+            Change::Dml(dml) => return Ok(Write::Dml(dml)),
             Change::Insert(target, query, on_conflict) => (target, query, on_conflict),
         };
         let mut parts: Vec<_> = target.types().iter().map(|ty| vec![new_empty_array(&ty.data_type())]).collect();
@@ -183,11 +188,11 @@ impl Mutation {
         let arrays = parts.into_iter().map(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
         let put = target.put(arrays.collect::<Result<_, _>>()?, Vec::new()).map_err(|(_, error)| error)?;
         let on_conflict = match on_conflict {
-            OnConflict::Replace => return Ok((Write::Put(put), claim)),
+            OnConflict::Replace => return Ok(Write::Put(put)),
             OnConflict::Skip => None,
             OnConflict::Update(update) => Some(update),
         };
-        Ok((Write::Dml(target.dml(Action::Insert { rows: put.rows, on_conflict })), claim))
+        Ok(Write::Dml(target.dml(Action::Insert { rows: put.rows, on_conflict })))
     }
 }
 

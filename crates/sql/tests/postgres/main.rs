@@ -58,9 +58,8 @@ async fn execute(memory: &mut Memory, sql: &str) -> Result<Answer> {
                     }
                 }
             }
-            Statement::Mutation(mutation) => {
-                memory.apply(mutation.into_write(cluster.clone(), cluster, Arc::default()).await?.0)?
-            }
+            Statement::Mutation(mutation) => memory
+                .apply(mutation.into_write(cluster.clone(), cluster, Arc::default(), Default::default()).await?.0)?,
             Statement::Command(Command::Create { relation, .. })
             | Statement::CreateView(Command::Create { relation, .. }) => memory.create(relation),
             _ => {}

@@ -49,7 +49,7 @@ impl Memory {
                 return Ok(());
             }
             Write::Dml(Dml { table, action, .. }) => (table, action),
-            Write::Replay(_) => panic!("no statement is a replay"),
+            Write::Replay(_) | Write::Transaction(_) => panic!("a statement is a put or a DML statement"),
         };
         let old = &self.tables[&table];
         let without = |rows: &[usize]| pick(old, (0..old.num_rows()).filter(|row| !rows.contains(row)).map(Some));

@@ -122,7 +122,8 @@ async fn tests_of_a_key_pin_it() {
     ];
     for (test, values) in tests {
         let Statement::Mutation(delete) = plan(&memory, &format!("DELETE FROM orders WHERE {test}")) else { panic!() };
-        let (write, _) = delete.into_write(memory.clone(), memory.clone(), Arc::default()).await.unwrap();
+        let (write, _) =
+            delete.into_write(memory.clone(), memory.clone(), Arc::default(), Default::default()).await.unwrap();
         let Write::Dml(Dml { action: Action::Delete(selection), .. }) = write else { panic!() };
         let pinned = selection.pins.iter().find(|pin| pin.column == 0);
         assert_eq!(pinned.map_or(0, |pin| pin.values.num_rows()), values, "{test}");

@@ -18,6 +18,7 @@ mod surges;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod transfers;
 mod views;
 mod waits;
 
@@ -45,6 +46,7 @@ pub fn judge(history: &[Event]) -> Report {
     surges::check(&index, &mut report);
     evolution::check(&index, &mut report);
     expiry::check(&index, &mut report);
+    transfers::check(&index, &mut report);
     report
 }
 

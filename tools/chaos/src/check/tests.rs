@@ -615,3 +615,15 @@ fn only_a_statement_that_was_cancelled_may_say_so() {
     assert_breaks([Event::Cancelled { worker: "w".into(), at: second(30) }, ended()], &[]);
     assert_breaks([Event::Cancelled { worker: "w".into(), at: second(29) }, ended()], &[DocumentedErrors]);
 }
+
+#[test]
+fn a_transfer_that_is_partial_lost_or_there_although_it_was_refused() {
+    let transfer =
+        |outcome| Event::Transferred { amount: 5, sees_balance: true, is_doomed: false, call: call(20, outcome) };
+    let books = |rows| Event::BooksRead { rows, call: call(25, Outcome::Ok) };
+    let whole = || books(rows(&[[0, 5, 5], [5, 0, 0]]));
+    assert_breaks([transfer(Outcome::Ok), whole()], &[]);
+    assert_breaks([transfer(Outcome::Ok), books(rows(&[[0, 5, 0], [5, 0, 0]]))], &[BlocksAtomic]);
+    assert_breaks([transfer(Outcome::Ok), books(rows(&[[0, 0, 0]]))], &[BlocksAtomic]);
+    assert_breaks([transfer(error("40001")), whole()], &[BlocksAtomic]);
+}

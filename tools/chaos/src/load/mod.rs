@@ -14,6 +14,7 @@ mod sources;
 mod subscriber;
 mod surges;
 mod tinkerer;
+mod transfers;
 mod upstreams;
 mod writer;
 
@@ -133,6 +134,7 @@ impl Load {
         load.tasks.spawn(evolution::run(load.clone(), rng()));
         load.tasks.spawn(copies::create_tables(load.clone(), rng()));
         load.tasks.spawn(expiry::run(load.clone(), rng()));
+        load.tasks.spawn(transfers::run(load.clone(), rng()));
         Ok(load)
     }
 

@@ -184,7 +184,7 @@ impl<'a> Session<'a> {
             Statement::Block { ending: Ending::Commit, .. } => "COMMIT".into(),
             Statement::Block { ending: Ending::Rollback, .. } => "ROLLBACK".into(),
             Statement::Block { ending: Ending::Overreach, .. } => {
-                let refusal = self.query("DELETE FROM accounts WHERE id = 0").await;
+                let refusal = self.query("CREATE MATERIALIZED VIEW overreach AS SELECT 1").await;
                 self.query("COMMIT").await?;
                 return refusal.map(drop);
             }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
-    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
-    TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL,
+    TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::EmptyQueryResponse;
 use seamline_core::memory::{Reservation, metered};
@@ -18,9 +18,10 @@ use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Control, Description, Field, Parsed, Type, is_padded};
 
 use super::Connection;
+use super::retry::Call;
 use crate::postgres::results;
 use crate::postgres::wire::{Failure, violation};
-use crate::session::{Parameter, Rows, Session, counted};
+use crate::session::{Parameter, Rows, Session};
 use crate::value::{self, Format};
 
 const UNDEFINED_STATEMENT: SqlState = SqlState::new("26000");
@@ -105,9 +106,6 @@ impl Connection<'_> {
             self.prepared.statements.remove("");
         } else if self.prepared.statements.contains_key(&name) {
             return Err(DUPLICATE_STATEMENT.error(format!("prepared statement \"{name}\" already exists")).into());
-        } else {
-            // This outlasts the request, so its answer must not be taken back.
-            self.settle().await?;
         }
         self.wire.check_sql_encoding()?;
         let sql = Arc::<str>::from(message.query);
@@ -180,7 +178,11 @@ impl Connection<'_> {
         let parsed = if name.is_empty() { None } else { self.syntax(&statement).await? };
         let progress = match parsed.filter(|parsed| parsed.tag() == "SELECT" && parsed.reads_relations()) {
             Some(query) => {
-                let rows = self.start(&query, parameters, statement.fields.as_deref(), &self.interrupt()).await?;
+                // Another attempt would not replace the portal's rows.
+                self.attempt = None;
+                let described = statement.fields.clone().map(|fields| (fields, formats.clone()));
+                let call = Call { statement: query, parameters, described, is_last: false };
+                let rows = self.start(&call, &self.interrupt()).await?;
                 Progress::Fetching(rows.expect("a query has rows").open_ended()?)
             }
             None => Progress::Bound(parameters),
@@ -237,34 +239,30 @@ impl Connection<'_> {
         let interrupt = self.interrupt();
         let parsed = self.syntax(&statement).await?;
         let is_new = matches!(progress, Progress::Bound(_));
-        let rows = match (&parsed, progress) {
+        let limit = if message.max_rows > 0 { message.max_rows as usize } else { usize::MAX };
+        let (described, is_last) =
+            (Some((statement.fields.clone().unwrap_or_default(), formats.clone())), self.wire.is_sync_next());
+        let call = |statement, parameters| Call { statement, parameters, described, is_last };
+        let rows = match (parsed, progress) {
             (None, _) => {
                 self.wire.send(EmptyQueryResponse::new());
                 None
             }
             (Some(parsed), Progress::Bound(parameters)) => {
-                self.start(parsed, parameters, Some(statement.fields.as_deref().unwrap_or_default()), &interrupt)
-                    .await?
+                self.run(call(parsed, parameters), limit, &interrupt).await?
             }
-            (_, Progress::Fetching(rows)) => {
-                self.settle().await?;
+            (Some(parsed), Progress::Fetching(mut rows)) => {
                 rows.interrupt(&interrupt)
                     .guard(self.session.confirm(Role::Reader))
                     .await
                     .map_err(|error| rows.failure(error))?;
+                self.send_rows(&call(parsed, Vec::new()), &mut rows, limit, &interrupt).await?;
                 Some(rows)
             }
             (_, Progress::Done) => return Err(SqlState::NOT_READY.error(format!("portal \"{name}\" has run")).into()),
         };
         let mut progress = Progress::Done;
-        if let Some((mut rows, parsed)) = rows.zip(parsed) {
-            let limit = if message.max_rows > 0 { message.max_rows as usize } else { usize::MAX };
-            match results::send(self.wire, &mut rows, &formats, self.session.settings().zone(), limit, &interrupt)
-                .await?
-            {
-                sent if sent == limit => self.wire.send(PortalSuspended::new()),
-                sent => self.complete(counted(parsed.tag(), sent as u64)),
-            }
+        if let Some(rows) = rows {
             progress = Progress::Fetching(if is_new && !name.is_empty() && limit < usize::MAX {
                 rows.open_ended()?
             } else {
@@ -276,7 +274,6 @@ impl Connection<'_> {
     }
 
     pub(super) async fn close(&mut self, message: Close) -> Result<(), Failure> {
-        self.settle().await?;
         let name = message.name.unwrap_or_default();
         match message.target_type {
             TARGET_TYPE_BYTE_STATEMENT => drop(self.prepared.statements.remove(&name)),

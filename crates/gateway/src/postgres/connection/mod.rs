@@ -1,14 +1,12 @@
 //! One client's conversation: a message at a time, grouped into requests that each end with `ReadyForQuery`.
 //!
-//! A statement waits for its commit, which would make a pipeline of a thousand `INSERT`s wait for a thousand. So a run
-//! of inserts that read nothing is *gathered* into one write. Their answers wait in the output, which is never sent
-//! before that write is settled; if it fails they are taken back, and it is as though the first insert had failed.
-//! But if its outcome is unknown, so is theirs, and the protocol can say that only by ending the connection.
-//! If their table's name has come to mean another meanwhile, they are all bound again.
+//! Outside a block, a request is a transaction. Its statements are answered as they run, and it commits before its `ReadyForQuery`.
 
 mod extended;
+mod retry;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,17 +14,18 @@ use std::time::Duration;
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
 use pgwire::messages::copy::CopyInResponse;
+use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use seamline_core::login::Login;
-use seamline_core::memory::{self, Account, measured};
-use seamline_core::write::{Put, Write};
+use seamline_core::memory::{Account, measured};
 use seamline_core::{Result, SqlState};
-use seamline_sql::{Claim, CopyIn, Field, Parsed};
+use seamline_sql::{Claim, CopyIn, Parsed};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use self::extended::Prepared;
+use self::retry::{Attempt, Call};
 use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
@@ -35,16 +34,13 @@ use crate::guard::{compute, panicked};
 use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
-use crate::session::{Block, Interrupt, MAX_REPLANS, Notice, Parameter, Response, Rows, Session, Settings, counted};
+use crate::session::{Block, Interrupt, Notice, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
 
 const IDLE_IN_TRANSACTION: SqlState = SqlState::new("25P03");
 
 /// A syntax tree takes 160 times its text, and rows on their way into a table a few times their size.
 const ROW_BYTES_LIKE_A_BYTE_OF_SQL: usize = 24;
-const SYNTAX_BYTES_PER_BYTE_OF_SQL: usize = 160;
-const MIN_GATHERED_BYTES: usize = 128 << 10;
-const MAX_GATHERED_BYTES: usize = 16 << 20;
 /// How long parsing runs before it can be stopped. So even the shortest `statement_timeout` lets the `SET` that lifts it through.
 const PARSE_GRACE: Duration = Duration::from_millis(250);
 
@@ -57,32 +53,12 @@ pub struct Connection<'a> {
     request: Option<CancellationToken>,
     /// After an error in the extended protocol, messages are skipped until `Sync`.
     skipping: bool,
-    gathered: Option<Gathered>,
-    /// Whether inserts may have been written that the client would take for skipped, if the connection went on.
-    has_inserts_in_doubt: bool,
+    /// What it takes to run the transaction again, while that is possible.
+    attempt: Option<Attempt>,
+    /// Where in the output the last `CommandComplete` lies, and after how many flushes.
+    completion: (u64, Range<usize>),
     /// The settings as the client was last told them.
     reported: HashMap<&'static str, String>,
-}
-
-/// Inserts that are answered in the output, but not yet written.
-struct Gathered {
-    /// The statements, and the write of each. All have the same binding and the same columns.
-    inserts: Vec<(Parsed, Vec<Parameter>)>,
-    puts: Vec<Put>,
-    bytes: usize,
-    /// Where in the output the first one's answer is.
-    answers_from: usize,
-}
-
-/// Whether two inserts can be in the same write.
-fn go_together(one: &Put, other: &Put) -> bool {
-    (one.table, &one.binding, one.rows.schema_ref()) == (other.table, &other.binding, other.rows.schema_ref())
-}
-
-impl Gathered {
-    fn to_write(&self) -> Result<Write> {
-        Put::concat(&self.puts).map(Write::Put)
-    }
 }
 
 impl<'a> Connection<'a> {
@@ -101,8 +77,8 @@ impl<'a> Connection<'a> {
             notices,
             request: None,
             skipping: false,
-            gathered: None,
-            has_inserts_in_doubt: false,
+            attempt: None,
+            completion: (0, 0..0),
             reported: HashMap::new(),
         }
     }
@@ -139,16 +115,9 @@ impl<'a> Connection<'a> {
                 return Err(failure);
             }
             if flushes || handled.is_err() || self.wire.is_full() {
-                let settled = self.settle().await.map_err(Failure::from);
                 self.session.await_client();
                 self.send_notices();
-                if let Err(Failure::Statement(error, place)) = settled.and(handled) {
-                    if self.has_inserts_in_doubt {
-                        let message =
-                            format!("{}; the same goes for the inserts that were sent with it", error.message);
-                        self.wire.flush().await?;
-                        return Err(Failure::Fatal(error.state.error(message)));
-                    }
+                if let Err(Failure::Statement(error, place)) = handled {
                     let routine = self.session.routine_of(&error);
                     let (state, detail) = (error.state, self.session.fail(&error));
                     self.wire.send_error(error, detail, place, routine);
@@ -193,13 +162,34 @@ impl<'a> Connection<'a> {
             Frontend::Describe(describe) => self.describe(describe),
             Frontend::Execute(execute) => self.execute(execute).await,
             Frontend::Close(close) => self.close(close).await,
-            Frontend::Sync(_) | Frontend::Flush(_) => Ok(()),
+            Frontend::Sync(_) => self.commit_request().await,
+            Frontend::Flush(_) => Ok(()),
             _ => Err(violation("unexpected message")),
         }
     }
 
+    /// Commits the request's changes. If that fails, its last statement is not reported as complete, as in PostgreSQL.
+    async fn commit_request(&mut self) -> Result<(), Failure> {
+        while let Err(error) = self.session.commit_request(&self.interrupt()).await {
+            // Drivers report each statement of a pipeline as done, failed or skipped. Only the end of the connection says none.
+            if let Some(answers) = self.unsent_pipeline().filter(|_| error.state == SqlState::OUTCOME_UNKNOWN) {
+                self.wire.output.truncate(answers);
+                self.wire.flush().await?;
+                let message = format!("{}; the same goes for the statements that were sent with it", error.message);
+                return Err(Failure::Fatal(error.state.error(message)));
+            }
+            if let Err(failure) = self.retry(error.into()).await {
+                if (self.completion.0, self.completion.1.end) == (self.wire.flushes, self.wire.output.len()) {
+                    self.wire.output.truncate(self.completion.1.start);
+                }
+                return Err(failure);
+            }
+        }
+        Ok(())
+    }
+
     async fn end_request(&mut self) -> Result<(), Failure> {
-        (self.request, self.skipping) = (None, false);
+        (self.request, self.skipping, self.attempt) = (None, false, None);
         self.session.end_request();
         let status = match self.session.block() {
             Block::Outside => TransactionStatus::Idle,
@@ -226,27 +216,23 @@ impl<'a> Connection<'a> {
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
         }
-        for statement in &statements {
-            let interrupt = self.interrupt();
-            let Some(mut rows) = self.start(statement, Vec::new(), None, &interrupt).await? else { continue };
-            let formats = vec![Format::Text; rows.fields.len()];
-            self.wire.send(results::describe(&rows.fields, &formats));
-            let sent =
-                results::send(self.wire, &mut rows, &formats, self.session.settings().zone(), usize::MAX, &interrupt)
-                    .await?;
-            self.complete(counted(statement.tag(), sent as u64));
+        let count = statements.len();
+        for (place, statement) in statements.into_iter().enumerate() {
+            let call = Call { statement, parameters: Vec::new(), described: None, is_last: place + 1 == count };
+            self.run(call, usize::MAX, &self.interrupt()).await?;
         }
-        Ok(())
+        self.commit_request().await
     }
 
     /// The statements in a text, and the bytes that their syntax takes. Whatever stops a statement stops this too.
     async fn parse(&mut self, sql: Arc<str>) -> Result<(Vec<Parsed>, usize), Failure> {
+        let (interrupt, mut own) = (self.interrupt(), Claim::default());
+        let claim = self.session.held_claim().unwrap_or(&mut own);
         let parsing = async {
-            let mut claim = Claim::default();
             claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
             compute(move || Ok(measured(|| seamline_sql::parse(&sql)))).await
         };
-        let (interrupt, mut parsing) = (self.interrupt(), std::pin::pin!(parsing));
+        let mut parsing = std::pin::pin!(parsing);
         let (statements, bytes) = match tokio::time::timeout(PARSE_GRACE, &mut parsing).await {
             Ok(parsed) => parsed?,
             Err(_) => self.wire.unless_closed(interrupt.guard(parsing)).await??,
@@ -259,27 +245,52 @@ impl<'a> Connection<'a> {
         Interrupt::new(self.request.clone().unwrap_or_default(), self.session.settings().statement_timeout())
     }
 
-    /// Runs a statement and completes it, unless it has rows: those are left to the caller.
-    async fn start(
-        &mut self,
-        statement: &Parsed,
-        parameters: Vec<Parameter>,
-        described: Option<&[Field]>,
-        interrupt: &Interrupt,
-    ) -> Result<Option<Rows>, Failure> {
-        if statement.is_blind_insert() {
-            let rows = interrupt.guard(self.session.rows_of_insert(statement, parameters.clone()));
-            let (put, claim) = self.wire.unless_closed(rows).await??;
-            let mut claim = claim.holds_any().then_some(claim);
-            self.gather(statement, parameters, put, claim.as_mut()).await?;
-            if let Some(claim) = &mut claim {
-                self.settle_under(claim).await?;
+    /// Runs a statement, and sends at most `limit` of its rows. Returns what is left of those, if it has any.
+    async fn run(&mut self, call: Call, limit: usize, interrupt: &Interrupt) -> Result<Option<Rows>, Failure> {
+        self.begin_call();
+        let (answer, mut rows) = loop {
+            let answer = self.wire.output.len();
+            match self.start(&call, interrupt).await {
+                Ok(rows) => break (answer, rows),
+                Err(failure) => self.retry(failure).await?,
             }
-            return Ok(None);
+        };
+        if let Some(rows) = &mut rows {
+            self.send_rows(&call, rows, limit, interrupt).await?;
+            // The portal keeps the rest of this attempt's rows.
+            self.attempt.take_if(|_| limit < usize::MAX);
         }
-        self.settle().await?;
+        self.end_call(call, answer);
+        Ok(rows)
+    }
+
+    /// Sends at most `limit` of a statement's rows, and completes it if there are fewer.
+    async fn send_rows(
+        &mut self,
+        call: &Call,
+        rows: &mut Rows,
+        limit: usize,
+        interrupt: &Interrupt,
+    ) -> Result<(), Failure> {
+        let text = vec![Format::Text; rows.fields.len()];
+        let formats = call.described.as_ref().map_or(&text, |(_, formats)| formats);
+        if call.described.is_none() {
+            self.wire.send(results::describe(&rows.fields, formats));
+        }
+        match results::send(self.wire, rows, formats, self.session.settings().zone(), limit, interrupt).await? {
+            sent if sent == limit => self.wire.send(PortalSuspended::new()),
+            sent => self.complete(counted(call.statement.tag(), sent as u64)),
+        }
+        Ok(())
+    }
+
+    /// Runs a statement and completes it, unless it has rows: those are left to the caller.
+    async fn start(&mut self, call: &Call, interrupt: &Interrupt) -> Result<Option<Rows>, Failure> {
+        let Call { statement, parameters, described, is_last } = call;
+        let described = described.as_ref().map(|(fields, _)| &fields[..]);
         let response = {
-            let mut executing = std::pin::pin!(self.session.execute(statement, parameters, described, interrupt));
+            let mut executing =
+                std::pin::pin!(self.session.execute(statement, parameters.clone(), described, *is_last, interrupt));
             loop {
                 tokio::select! {
                     biased;
@@ -309,7 +320,9 @@ impl<'a> Connection<'a> {
 
     fn complete(&mut self, tag: String) {
         self.send_notices();
+        let start = self.wire.output.len();
         self.wire.send(CommandComplete::new(tag));
+        self.completion = (self.wire.flushes, start..self.wire.output.len());
     }
 
     fn send_notices(&mut self) {
@@ -318,89 +331,9 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// If the insert has a `claim`, any that must be written before it go under that: a second claim could wait for the first.
-    async fn gather(
-        &mut self,
-        insert: &Parsed,
-        parameters: Vec<Parameter>,
-        put: Put,
-        claim: Option<&mut Claim>,
-    ) -> Result<()> {
-        let last = self.gathered.as_ref().and_then(|gathered| gathered.inserts.last());
-        let bytes = put.rows.get_array_memory_size()
-            + parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum::<usize>()
-            + last.map_or(0, |(last, _)| insert.text_bytes_beside(last) * SYNTAX_BYTES_PER_BYTE_OF_SQL);
-        // Many pipelines at once write sooner, and leave most of the memory alone.
-        let max_bytes = (memory::available() / 32).clamp(MIN_GATHERED_BYTES, MAX_GATHERED_BYTES);
-        if self.gathered.as_ref().is_some_and(|g| !go_together(&g.puts[0], &put) || g.bytes + bytes > max_bytes) {
-            self.settle_under(claim.unwrap_or(&mut Claim::default())).await?;
-        }
-        let answers_from = self.wire.output.len();
-        self.complete(counted("INSERT", put.rows.num_rows() as u64));
-        let gathered = self.gathered.get_or_insert_with(|| Gathered {
-            inserts: Vec::new(),
-            puts: Vec::new(),
-            bytes: 0,
-            answers_from,
-        });
-        gathered.bytes += bytes;
-        gathered.inserts.push((insert.clone(), parameters));
-        gathered.puts.push(put);
-        Ok(())
-    }
-
-    /// Writes the gathered inserts, or takes back their answers.
-    async fn settle(&mut self) -> Result<()> {
-        self.settle_under(&mut Claim::default()).await
-    }
-
-    async fn settle_under(&mut self, claim: &mut Claim) -> Result<()> {
-        let Some(mut gathered) = self.gathered.take() else { return Ok(()) };
-        let (answers, interrupt) = (self.wire.output.split_off(gathered.answers_from), self.interrupt());
-        // A write that has been sent can't give way, so many small inserts wait their turn like one large one. A block does so
-        // under its own claim.
-        if self.session.is_atomic() {
-            *claim = Claim::default();
-        } else if gathered.inserts.len() > 1 {
-            interrupt.guard(claim.grow_to(gathered.bytes)).await?;
-        }
-        let mut written =
-            self.session.write(gathered.to_write()?, Claim::default(), gathered.inserts.len(), &interrupt).await;
-        for _ in 0..MAX_REPLANS {
-            if written.as_ref().is_err_and(|error| error.state == SqlState::CONFLICT) {
-                *claim = Claim::default();
-                written = self.write_anew(&mut gathered, &interrupt).await;
-            }
-        }
-        self.has_inserts_in_doubt =
-            gathered.inserts.len() > 1 && written.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN);
-        written?;
-        self.send_notices();
-        self.wire.output.unsplit(answers);
-        Ok(())
-    }
-
-    /// Binds the gathered inserts again, and writes them if they still make one write with the same answers.
-    async fn write_anew(&mut self, gathered: &mut Gathered, interrupt: &Interrupt) -> Result<u64> {
-        let mut claim = Claim::default();
-        for place in 0..gathered.inserts.len() {
-            let (insert, parameters) = &gathered.inserts[place];
-            // Only the last can be large enough to need its claim.
-            drop(claim);
-            let put;
-            (put, claim) = interrupt.guard(self.session.rows_of_insert(insert, parameters.clone())).await?;
-            let fits = place == 0 || go_together(&gathered.puts[0], &put);
-            if !fits || put.rows.num_rows() != gathered.puts[place].rows.num_rows() {
-                return Err(SqlState::CONFLICT.error("the table has just been altered or renamed; try again"));
-            }
-            gathered.puts[place] = put;
-        }
-        self.session.write(gathered.to_write()?, claim, gathered.inserts.len(), interrupt).await
-    }
-
     async fn copy_in(&mut self, copy: CopyIn, interrupt: &Interrupt) -> Result<(), Failure> {
         let (columns, format) = (copy.target.columns.len(), format_of(&copy.style));
-        let (mut loader, mut claim) = (Loader::new(copy, self.session.settings().zone()), Claim::default());
+        let (mut loader, mut claim) = (Loader::new(copy, self.session.settings().zone()), self.session.take_claim());
         self.wire.send(CopyInResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
         self.wire.flush().await?;
         loop {
@@ -427,7 +360,7 @@ impl<'a> Connection<'a> {
         }
         let put = compute(move || Ok(loader.finish())).await??;
         let write = interrupt.guard(self.session.with_serials(put)).await?;
-        let rows = self.session.write(write, claim, 1, interrupt).await?;
+        let rows = self.session.write(write, claim, interrupt).await?;
         self.complete(counted("COPY", rows));
         Ok(())
     }

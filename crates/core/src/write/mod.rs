@@ -4,18 +4,28 @@
 //! columns as they are or once were, in order and with just their types, and have been checked against `NOT NULL`. A
 //! put may have the type `Null` in the place of an added column: its rows then get that column's missing value.
 
+mod row_map;
+mod transaction;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
+use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
+pub use self::row_map::{RowKey, RowMap};
+pub use self::transaction::{Operation, Step, Transaction, passing};
 use crate::binding::Binding;
+use crate::catalog::Relation;
 use crate::expr::{Expr, Selection};
-use crate::{RelationId, Result};
+use crate::{Error, RelationId, Result, SqlState};
 
-/// One statement, or one batch of a stream.
+/// The type of the key that each row gets in a table without a primary key. It is stored after the table's columns.
+pub const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
+
+/// One statement, one transaction, or one batch of a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Write {
     /// One that doesn't look at what is there.
@@ -24,14 +34,20 @@ pub enum Write {
     Dml(Dml),
     /// A stretch of another database's log.
     Replay(Replay),
+    /// Several statements. It counts as writing no rows.
+    Transaction(Transaction),
 }
 
 impl Write {
-    /// The table that it writes to.
-    pub fn table(&self) -> RelationId {
+    /// The tables that it writes to. One may come more than once.
+    pub fn tables(&self) -> Vec<RelationId> {
         match self {
-            Self::Put(put) | Self::Replay(Replay { put, .. }) => put.table,
-            Self::Dml(dml) => dml.table,
+            Self::Put(put) | Self::Replay(Replay { put, .. }) => vec![put.table],
+            Self::Dml(dml) => vec![dml.table],
+            Self::Transaction(Transaction { predicates, steps, puts, .. }) => {
+                let others = predicates.iter().map(|dml| dml.table).chain(puts.iter().map(|put| put.table));
+                steps.keys().copied().chain(others).collect()
+            }
         }
     }
 
@@ -40,6 +56,7 @@ impl Write {
         match self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => &put.binding,
             Self::Dml(dml) => &dml.binding,
+            Self::Transaction(transaction) => &transaction.binding,
         }
     }
 
@@ -48,6 +65,7 @@ impl Write {
         match &mut self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => put.binding.merge(binding),
             Self::Dml(dml) => dml.binding.merge(binding),
+            Self::Transaction(transaction) => transaction.binding.merge(binding),
         }
         self
     }
@@ -169,6 +187,17 @@ pub struct ConflictUpdate {
     pub filter: Option<Expr>,
     /// The new row.
     pub row: Vec<Expr>,
+}
+
+/// The error of an `ON CONFLICT DO UPDATE` that proposes a key twice.
+pub fn repeated_conflict() -> Error {
+    SqlState::CARDINALITY_VIOLATION.error("ON CONFLICT DO UPDATE command cannot affect row a second time")
+}
+
+/// The error of an update that would give two rows of a table the same key.
+pub fn duplicate_key(table: &Relation) -> Error {
+    let name = table.constraint_name();
+    SqlState::UNIQUE_VIOLATION.error(format!("duplicate key value violates unique constraint \"{name}\""))
 }
 
 /// The least that a row counts for when writes are cut into epochs, in bytes.

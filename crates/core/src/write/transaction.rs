@@ -1,0 +1,124 @@
+//! Several statements on several tables, which take effect in one epoch or not at all.
+//!
+//! Nothing is locked while a transaction is open. Its session runs each statement against a commit, which settles *which* keys
+//! the statement writes. At the end, the owners of those keys run the statements again, as [`Step`]s, on the latest rows.
+//!
+//! > A step writes each of its keys, or the transaction fails with `CONFLICT`.
+//!
+//! So the counts that the client was told hold, and `SET n = n + 1` adds to whatever others have made of `n`. A step concerns each
+//! key alone, so a worker runs all steps for its own keys without hearing from any other, and one vote decides the transaction.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{ArrayRef, AsArray, new_empty_array};
+use serde::{Deserialize, Serialize};
+
+use super::row_map::RowMap;
+use super::{ConflictUpdate, Dml, Put};
+use crate::binding::Binding;
+use crate::expr::{Compiler, Expr};
+use crate::{Changes, Error, RelationId, Result, SqlState};
+
+/// The writes of a transaction.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Transaction {
+    /// It must include the [columns](crate::binding::Premise::columns) of the tables that have steps.
+    pub binding: Binding,
+    /// Deletions that are only tried, before all else, to see that they match the promised number of rows. They find phantoms.
+    pub predicates: Vec<Dml>,
+    /// What it does to the rows that it has read, in order for each table.
+    pub steps: BTreeMap<RelationId, Vec<Step>>,
+    /// The rows that it writes without having read them. None has a key that a step has.
+    pub puts: Vec<Put>,
+    /// See [`Dml::postponements`].
+    pub postponements: u32,
+}
+
+/// What one statement does to some keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    /// One for each key, with all stored columns of the table. Where only its key counts, a row is at -1.
+    pub rows: Changes,
+    /// What to do with them.
+    pub operation: Operation,
+}
+
+/// The kinds of [`Step`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Writes nothing. Each key must have just this row, or at -1 none.
+    Expect,
+    /// Gives each key this row, or at -1 none.
+    Put,
+    /// Deletes each key's row, which must pass the filter.
+    Delete(Option<Expr>),
+    /// Computes a row with the same key from each key's row, which must pass the filter.
+    Update(Option<Expr>, Vec<Expr>),
+    /// Inserts each row. A row that is in its way must be one that this updates, to a row with the same key.
+    Insert(Option<ConflictUpdate>),
+}
+
+impl Step {
+    /// Carries it out. `table` must know all its keys.
+    pub fn apply(&self, table: &mut RowMap, compiler: &dyn Compiler) -> Result<()> {
+        let old = table.get(&table.keys_of(&self.rows)?)?;
+        let (_, new) = self.operation.results(&self.rows, &old, compiler)?;
+        if new.len() < self.rows.len() { Err(concurrent_update()) } else { table.put(&new) }
+    }
+}
+
+impl Operation {
+    /// What each key that it writes has before and after, given a step's `rows` and what each of their keys has.
+    pub fn results(&self, rows: &Changes, old: &Changes, compiler: &dyn Compiler) -> Result<(Changes, Changes)> {
+        let existing = old.added();
+        Ok(match self {
+            Self::Expect if old.weights == rows.weights && existing == rows.added() => (old.clone(), old.clone()),
+            Self::Expect => (old.slice(0..0), old.slice(0..0)),
+            Self::Put => (old.clone(), rows.clone()),
+            Self::Delete(filter) => {
+                let old = passing(&existing, filter.as_ref(), compiler)?;
+                (old.clone(), old.negated())
+            }
+            Self::Update(filter, row) => {
+                let old = passing(&existing, filter.as_ref(), compiler)?;
+                (old.clone(), updated(&old, row, compiler)?)
+            }
+            Self::Insert(update) => {
+                let proposed = Changes { columns: rows.columns.clone(), weights: old.weights.clone() };
+                let (free, inserted) = (old.negated().added().negated(), proposed.negated().added());
+                let Some(ConflictUpdate { filter, row }) = update else { return Ok((free, inserted)) };
+                let both = Changes { columns: [existing.columns, proposed.added().columns].concat(), ..existing };
+                let (both, own) = (passing(&both, filter.as_ref(), compiler)?, Vec::from_iter(0..rows.columns.len()));
+                let new = updated(&both, row, compiler)?.project(&own);
+                (Changes::concat([&free, &both.project(&own)]), Changes::concat([&inserted, &new]))
+            }
+        })
+    }
+}
+
+/// The rows for which `filter` is true, or all of them.
+pub fn passing(rows: &Changes, filter: Option<&Expr>, compiler: &dyn Compiler) -> Result<Changes> {
+    let Some(filter) = filter else { return Ok(rows.clone()) };
+    Ok(rows.filter(evaluate(filter, rows, compiler)?.as_boolean()))
+}
+
+/// The `old` rows with the values of `row` in their first columns. So a hidden key is kept.
+fn updated(old: &Changes, row: &[Expr], compiler: &dyn Compiler) -> Result<Changes> {
+    let mut new = old.clone();
+    for (column, expr) in new.columns.iter_mut().zip(row) {
+        *column = evaluate(expr, old, compiler)?;
+    }
+    Ok(new)
+}
+
+fn evaluate(expr: &Expr, rows: &Changes, compiler: &dyn Compiler) -> Result<ArrayRef> {
+    match expr {
+        Expr::Column(index) => Ok(rows.columns[*index].clone()),
+        Expr::Call { returns, .. } if rows.is_empty() => Ok(new_empty_array(returns)),
+        Expr::Call { code, arguments, .. } => compiler.compile(code)?.call(&rows.project(arguments).to_batch()),
+    }
+}
+
+fn concurrent_update() -> Error {
+    SqlState::CONFLICT.error("could not serialize access due to concurrent update; run the transaction again")
+}

@@ -1,0 +1,140 @@
+//! One worker's part in a [`Transaction`]: its share of the steps, and what they change.
+//!
+//! The worker that admitted a transaction sends every worker a [`Share`]. Each runs its steps on a copy of their rows, and votes.
+//! Only if no vote is an error are the changes kept, and the transaction's puts sent like any others.
+
+use std::collections::BTreeMap;
+
+use seamline_core::memory::metered;
+use seamline_core::write::{Operation, RowMap, Step, Transaction};
+use seamline_core::{Changes, Error, RelationId, Result};
+use seamline_store::{Key, Sorted, State, Trace, retry};
+
+use super::dml::make_room;
+use super::rest::Turn;
+use super::search::Searches;
+use super::{Resolved, Writer, generated};
+use crate::Host;
+use crate::exchange::{Exchange, Share};
+use crate::graph::rows_of;
+use crate::host::pages;
+use crate::selection::Selector;
+
+/// Each worker's share of a transaction.
+pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchange) -> Vec<Share> {
+    let Transaction { predicates, puts, postponements, .. } = transaction;
+    let blank = Share {
+        predicates: predicates.clone(),
+        has_puts: !puts.is_empty(),
+        postponements: *postponements,
+        ..Share::default()
+    };
+    let mut shares = vec![blank; exchange.workers];
+    let by_owner = |table: RelationId, rows: &Changes| {
+        let partitions = state.trace(rows_of(table)).layout().partitions(rows, exchange.ownership.partition_count());
+        let mut owned = BTreeMap::<_, Vec<u32>>::new();
+        (0..).zip(partitions).for_each(|(row, it)| owned.entry(exchange.ownership.owner(it)).or_default().push(row));
+        Vec::from_iter(owned.into_iter().map(|(owner, own)| (owner, rows.take(&own.into()))))
+    };
+    let mut row_counts = BTreeMap::<_, u64>::new();
+    for (&table, steps) in &transaction.steps {
+        for Step { rows, operation } in steps {
+            *row_counts.entry(table).or_default() +=
+                if let Operation::Expect = operation { 0 } else { rows.len() as u64 };
+            for (owner, rows) in by_owner(table, rows) {
+                shares[owner].steps.entry(table).or_default().push(Step { rows, operation: operation.clone() });
+            }
+        }
+    }
+    for put in puts {
+        *row_counts.entry(put.table).or_default() += put.rows.num_rows() as u64;
+        if !put.generated.is_empty() {
+            let keys = generated::proposal(put, state.trace(rows_of(put.table)).layout(), 1);
+            by_owner(put.table, &keys)
+                .into_iter()
+                .for_each(|(owner, it)| _ = shares[owner].proposed.insert(put.table, it));
+        }
+    }
+    shares.iter_mut().for_each(|share| share.row_counts.clone_from(&row_counts));
+    shares
+}
+
+impl Writer<'_> {
+    /// Has all workers vote on a transaction. If it passes, keeps its steps' changes, and adds their size to `dml_changed_bytes`.
+    pub(super) async fn transact(
+        &self,
+        share: &Share,
+        turn: Turn,
+        resolved: &mut Resolved,
+        searches: &mut Searches,
+        dml_changed_bytes: &mut usize,
+    ) -> Result<Result<()>> {
+        let mut tried = Ok(());
+        // All are tried, so that their searches run at the same time.
+        for predicate in &share.predicates {
+            let changes = resolved.changes.entry(predicate.table).or_default();
+            tried = tried.and(self.dml(predicate, turn, changes, searches, 0).await?.map(drop));
+        }
+        if tried.is_err() {
+            return Ok(tried);
+        }
+        let (so_far, partition_count) = (&*resolved, self.exchange.ownership.partition_count());
+        let (latest, earlier_bytes) = (|table| self.latest(table, so_far), *dml_changed_bytes);
+        let own = retry(|| turn.run(changes(self.host, share, latest, partition_count, earlier_bytes)));
+        let own = own.await;
+        let (verdict, _) = self.exchange.vote(own.as_ref().map(|_| 0).map_err(Error::clone), Vec::new()).await?;
+        Ok(verdict.and(own).map(|changes| {
+            for (table, edited) in changes {
+                *dml_changed_bytes += edited.bytes();
+                self.keep(table, edited, resolved.changes.entry(table).or_default());
+            }
+        }))
+    }
+}
+
+/// The changes that a share makes to each table, given the `latest` rows of each and the bytes of the epoch's earlier DML statements.
+async fn changes(
+    host: &Host,
+    share: &Share,
+    latest: impl Fn(RelationId) -> Trace,
+    partition_count: usize,
+    earlier_bytes: usize,
+) -> Result<BTreeMap<RelationId, Sorted>> {
+    let (mut changes, mut bytes) = (BTreeMap::new(), 0);
+    let mut count = |rows: &Changes| {
+        bytes += rows.bytes();
+        make_room(host, earlier_bytes, bytes)
+    };
+    for (&table, steps) in &share.steps {
+        let trace = latest(table);
+        let (layout, key) = (trace.layout(), trace.layout().key_columns());
+        let mut rows = RowMap::new(layout.types(), key.clone())?;
+        for step in steps {
+            metered(|| rows.put(&Changes { weights: vec![-1; step.rows.len()].into(), ..step.rows.clone() }))??;
+        }
+        let keys = rows.select(|_| true)?.project(&key).negated();
+        let selector = Selector::default().among(Some(keys), layout, partition_count);
+        let (mut parts, mut next) = (Vec::new(), Some(Key::default()));
+        while let Some(from) = next {
+            let page = selector.page(host, &trace, from, pages::MOST_BYTES, None).await?;
+            if let Some(old) = page.rows {
+                count(&old)?;
+                metered(|| rows.put(&old))??;
+                parts.push(old.negated());
+            }
+            next = page.next;
+        }
+        metered(|| steps.iter().try_for_each(|step| step.apply(&mut rows, &*host.compiler)))??;
+        let new = rows.select(|_| true)?.added();
+        count(&new)?;
+        parts.push(new);
+        changes.insert(table, Sorted::new(layout, &Changes::concat(&parts), partition_count));
+    }
+    for (&table, keys) in &share.proposed {
+        let trace = changes.get(&table).map_or_else(|| latest(table), |changes| latest(table).with(changes));
+        if !generated::refused(&host.store, &trace, keys, partition_count, host.tuning.put_bytes).await?.is_empty() {
+            return Err(generated::taken());
+        }
+    }
+    Ok(changes)
+}

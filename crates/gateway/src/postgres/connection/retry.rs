@@ -1,0 +1,133 @@
+//! Running a transaction again after a conflict, without its client.
+//!
+//! A transaction fails with `40001` if what its client was told no longer holds. But the answers to a string or a pipeline wait in
+//! the output until the request ends. If none has been sent since the transaction's first change, the client has been told
+//! nothing. Its statements are then run again, and their new answers take the place of the old.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use seamline_core::SqlState;
+use seamline_sql::{Control, Field, Parsed};
+use tokio::time::Instant;
+
+use super::Connection;
+use crate::postgres::wire::Failure;
+use crate::session::{Block, Parameter, Restart};
+use crate::value::Format;
+
+/// For how long after its first conflict a transaction is tried again.
+const RETRY_TIME: Duration = Duration::from_secs(10);
+/// The most bytes of statements and parameters that are kept for another attempt.
+const MAX_KEPT_BYTES: usize = 4 << 20;
+/// A syntax tree takes 160 times its text.
+const SYNTAX_BYTES_PER_BYTE_OF_SQL: usize = 160;
+
+/// One execution of a statement.
+#[derive(Clone)]
+pub struct Call {
+    pub statement: Parsed,
+    pub parameters: Vec<Parameter>,
+    /// In the extended protocol, the columns that have been described to the client, and the format of each.
+    pub described: Option<(Vec<Field>, Vec<Format>)>,
+    /// Whether its request is known to end with it.
+    pub is_last: bool,
+}
+
+/// The statements since a transaction last held no changes.
+pub struct Attempt {
+    start: Restart,
+    /// How often the output had been sent by then.
+    flushes: u64,
+    /// Each with the place of its answer in the output.
+    calls: Vec<(Call, Range<usize>)>,
+    bytes: usize,
+    first_conflict: Option<Instant>,
+}
+
+impl Connection<'_> {
+    /// Must be called before a statement starts.
+    pub(super) fn begin_call(&mut self) {
+        if let Some(start) = self.session.restart_point() {
+            self.attempt =
+                Some(Attempt { start, flushes: self.wire.flushes, calls: Vec::new(), bytes: 0, first_conflict: None });
+        }
+    }
+
+    /// Keeps a statement whose whole answer is in the output, from `answer` on.
+    pub(super) fn end_call(&mut self, call: Call, answer: usize) {
+        let Some(attempt) = &mut self.attempt else { return };
+        let text_bytes = attempt.calls.last().map_or(0, |(last, _)| call.statement.text_bytes_beside(&last.statement));
+        attempt.bytes += text_bytes * SYNTAX_BYTES_PER_BYTE_OF_SQL
+            + call.parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum::<usize>();
+        // A restart doesn't undo what was done to cursors, savepoints or prepared statements.
+        let is_repeatable = call.statement.tag() != "DECLARE CURSOR"
+            && matches!(
+                call.statement.control(),
+                None | Some(Control::Set { .. } | Control::Show(_) | Control::Begin(_))
+            );
+        attempt.calls.push((call, answer..self.wire.output.len()));
+        if !is_repeatable || attempt.bytes > MAX_KEPT_BYTES || attempt.flushes != self.wire.flushes {
+            self.attempt = None;
+        }
+    }
+
+    /// Where in the output the answers to several pipelined statements begin, if they all still wait there.
+    pub(super) fn unsent_pipeline(&self) -> Option<usize> {
+        match &self.attempt.as_ref().filter(|attempt| attempt.flushes == self.wire.flushes)?.calls[..] {
+            [(Call { described: Some(_), .. }, answer), _, ..] => Some(answer.start),
+            _ => None,
+        }
+    }
+
+    /// After a `failure`, brings the transaction back to where it was before the step that failed; or else returns an error.
+    pub(super) async fn retry(&mut self, mut failure: Failure) -> Result<(), Failure> {
+        let Some(mut attempt) = self.attempt.take().filter(|attempt| !attempt.calls.is_empty()) else {
+            return Err(failure);
+        };
+        // A statement that has proved to be alone in its commit can go to the rows' owners as it is, where nothing overtakes it.
+        if let [(call, _)] = &mut attempt.calls[..] {
+            call.is_last |= attempt.start.block == Block::Outside && self.session.restart_point().is_some();
+        }
+        while matches!(&failure, Failure::Statement(error, _) if error.state == SqlState::CONFLICT)
+            && attempt.first_conflict.get_or_insert_with(Instant::now).elapsed() < RETRY_TIME
+            && attempt.flushes == self.wire.flushes
+            && self.session.restart(&attempt.start)
+        {
+            let old = self.wire.output.split();
+            match self.repeat(&attempt.calls, &old).await {
+                Ok(calls) => {
+                    self.attempt = Some(Attempt { calls, ..attempt });
+                    return Ok(());
+                }
+                Err(Failure::Statement(error, place))
+                    if error.state == SqlState::CONFLICT && attempt.flushes == self.wire.flushes =>
+                {
+                    (self.wire.output, failure) = (old, Failure::Statement(error, place));
+                }
+                Err(other) => return Err(other),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Runs `calls` again. The messages between their answers in the `old` output are kept.
+    async fn repeat(
+        &mut self,
+        calls: &[(Call, Range<usize>)],
+        old: &[u8],
+    ) -> Result<Vec<(Call, Range<usize>)>, Failure> {
+        let (mut repeated, mut copied) = (Vec::new(), 0);
+        for (call, answer) in calls {
+            self.wire.output.extend_from_slice(&old[copied..answer.start]);
+            let (start, interrupt) = (self.wire.output.len(), self.interrupt());
+            if let Some(mut rows) = self.start(call, &interrupt).await? {
+                self.send_rows(call, &mut rows, usize::MAX, &interrupt).await?;
+            }
+            repeated.push((call.clone(), start..self.wire.output.len()));
+            copied = answer.end;
+        }
+        self.wire.output.extend_from_slice(&old[copied..]);
+        Ok(repeated)
+    }
+}

@@ -1,0 +1,164 @@
+//! An `UPDATE`, a `DELETE` or an `ON CONFLICT` inside a transaction: the session runs it on the rows that it sees.
+
+use std::collections::BTreeSet;
+
+use arrow::compute::not;
+use futures::{TryStreamExt, stream};
+use seamline_core::cluster::Snapshot;
+use seamline_core::expr::{Compiler, Expr, Pin, Selection};
+use seamline_core::memory::metered;
+use seamline_core::write::{Action, ConflictUpdate, Operation, RowMap, Step, duplicate_key, repeated_conflict};
+use seamline_core::{Changes, Error, Result, SqlState};
+use seamline_sql::{Claim, SqlCompiler};
+
+use super::table::{Table, all_columns, key_columns};
+
+/// The most keys that one read looks up. For a key of several columns, it looks up every combination of their values.
+const MAX_LOOKUP_KEYS: f64 = 16384.0;
+/// How many new rows are computed before their size is checked, as each may be far larger than the old.
+const NEW_ROWS_AT_ONCE: usize = 4096;
+
+/// What a DML statement has done to its transaction's view of a table.
+#[derive(Clone)]
+pub struct Effect {
+    /// What the commit had for the keys that the transaction hadn't written before.
+    pub read: Changes,
+    /// What the keys have now, in order.
+    pub written: Changes,
+    /// What does the same at the commit. Without one, the commit must find the same old rows.
+    pub step: Option<Step>,
+}
+
+/// The error for a transaction that doesn't fit in its [`Claim`].
+pub fn too_large() -> Error {
+    SqlState::LIMIT_EXCEEDED.error(format!(
+        "the transaction is too large: its rows may take {} MiB with this worker's --memory; split it, \
+         or SET atomic_blocks = off to commit each statement by itself",
+        Claim::max_bytes() >> 20
+    ))
+}
+
+/// Runs one DML statement.
+pub struct DmlExecutor<'a> {
+    pub table: &'a Table,
+    pub snapshot: &'a dyn Snapshot,
+    /// The bytes that its rows may still take.
+    pub bytes_left: usize,
+}
+
+impl DmlExecutor<'_> {
+    /// Returns what the statement does, and the rows that it counts: as it leaves them, or as it deletes them.
+    pub async fn run(mut self, action: Action) -> Result<(Effect, Changes)> {
+        let table = self.table;
+        let (rows, old, operation) = match action {
+            Action::Delete(selection) => {
+                let old = self.select(&selection).await?;
+                (table.only_keys(&old), old, Operation::Delete(selection.filter))
+            }
+            Action::Update(selection, row) => {
+                let old = self.select(&selection).await?;
+                (table.only_keys(&old), old, Operation::Update(selection.filter, row))
+            }
+            Action::Insert { rows, on_conflict } => {
+                let distinct = self.first_of_each_key(&Changes::of(&rows, 1))?;
+                if on_conflict.is_some() && distinct.len() < rows.num_rows() {
+                    return Err(repeated_conflict());
+                }
+                (distinct.clone(), self.look_up(&distinct).await?, Operation::Insert(on_conflict))
+            }
+            Action::DeleteAmong { .. } => unreachable!("only a retention deletes by keys"),
+        };
+        // The selected rows have passed the filter, and a random one must decide each row once.
+        let (filter, row, unfiltered) = match &operation {
+            Operation::Delete(filter) => (filter, &[][..], Operation::Delete(None)),
+            Operation::Update(filter, row) => (filter, &row[..], Operation::Update(None, row.clone())),
+            Operation::Insert(Some(ConflictUpdate { filter, row })) => (filter, &row[..], operation.clone()),
+            _ => (&None, &[][..], operation.clone()),
+        };
+        let (mut targets, mut results) = (vec![table.nothing()?], vec![table.nothing()?]);
+        for start in (0..rows.len()).step_by(NEW_ROWS_AT_ONCE) {
+            let [rows, old] = [&rows, &old].map(|all| all.slice(start..all.len().min(start + NEW_ROWS_AT_ONCE)));
+            let (before, after) = metered(|| unfiltered.results(&rows, &old, &SqlCompiler))??;
+            self.charge(after.bytes())?;
+            targets.push(before);
+            results.push(after);
+        }
+        let (mut old, new) = (Changes::concat(&targets), Changes::concat(&results));
+        let (keys, mut written) = (table.own.keys_of(&old)?, new.clone());
+        let moves_keys = table.own.keys_of(&new)? != keys;
+        let keys = BTreeSet::from_iter(keys);
+        if moves_keys {
+            let arrivals = new.filter(&table.own.keys_of(&new)?.iter().map(|key| !keys.contains(key)).collect());
+            let in_the_way = self.look_up(&arrivals).await?;
+            if !in_the_way.added().is_empty() || self.first_of_each_key(&new)?.len() < new.len() {
+                return Err(duplicate_key(&table.relation));
+            }
+            written = Changes::concat([&table.only_keys(&old), &new]);
+            old = Changes::concat([&old, &in_the_way]);
+        } else if let Operation::Delete(_) = operation {
+            written = table.only_keys(&new);
+        }
+        let is_repeatable = !moves_keys && !filter.iter().chain(row).any(is_volatile);
+        let is_written = table.own.keys_of(&rows)?.iter().map(|key| keys.contains(key)).collect();
+        if filter.is_some() {
+            // The values of the rows that an `ON CONFLICT` has passed over have decided that.
+            table.fix(&rows.filter(&not(&is_written)?))?;
+        }
+        let rows = rows.filter(&is_written);
+        let read = old.filter(&table.own.keys_of(&old)?.iter().map(|key| !table.own.knows(key)).collect());
+        Ok((Effect { read, written, step: is_repeatable.then_some(Step { rows, operation }) }, new))
+    }
+
+    async fn select(&mut self, selection: &Selection) -> Result<Changes> {
+        let own = self.table.own_rows(selection)?;
+        Ok(Changes::concat(self.committed(selection.clone()).await?.iter().chain([&own])))
+    }
+
+    /// What the key of each of `rows` has.
+    async fn look_up(&mut self, rows: &Changes) -> Result<Changes> {
+        let (own, key) = (&self.table.own, key_columns(&self.table.relation));
+        let (keys, mut found) = (own.keys_of(rows)?, own.blank());
+        found.put(&self.table.only_keys(rows))?;
+        found.put(&own.get(&keys)?)?;
+        let unknown = rows.filter(&keys.iter().map(|key| !own.knows(key)).collect());
+        let at_once = MAX_LOOKUP_KEYS.powf(1.0 / key.len() as f64) as usize;
+        for start in (0..unknown.len()).step_by(at_once) {
+            let some = unknown.slice(start..unknown.len().min(start + at_once));
+            let pins = key.iter().map(|&column| Pin { column, values: some.project(&[column]).to_batch() }).collect();
+            let (selection, columns) = (Selection { pins, ..Selection::default() }, all_columns(&self.table.relation));
+            let mut parts = stream::select_all(self.table.committed_rows(self.snapshot, selection, columns).await?);
+            while let Some(part) = parts.try_next().await? {
+                let part = part.filter(&found.keys_of(&part)?.iter().map(|key| found.knows(key)).collect());
+                self.charge(part.bytes())?;
+                found.put(&part)?;
+            }
+        }
+        found.get(&keys)
+    }
+
+    async fn committed(&mut self, selection: Selection) -> Result<Vec<Changes>> {
+        let streams = self.table.committed_rows(self.snapshot, selection, all_columns(&self.table.relation)).await?;
+        let (mut stream, mut parts) = (stream::select_all(streams), Vec::new());
+        while let Some(part) = stream.try_next().await? {
+            self.charge(part.bytes() + part.len() * RowMap::BYTES_PER_ROW)?;
+            parts.push(part);
+        }
+        Ok(parts)
+    }
+
+    fn first_of_each_key(&mut self, rows: &Changes) -> Result<Changes> {
+        self.charge(rows.len() * RowMap::BYTES_PER_ROW)?;
+        let mut seen = BTreeSet::new();
+        Ok(rows.filter(&self.table.own.keys_of(rows)?.into_iter().map(|key| seen.insert(key)).collect()))
+    }
+
+    fn charge(&mut self, bytes: usize) -> Result<()> {
+        self.bytes_left = self.bytes_left.checked_sub(bytes).ok_or_else(too_large)?;
+        Ok(())
+    }
+}
+
+/// Whether an expression may give another value when it is evaluated again, as `random()` does.
+pub fn is_volatile(expr: &Expr) -> bool {
+    matches!(expr, Expr::Call { code, .. } if SqlCompiler.compile(code).is_ok_and(|function| function.is_volatile()))
+}

@@ -1,0 +1,198 @@
+//! The changes of a transaction, held back in its session until it commits. Nothing is locked, and no other node knows of them.
+//!
+//! Each statement is bound against a [`draft`] of the catalog, and reads the latest commit through an [`overlay`] of each table's
+//! [`write_set`]. At the [`commit`], all their [bindings](seamline_core::binding) must still hold, and so must all that the client
+//! has been told of the rows that it wrote.
+
+mod commit;
+mod dml;
+mod draft;
+mod overlay;
+mod statement;
+mod table;
+mod write_set;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use seamline_control::catalog_size;
+use seamline_core::binding::{Binding, Premise};
+use seamline_core::cluster::Snapshot;
+use seamline_core::write::Dml;
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+use seamline_sql::{Claim, Serials};
+
+use self::dml::too_large;
+pub use self::draft::Change;
+use self::draft::{Draft, Origin};
+use self::overlay::Overlay;
+use self::table::{Table, stored_types};
+use self::write_set::WriteSet;
+use super::load::Staging;
+use crate::guard::compute;
+
+#[derive(Default)]
+pub struct Held {
+    /// Each with the number of savepoints that the transaction had made before it.
+    changes: Vec<(usize, Change)>,
+    /// How many of them are commands, and the size of those in bytes.
+    commands: usize,
+    command_bytes: usize,
+    draft: Option<Draft>,
+    /// By table and [`Origin::since`]. Those from before a truncation are kept for a rollback to a savepoint.
+    write_sets: BTreeMap<(RelationId, usize), WriteSet>,
+    /// See [`seamline_core::write::Transaction::predicates`].
+    predicates: Vec<Dml>,
+    /// The tables that have the rows of its `CREATE TABLE AS`.
+    pub staging: Vec<Staging>,
+    /// Its turn at the memory for large writes. Its statements use this one, as a second claim could wait for the first.
+    pub claim: Claim,
+    /// What numbers its rows, once it has any.
+    serials: Option<Arc<Serials>>,
+    statements: usize,
+    /// Whether its first change came before any `BEGIN`. Then it takes several commits where a block would be refused.
+    is_implicit: bool,
+    /// Whether its last change came after a `BEGIN`.
+    pub is_in_block: bool,
+}
+
+/// The error for what a block can't do at one commit.
+pub fn refusal(what: &str) -> Error {
+    SqlState::NOT_SUPPORTED
+        .error(format!("a transaction cannot {what}. Commit first, use autocommit, or SET atomic_blocks = off"))
+}
+
+impl Held {
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    pub fn has_commands(&self) -> bool {
+        self.commands > 0
+    }
+
+    /// The catalog that the next statement is bound against, given the `committed` one.
+    pub async fn catalog(&mut self, committed: &Arc<Catalog>) -> Result<Arc<Catalog>> {
+        if self.commands == 0 {
+            return Ok(committed.clone());
+        }
+        let kept = self.draft.take().filter(|draft| Arc::ptr_eq(&draft.base, committed));
+        let mut draft = kept.unwrap_or_else(|| Draft::new(committed.clone()));
+        if draft.changes < self.changes.len() {
+            let changes = self.changes[draft.changes..].iter().map(|(_, change)| change.clone()).collect();
+            draft = compute(move || draft.extended(changes)).await?;
+        }
+        Ok(self.draft.insert(draft).catalog.clone())
+    }
+
+    /// Forgets what came after the savepoint with this number.
+    pub fn roll_back_to(&mut self, savepoint: usize) {
+        self.changes.retain(|(made, _)| *made < savepoint);
+        self.commands = self.changes.iter().filter(|(_, change)| matches!(change, Change::Command(_))).count();
+        self.write_sets.values_mut().for_each(|writes| writes.roll_back_to(savepoint));
+        self.write_sets.retain(|_, writes| !writes.is_empty());
+        self.draft = None;
+    }
+
+    /// `commit` with the transaction's definitions, and with its rows in the tables that are to be `read`.
+    async fn overlay(
+        &mut self,
+        commit: Arc<dyn Snapshot>,
+        read: &[RelationId],
+        written: Option<RelationId>,
+    ) -> Result<Overlay> {
+        let (catalog, mut tables) = (self.catalog(commit.catalog()).await?, BTreeMap::new());
+        // Only the search for free serial numbers reads it, and that knows the transaction's keys.
+        if let Some(id) = written.filter(|&id| self.has_redefined(id)) {
+            let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
+            tables.insert(id, nothing.table(self.origin(id).stored).await?);
+        }
+        for &id in read {
+            if self.has_changed(id) {
+                tables.insert(id, self.table(&catalog, id).await?);
+            }
+        }
+        Ok(Overlay { commit, catalog, tables })
+    }
+
+    /// A table of the latest [`Self::catalog`], as the transaction sees it.
+    async fn table(&mut self, catalog: &Catalog, id: RelationId) -> Result<Table> {
+        let (relation, Origin { since, stored }) = (catalog.get(id).expect("bound there"), self.origin(id));
+        self.reserve(self.write_sets.get(&(id, since)).map_or(0, WriteSet::bytes_to_index)).await?;
+        match self.write_sets.get_mut(&(id, since)) {
+            None => WriteSet::new(relation.clone()).table(stored).await,
+            Some(writes) if stored_types(writes.relation()) == stored_types(relation) => writes.table(stored).await,
+            // The rows keep their old columns until more are written, so that they can be committed before the alteration.
+            Some(writes) => {
+                let mut writes = writes.clone();
+                writes.upgrade(relation);
+                writes.table(stored).await
+            }
+        }
+    }
+
+    /// The write set for a statement with this `binding`, after so many `savepoints`.
+    fn write_set(
+        &mut self,
+        catalog: &Catalog,
+        id: RelationId,
+        mut binding: Binding,
+        savepoints: usize,
+    ) -> &mut WriteSet {
+        let relation = catalog.get(id).expect("its binding names it");
+        if self.commands > 0 {
+            binding.add(Premise::columns(id, relation));
+        }
+        match self.changes.last_mut() {
+            Some((made, Change::Write(earlier))) if *made == savepoints => earlier.merge(binding),
+            _ => self.changes.push((savepoints, Change::Write(binding))),
+        }
+        let key = (id, self.origin(id).since);
+        let writes = self.write_sets.entry(key).or_insert_with(|| WriteSet::new(relation.clone()));
+        writes.upgrade(relation);
+        writes
+    }
+
+    async fn push(&mut self, savepoints: usize, change: Change) -> Result<()> {
+        if let Change::Command(command) | Change::CreateView(command) = &change {
+            let bytes = catalog_size::of(command) + size_of::<Change>();
+            self.reserve(bytes).await?;
+            self.command_bytes += bytes;
+        }
+        self.commands += usize::from(matches!(change, Change::Command(_)));
+        self.changes.push((savepoints, change));
+        Ok(())
+    }
+
+    fn origin(&self, table: RelationId) -> Origin {
+        self.draft.as_ref().and_then(|draft| draft.origin(table)).unwrap_or(Origin { since: 0, stored: Some(table) })
+    }
+
+    /// Whether it has created or truncated a table, or altered the form of its rows.
+    fn has_redefined(&self, table: RelationId) -> bool {
+        let types = |catalog: &Catalog| catalog.get(table).filter(|it| it.sql().is_none()).map(|it| stored_types(it));
+        self.draft.as_ref().is_some_and(|it| it.origin(table).is_some() || types(&it.catalog) != types(&it.base))
+    }
+
+    /// Whether it sees other rows in a table than are committed.
+    fn has_changed(&self, table: RelationId) -> bool {
+        self.has_redefined(table) || self.write_sets.contains_key(&(table, 0))
+    }
+
+    /// Whether it has only created relations and inserted rows.
+    fn only_adds(&self) -> bool {
+        self.write_sets.values().all(WriteSet::only_inserts) && self.draft.as_ref().is_none_or(|it| !it.is_destructive)
+    }
+
+    /// The bytes that it may still grow by, unless it is too large already.
+    fn bytes_left(&self) -> Option<usize> {
+        Claim::max_bytes()
+            .checked_sub(self.command_bytes + self.write_sets.values().map(WriteSet::bytes).sum::<usize>())
+    }
+
+    /// Makes room for what it has, and so many bytes `more`.
+    async fn reserve(&mut self, more: usize) -> Result<()> {
+        let left = self.bytes_left().and_then(|left| left.checked_sub(more)).ok_or_else(too_large)?;
+        self.claim.grow_to(Claim::max_bytes() - left).await
+    }
+}

@@ -1,0 +1,201 @@
+//! How a session runs one statement of a transaction whose changes are [`Held`].
+
+use std::mem::take;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{TryStreamExt, stream};
+use seamline_core::cluster::{Command, Read, Snapshot};
+use seamline_core::source::rejects_of;
+use seamline_core::write::{Action, Dml, Put, Write};
+use seamline_core::{Catalog, Error, Result, SqlState, batches};
+use seamline_sql::{Serials, Statement};
+
+use super::dml::{DmlExecutor, is_volatile, too_large};
+use super::{Change, Held, refusal};
+use crate::session::{Block, Session};
+
+impl Held {
+    /// Fails for a statement that can run only once the changes before it are committed. See [`Self::must_commit_for`].
+    pub fn admit(&self, statement: &Statement, catalog: &Catalog) -> Result<()> {
+        let is_outdated_view = |id| {
+            catalog.get(id).is_some_and(|it| it.view().is_some())
+                && catalog.with_all_upstream(id).into_iter().any(|upstream| self.has_changed(upstream))
+        };
+        // A reject can make its table unreadable, until its deletion is committed.
+        let awaits_rejects = |id| {
+            let mut sources = catalog
+                .with_all_upstream(id)
+                .into_iter()
+                .filter(|&it| catalog.get(it).is_some_and(|it| it.source.is_some()));
+            sources.any(|table| self.has_changed(rejects_of(table)))
+        };
+        let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
+        let what = match statement {
+            _ if self.is_empty() => return Ok(()),
+            Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return self.admit(rows, catalog),
+            Statement::Command(
+                Command::Flush | Command::HoldCommits(_) | Command::Refresh(_) | Command::AdoptSources,
+            )
+            | Statement::CreateSource { .. }
+            | Statement::CreateSink(..)
+            | Statement::AlterSource(..)
+            | Statement::RefreshTable(_)
+                if self.is_implicit =>
+            {
+                "wait for a commit"
+            }
+            Statement::CreateView(_) => "create a materialized view or an index after another change",
+            _ if has_view && !(statement.only_reads() && statement.relations().is_empty()) => {
+                "read or change anything after it has created a materialized view or an index"
+            }
+            Statement::Subscribe(_) | Statement::Verify(_) => {
+                "subscribe to or verify a relation after it has made a change"
+            }
+            _ if self.commands > 0
+                && (statement.reads_system_views() || matches!(statement, Statement::Explain(_))) =>
+            {
+                "read a system view or explain a query after it has changed a definition"
+            }
+            _ if statement.relations().into_iter().any(is_outdated_view) => {
+                "read a materialized view after it has changed a table that the view reads"
+            }
+            _ if statement.relations().into_iter().any(awaits_rejects) => {
+                "read a table after it has changed its rejects"
+            }
+            _ => return Ok(()),
+        };
+        Err(if self.is_implicit { SqlState::POSTPONED.error(what) } else { refusal(what) })
+    }
+
+    /// Whether a statement that has failed with `error` is to run again once these changes are committed. That goes for a load
+    /// that is too large for one transaction as well, if a failure half way would destroy nothing.
+    pub fn must_commit_for(&self, error: &Error) -> bool {
+        let is_large_load = || error.message == too_large().message && self.only_adds();
+        self.is_implicit && !self.is_empty() && (error.state == SqlState::POSTPONED || is_large_load())
+    }
+}
+
+impl Session {
+    /// What numbers the rows of the next write.
+    pub(in crate::session) fn serials(&mut self) -> Arc<Serials> {
+        let workers = self.serials.clone();
+        if !self.holds_changes() {
+            return workers;
+        }
+        self.transaction().held.serials.get_or_insert_with(|| Arc::new(workers.for_transaction())).clone()
+    }
+
+    /// What a statement is to read: the `commit`, with the changes that the transaction has made.
+    pub(in crate::session) async fn with_own_changes(
+        &mut self,
+        statement: &Statement,
+        commit: Arc<dyn Snapshot>,
+    ) -> Result<Arc<dyn Snapshot>> {
+        let held = &mut self.transaction().held;
+        if held.is_empty() {
+            return Ok(commit);
+        }
+        Ok(Arc::new(held.overlay(commit, &Vec::from_iter(statement.relations()), statement.written_table()).await?))
+    }
+
+    /// The write of a `COPY`'s rows, with numbers in its serial columns.
+    pub async fn with_serials(&mut self, put: Put) -> Result<Write> {
+        let (table, mut write, commit) = (put.table, Write::Put(put), self.snapshot().await?);
+        let held = &mut self.transaction().held;
+        write.binding().check(&*held.catalog(commit.catalog()).await?)?;
+        let snapshot = held.overlay(commit, &[], Some(table)).await?;
+        self.serials().assign(&mut write, &*self.cluster, &snapshot).await.map(|()| write)
+    }
+
+    /// Holds a change to the catalog.
+    pub(in crate::session) async fn hold_change(&mut self, change: Change) -> Result<()> {
+        let savepoints = self.begin_change();
+        let held = &mut self.transaction().held;
+        held.push(savepoints, change).await?;
+        // A block that only changes definitions leaves all checks to the leader.
+        if !held.is_implicit && held.write_sets.is_empty() {
+            return Ok(());
+        }
+        let commit = self.snapshot().await?;
+        let held = &mut self.transaction().held;
+        held.catalog(commit.catalog()).await?;
+        held.draft.as_mut().and_then(|draft| draft.failure.take()).map_or(Ok(()), Err)?;
+        held.check_one_commit()
+    }
+
+    /// Holds a write. Returns the rows that it counts, as it leaves them or as it deletes them. If they are to be `shown` to the
+    /// client, they will be committed with just those values.
+    pub(in crate::session) async fn hold(&mut self, write: Write, shown: bool) -> Result<RecordBatch> {
+        let commit = self.snapshot().await?;
+        let catalog = self.transaction().held.catalog(commit.catalog()).await?;
+        write.binding().check(&catalog)?;
+        let rows = match write {
+            Write::Put(put) => self.hold_put(put, &catalog).await?,
+            Write::Dml(dml) => self.hold_edit(dml, shown, &catalog, commit).await?,
+            Write::Replay(_) | Write::Transaction(_) => unreachable!("a statement is a put or a DML statement"),
+        };
+        self.transaction().held.check_one_commit().map(|()| rows)
+    }
+
+    async fn hold_put(&mut self, mut put: Put, catalog: &Catalog) -> Result<RecordBatch> {
+        let rows = put.rows.clone();
+        self.transaction().held.reserve(batches::charge(&rows, 0)).await?;
+        let savepoints = self.begin_change();
+        let writes = self.transaction().held.write_set(catalog, put.table, take(&mut put.binding), savepoints);
+        writes.insert(savepoints, put).map(|()| rows)
+    }
+
+    async fn hold_edit(
+        &mut self,
+        dml: Dml,
+        shown: bool,
+        catalog: &Catalog,
+        commit: Arc<dyn Snapshot>,
+    ) -> Result<RecordBatch> {
+        self.recent = None;
+        let is_isolated = self.transaction().is_isolated();
+        let held = &mut self.transaction().held;
+        let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
+        if is_isolated && !held.has_redefined(dml.table) {
+            held.predicates.extend(predicate(&dml, &*commit).await?);
+        }
+        let running = async move {
+            let (effect, rows) = DmlExecutor { table: &table, snapshot: &*commit, bytes_left }.run(dml.action).await?;
+            let recomputed = match shown || is_isolated || effect.step.is_none() {
+                true => table.fix(&effect.written).map(|()| Vec::new())?,
+                false => table.own.keys_of(&effect.read)?,
+            };
+            Ok((effect, recomputed, rows.to_batch()))
+        };
+        let (effect, recomputed, rows) = self.evaluate(running).await?;
+        let savepoints = self.begin_change();
+        let held = &mut self.transaction().held;
+        held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed);
+        held.reserve(0).await.map(|()| rows)
+    }
+
+    /// Counts a statement that changes something. Returns how many savepoints the transaction has made.
+    fn begin_change(&mut self) -> usize {
+        let transaction = self.transaction();
+        if transaction.held.is_empty() {
+            transaction.held.is_implicit = transaction.block == Block::Outside;
+        }
+        transaction.held.is_in_block = transaction.block != Block::Outside;
+        transaction.held.statements += 1;
+        transaction.savepoints_made
+    }
+}
+
+/// The condition that no more committed rows come to match an `UPDATE` or a `DELETE` than do at `commit`.
+async fn predicate(dml: &Dml, commit: &dyn Snapshot) -> Result<Option<Dml>> {
+    let (Action::Delete(selection) | Action::Update(selection, _)) = &dml.action else { return Ok(None) };
+    if selection.filter.as_ref().is_some_and(is_volatile) {
+        return Ok(None);
+    }
+    let read = Read { relation: dml.table, selection: selection.clone(), columns: Vec::new() };
+    let batches = stream::select_all(commit.read(read).await?);
+    let rows = batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await?;
+    let delete = Dml::new(dml.table, dml.binding.clone(), Action::Delete(selection.clone()));
+    Ok(Some(Dml { promised: Some(rows), ..delete }))
+}

@@ -1,0 +1,148 @@
+//! One table as a transaction sees it: the rows of a commit, with the transaction's own in place of those of the same keys.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::new_null_array;
+use arrow::datatypes::DataType;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::expr::{Expr, Selection};
+use seamline_core::ipc::batch_of;
+use seamline_core::memory::metered;
+use seamline_core::write::{HIDDEN_KEY, RowKey, RowMap, passing};
+use seamline_core::{Changes, RelationId, Result};
+use seamline_sql::SqlCompiler;
+
+/// The keys whose rows will be computed again at the commit, from whatever they have by then. A key leaves this set once its new
+/// values have been shown to the client, or have decided anything. The commit then demands that its old row is unchanged.
+pub type Recomputed = Arc<Mutex<BTreeSet<RowKey>>>;
+
+/// A table as of one statement. All its rows have the stored columns, with any hidden key.
+#[derive(Clone)]
+pub struct Table {
+    pub relation: Arc<Relation>,
+    /// The table that has its committed rows, unless the transaction has created it empty or truncated it.
+    pub stored: Option<RelationId>,
+    /// What the transaction has written.
+    pub own: Arc<RowMap>,
+    pub recomputed: Recomputed,
+    /// The columns whose values the transaction has computed from committed ones.
+    pub computed_columns: BTreeSet<usize>,
+}
+
+impl Table {
+    /// Some `columns` of the selected rows that are committed, and that the transaction hasn't replaced or deleted.
+    pub async fn committed_rows(
+        &self,
+        snapshot: &dyn Snapshot,
+        mut selection: Selection,
+        columns: Vec<usize>,
+    ) -> Result<Vec<BoxStream<'static, Result<Changes>>>> {
+        let Some(stored) = self.stored else { return Ok(Vec::new()) };
+        let committed = snapshot.catalog().get(stored).unwrap_or(&self.relation);
+        let (key, is_altered) = (key_columns(&self.relation), stored_types(committed) != stored_types(&self.relation));
+        // The owners know nothing of the transaction's columns, and their filter might fail on a row that it has replaced.
+        let filter = match is_altered {
+            true => std::mem::take(&mut selection).filter,
+            false => selection.filter.take_if(|filter| filter.can_fail() && !self.own.is_empty()),
+        };
+        let fetched = match is_altered {
+            true => all_columns(committed),
+            false => [&columns[..], &key, filter.as_ref().map_or(&[][..], Expr::columns)].concat(),
+        };
+        let fetched = Vec::from_iter(BTreeSet::from_iter(fetched));
+        let place = |column| if is_altered { column } else { fetched.partition_point(|&other| other < column) };
+        let [key, columns] = [key, columns].map(|columns| Vec::from_iter(columns.into_iter().map(place)));
+        let (filter, this) = (filter.map(|filter| filter.moved(place)), self.clone());
+        let sift = Arc::new(move |rows: Changes| {
+            let rows = if is_altered { upgrade(&this.relation, &rows) } else { rows };
+            let keys = this.own.encode_keys(&rows.project(&key))?;
+            let rows = rows.filter(&keys.iter().map(|key| !this.own.knows(key)).collect());
+            Ok(metered(|| passing(&rows, filter.as_ref(), &SqlCompiler))??.project(&columns))
+        });
+        let streams = snapshot.read(Read { relation: stored, selection, columns: fetched }).await?;
+        let sifted = streams.into_iter().map(|stream| {
+            let sift = sift.clone();
+            stream.map(move |batch| sift(Changes::of(&batch?, 1))).boxed()
+        });
+        Ok(sifted.collect())
+    }
+
+    /// The selected rows that the transaction has written. That the others are not selected will hold at its commit.
+    pub fn own_rows(&self, selection: &Selection) -> Result<Changes> {
+        let candidates = match self.pinned_keys(selection) {
+            Some(keys) => self.own.get(&Vec::from_iter(BTreeSet::from_iter(self.own.encode_keys(&keys)?)))?,
+            None => self.own.select(|_| true)?,
+        };
+        let (candidates, filter) = (candidates.added(), selection.filter.as_ref());
+        let rows = metered(|| passing(&candidates, filter, &SqlCompiler))??;
+        if filter.is_some_and(|filter| filter.columns().iter().any(|column| self.computed_columns.contains(column))) {
+            let (selected, mut recomputed) = (BTreeSet::from_iter(self.own.keys_of(&rows)?), self.recomputed.lock());
+            for key in self.own.keys_of(&candidates)?.iter().filter(|key| !selected.contains(*key)) {
+                recomputed.remove(key);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Has the keys of these rows commit with just the values that the transaction sees, or not at all.
+    pub fn fix(&self, rows: &Changes) -> Result<()> {
+        let mut recomputed = self.recomputed.lock();
+        self.own.keys_of(rows).map(|keys| keys.iter().for_each(|key| _ = recomputed.remove(key)))
+    }
+
+    /// The keys of `rows`, as rows at -1 with NULL in all other columns.
+    pub fn only_keys(&self, rows: &Changes) -> Changes {
+        let (mut columns, key) = (rows.columns.clone(), key_columns(&self.relation));
+        for (_, column) in columns.iter_mut().enumerate().filter(|(index, _)| !key.contains(index)) {
+            *column = new_null_array(column.data_type(), rows.len());
+        }
+        Changes { columns, weights: vec![-1; rows.len()].into() }
+    }
+
+    /// No rows.
+    pub fn nothing(&self) -> Result<Changes> {
+        self.own.get(&[])
+    }
+
+    /// The only keys that a selection can have, if it lists the values of a key of one column, or gives one whole key.
+    fn pinned_keys(&self, selection: &Selection) -> Option<Changes> {
+        let values =
+            |&column: &usize| Some(selection.pins.iter().find(|it| it.column == column)?.values.column(0).clone());
+        let columns: Vec<_> = self.relation.key().iter().map(values).collect::<Option<_>>()?;
+        let count = columns.first()?.len();
+        let is_listed = columns.len() == 1 || columns.iter().all(|values| values.len() == 1);
+        is_listed.then(|| Changes { columns, weights: vec![1; count].into() })
+    }
+}
+
+/// The types of a table's columns, and then that of its hidden key if it has one.
+pub fn stored_types(table: &Relation) -> Vec<DataType> {
+    table
+        .columns
+        .iter()
+        .map(|column| column.data_type.clone())
+        .chain(table.key().is_empty().then_some(HIDDEN_KEY))
+        .collect()
+}
+
+/// The indices of all of a table's [`stored_types`].
+pub fn all_columns(table: &Relation) -> Vec<usize> {
+    (0..stored_types(table).len()).collect()
+}
+
+/// The columns of a table's primary key, or else its hidden one.
+pub fn key_columns(table: &Relation) -> Vec<usize> {
+    if table.key().is_empty() { vec![table.columns.len()] } else { table.key().into() }
+}
+
+/// Stored rows of an earlier version of a table, with its present columns.
+pub fn upgrade(table: &Relation, rows: &Changes) -> Changes {
+    let (columns, hidden_key) = rows.columns.split_at(rows.columns.len() - usize::from(table.key().is_empty()));
+    let upgraded = table.upgrade(batch_of(columns.into(), rows.len()));
+    Changes { columns: [upgraded.columns(), hidden_key].concat(), weights: rows.weights.clone() }
+}

@@ -1,0 +1,287 @@
+//! What a transaction has written to one table: a log of its statements' effects, and an index of the resulting rows.
+//!
+//! The index is built only when a statement reads the table, so a transaction that only inserts never needs one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::Decimal128Array;
+use seamline_core::catalog::Relation;
+use seamline_core::expr::Expr;
+use seamline_core::write::{HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
+use seamline_core::{Changes, RelationId, Result, SqlState, batches};
+
+use super::dml::Effect;
+use super::table::{Recomputed, Table, key_columns, stored_types, upgrade};
+use crate::guard::compute;
+
+/// The most statements on one table that are run again at the commit, where an epoch waits for them. A transaction with more
+/// sends its resulting rows instead, on condition that the old ones are unchanged.
+const MAX_STEPS: usize = 4096;
+/// The size up to which consecutive inserts are joined into one batch, in bytes.
+const SMALL_INSERT_BYTES: usize = 1 << 20;
+/// About the bytes that an array takes beside its values.
+const BYTES_PER_ARRAY: usize = 256;
+
+/// What makes a table's writes: steps for the keys that were read first, and puts for the others.
+pub type Finished = (Vec<Step>, Vec<Put>);
+
+#[derive(Clone)]
+pub struct WriteSet {
+    /// The table, with the columns that all these rows have.
+    relation: Arc<Relation>,
+    /// Each with the number of savepoints that the transaction had made before it.
+    log: Vec<(usize, Entry)>,
+    size: Size,
+    index: Option<Index>,
+    recomputed: Recomputed,
+    computed_columns: BTreeSet<usize>,
+}
+
+#[derive(Clone)]
+enum Entry {
+    Insert(Put),
+    Dml(Effect),
+}
+
+/// The sums over a log.
+#[derive(Clone, Copy, Default)]
+struct Size {
+    bytes: usize,
+    index_bytes: usize,
+    dmls: usize,
+}
+
+/// The outcome of the first `entries` of a log.
+#[derive(Clone)]
+struct Index {
+    entries: usize,
+    rows: Arc<RowMap>,
+    /// The keys that were first written with a generated number.
+    generated: BTreeSet<RowKey>,
+    /// The hidden key of the last inserted row. They are negative, unlike those of committed rows, and are never stored.
+    hidden_key: i128,
+}
+
+impl WriteSet {
+    pub fn new(relation: Arc<Relation>) -> Self {
+        let (log, size, index, recomputed, computed_columns) = Default::default();
+        Self { relation, log, size, index, recomputed, computed_columns }
+    }
+
+    pub fn relation(&self) -> &Relation {
+        &self.relation
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.log.is_empty()
+    }
+
+    pub fn only_inserts(&self) -> bool {
+        self.size.dmls == 0
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.size.bytes + self.size.index_bytes - self.bytes_to_index()
+    }
+
+    /// The memory that it would take on top of that, once it is read.
+    pub fn bytes_to_index(&self) -> usize {
+        if self.index.is_none() && self.only_inserts() { self.size.index_bytes } else { 0 }
+    }
+
+    /// Adds an insertion, which came after so many `savepoints`.
+    pub fn insert(&mut self, savepoints: usize, put: Put) -> Result<()> {
+        let mut put = Put { rows: self.relation.upgrade(put.rows), ..put };
+        self.size.add(&Entry::Insert(put.clone()));
+        // Batches of like sizes are joined, so each row is copied a logarithmic number of times.
+        while let Some((_, Entry::Insert(last))) = self.log.last().filter(|(made, _)| *made == savepoints)
+            && self.index.as_ref().is_none_or(|index| index.entries < self.log.len())
+            && last.rows.num_rows() <= 2 * put.rows.num_rows()
+            && batches::bytes_of(&last.rows) + batches::bytes_of(&put.rows) <= SMALL_INSERT_BYTES
+        {
+            put = Put::concat(&[last.clone(), put])?;
+            self.log.pop();
+        }
+        self.log.push((savepoints, Entry::Insert(put)));
+        Ok(())
+    }
+
+    /// The same for a DML statement, with the keys that it has made [`Recomputed`].
+    pub fn dml(&mut self, savepoints: usize, effect: Effect, recomputed: Vec<RowKey>) {
+        self.recomputed.lock().extend(recomputed);
+        let is_computed = |&column: &usize| match effect.step.as_ref().map(|step| &step.operation) {
+            _ if self.relation.key().contains(&column) => false,
+            Some(Operation::Update(_, row)) => row[column] != Expr::Column(column) && !row[column].columns().is_empty(),
+            operation => matches!(operation, Some(Operation::Insert(Some(_)))),
+        };
+        self.computed_columns.extend((0..self.relation.columns.len()).filter(is_computed));
+        let entry = Entry::Dml(effect);
+        self.size.add(&entry);
+        self.log.push((savepoints, entry));
+    }
+
+    /// Forgets what came after the savepoint with this number.
+    pub fn roll_back_to(&mut self, savepoint: usize) {
+        if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
+            self.log.retain(|(made, _)| *made < savepoint);
+            self.recount();
+        }
+    }
+
+    /// Gives its rows the columns of a later version of the table.
+    pub fn upgrade(&mut self, relation: &Arc<Relation>) {
+        let before = std::mem::replace(&mut self.relation, relation.clone());
+        if Arc::ptr_eq(&before, relation) || stored_types(&before) == stored_types(relation) {
+            return;
+        }
+        for (_, entry) in &mut self.log {
+            match entry {
+                Entry::Insert(put) => put.rows = relation.upgrade(put.rows.clone()),
+                // Its expressions were made for the old columns.
+                Entry::Dml(Effect { read, written, step }) => {
+                    (*read, *written, *step) = (upgrade(relation, read), upgrade(relation, written), None);
+                }
+            }
+        }
+        self.recomputed.lock().clear();
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        (self.index, self.size) = Default::default();
+        self.log.iter().for_each(|(_, entry)| self.size.add(entry));
+    }
+
+    /// The table with these writes, over the committed rows of `stored`.
+    pub async fn table(&mut self, stored: Option<RelationId>) -> Result<Table> {
+        let mut index = self.take_index()?;
+        if index.entries < self.log.len() {
+            let (relation, entries) = (self.relation.clone(), self.log[index.entries..].to_vec());
+            index = compute(move || index.extended(&relation, &entries)).await?;
+        }
+        Ok(Table {
+            relation: self.relation.clone(),
+            stored,
+            own: self.index.insert(index).rows.clone(),
+            recomputed: self.recomputed.clone(),
+            computed_columns: self.computed_columns.clone(),
+        })
+    }
+
+    fn take_index(&mut self) -> Result<Index> {
+        if let Some(index) = self.index.take() {
+            return Ok(index);
+        }
+        let rows = Arc::new(RowMap::new(&stored_types(&self.relation), key_columns(&self.relation))?);
+        Ok(Index { entries: 0, rows, generated: BTreeSet::new(), hidden_key: 0 })
+    }
+
+    /// What makes these writes to `table`.
+    pub fn finish(mut self, table: RelationId) -> Result<Finished> {
+        if self.only_inserts() {
+            let put = |(_, entry)| if let Entry::Insert(put) = entry { Some(put) } else { None };
+            let all = Put::concat(&Vec::from_iter(self.log.into_iter().filter_map(put)))?;
+            return Ok((Vec::new(), vec![Put { table, ..all }]));
+        }
+        let index = self.take_index()?;
+        let unindexed = &self.log[index.entries..];
+        let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
+        let dmls = self.log.iter().filter_map(|(_, it)| if let Entry::Dml(effect) = it { Some(effect) } else { None });
+        let read = Changes::concat(dmls.map(|effect| &effect.read));
+        let read_keys = BTreeSet::from_iter(rows.keys_of(&read)?);
+
+        let unread = rows.select(|key| !read_keys.contains(key))?;
+        let columns = Vec::from_iter(0..self.relation.columns.len());
+        let mut inserts = Put::new(table, unread.added().project(&columns).to_batch());
+        if !generated.is_empty() {
+            inserts.generated = rows.keys_of(&unread.added())?.iter().map(|key| generated.contains(key)).collect();
+        }
+        // A row that was inserted and then deleted has replaced any row with its key, unless that key was made up for it.
+        let deleted = unread.negated().added();
+        let has_replaced = |key: &RowKey| !self.relation.key().is_empty() && !generated.contains(key);
+        let deleted = deleted.filter(&rows.keys_of(&deleted)?.iter().map(has_replaced).collect());
+        let deletes =
+            Put { deletes: vec![true; deleted.len()], ..Put::new(table, deleted.project(&columns).to_batch()) };
+        let puts = [inserts, deletes].into_iter().filter(|put| put.rows.num_rows() > 0).collect();
+
+        let mut recomputed = std::mem::take(&mut *self.recomputed.lock());
+        recomputed.retain(|key| read_keys.contains(key));
+        let mut steps = self.steps_for(&recomputed, &rows)?;
+        if steps.len() > MAX_STEPS {
+            (steps, recomputed) = Default::default();
+        }
+        let expected = read.filter(&rows.keys_of(&read)?.iter().map(|key| !recomputed.contains(key)).collect());
+        if !expected.is_empty() {
+            let fixed = Step { rows: rows.get(&rows.keys_of(&expected)?)?, operation: Operation::Put };
+            steps.extend([Step { rows: expected, operation: Operation::Expect }, fixed]);
+        }
+        Ok((steps, puts))
+    }
+
+    /// All that the log does to `keys`.
+    fn steps_for(&self, keys: &BTreeSet<RowKey>, index: &RowMap) -> Result<Vec<Step>> {
+        let mut steps = Vec::new();
+        for (_, entry) in self.log.iter().filter(|_| !keys.is_empty()) {
+            let Step { rows, operation } = match entry {
+                Entry::Insert(put) if !self.relation.key().is_empty() => {
+                    Step { rows: Changes::of(&put.rows, 1), operation: Operation::Put }
+                }
+                Entry::Dml(Effect { step: Some(step), .. }) => step.clone(),
+                _ => continue,
+            };
+            let rows = rows.filter(&index.keys_of(&rows)?.iter().map(|key| keys.contains(key)).collect());
+            steps.extend((!rows.is_empty()).then_some(Step { rows, operation }));
+        }
+        Ok(steps)
+    }
+}
+
+impl Size {
+    fn add(&mut self, entry: &Entry) {
+        let (rows, bytes) = match entry {
+            Entry::Insert(put) => (put.rows.num_rows(), batches::charge(&put.rows, 0)),
+            Entry::Dml(Effect { read, written, .. }) => {
+                self.bytes += read.bytes() + 4 * BYTES_PER_ARRAY * written.columns.len();
+                self.dmls += 1;
+                (written.len(), written.bytes())
+            }
+        };
+        self.bytes += bytes;
+        self.index_bytes += bytes + rows * RowMap::BYTES_PER_ROW;
+    }
+}
+
+impl Index {
+    fn extended(mut self, relation: &Relation, entries: &[(usize, Entry)]) -> Result<Self> {
+        for (_, entry) in entries {
+            let rows = match entry {
+                Entry::Dml(effect) => effect.written.clone(),
+                Entry::Insert(put) => self.note_keys(relation, put)?,
+            };
+            Arc::make_mut(&mut self.rows).put(&rows)?;
+        }
+        self.entries += entries.len();
+        Ok(self)
+    }
+
+    /// Notes which keys of an insertion are generated, and returns its rows with any hidden key.
+    fn note_keys(&mut self, relation: &Relation, put: &Put) -> Result<Changes> {
+        let mut rows = Changes::of(&put.rows, 1);
+        if relation.key().is_empty() {
+            let keys = self.hidden_key - rows.len() as i128..self.hidden_key;
+            self.hidden_key = keys.start;
+            rows.columns.push(Arc::new(Decimal128Array::from_iter_values(keys).with_data_type(HIDDEN_KEY)));
+        } else if !put.generated.is_empty() {
+            let keys = self.rows.keys_of(&rows.filter(&put.generated.clone().into()))?;
+            if !self.rows.get(&keys)?.added().is_empty() {
+                return Err(
+                    SqlState::CONFLICT.error("a row of the transaction has the serial number of a new one; try again")
+                );
+            }
+            self.generated.extend(keys.into_iter().filter(|key| !self.rows.knows(key)));
+        }
+        Ok(rows)
+    }
+}
