@@ -62,3 +62,22 @@ then A must go on. Or it is from a successor that starts at its last checkpoint,
 - **`UNAVAILABLE` for a stream whose successor was cancelled.** The cancellation is as late as the call, so the live stream has had its answer by then. And a replaced producer would come back whenever its successor reconnects.
 - **A round trip to the client before fencing.** Its answer can be delayed like the call.
 - **A worker that wakes refuses all streams.** That fails producers that have no other stream.
+
+## Telling a repeat from other rows
+
+A producer that restarted at offset 1 with new rows was acknowledged, and its rows were dropped: running the documented example twice did it.
+Now each batch's digest commits with it. The options for storing them were reasoned about, and only the chosen one was built.
+
+| option | why not |
+| --- | --- |
+| one running digest of all batches | It proves a resend only at its end. A producer that waits for each acknowledgement never gets there. |
+| the last thousand digests, in the offset's row | Each commit rewrites 8 KiB a producer, and a true resend of a few seconds of small batches is refused. |
+| a row for each batch | It has no bound. |
+| pages of digests among the offsets | Each read of `seamline.source_offsets`, by which clients measure staleness, would scan up to 2 MiB a producer. |
+| **the last page of 128 in the offset's row, and a ring of 2,048 pages in a table of their own** | Chosen. A commit rewrites 1 KiB at most. The ring reaches as far back as a stream may be unacknowledged, and anything older is refused. |
+
+The digest is of the values as sent, since the table's form of them changes with `ALTER TABLE`. It is XXH3, whose output is frozen.
+For rows of 8 columns and 72 bytes, in batches of 1,000 or 16,384, it takes 15 to 35 ns a row (medians of 7 runs; the worst was 53), and 45 to 57 ns in batches of 100.
+That is a tenth of a core or less at 3M rows a second. It was measured alone, on a crowded machine and with Arrow barely optimized, so these are upper bounds.
+
+Batches travel to their home in groups. So once one is refused, the home refuses those behind it too: otherwise offset 2 of the new run would follow offset 1 of the old.

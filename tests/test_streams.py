@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import LAGGING_COMMITS, PATIENCE_S, Clock, Delete, Stream, Table, in_background, known_issue, patiently, until
+from harness import LAGGING_COMMITS, PATIENCE_S, Clock, Delete, Stream, Table, in_background, patiently, until
 from harness.relay import Relay
 
 LOG = pa.schema({"n": pa.int64()})
@@ -243,9 +243,8 @@ def test_a_stream_that_was_left_at_a_hung_scanner_writes_nothing_after_its_home_
     assert patiently(logged, cluster) == [0, 1]
 
 
-@known_issue("a stream that the network delays until its producer has opened another fences that one")
-def test_a_stream_that_the_network_has_delayed_does_not_fence_the_newer_one(cluster):
-    """The cluster gets the same bytes at the same times as from a successor that starts by resending."""
+def test_a_stream_that_the_network_has_delayed_makes_the_newer_one_lose_no_row(cluster):
+    """It fences that one, as it looks just like a successor that starts by resending. So each step must be an error."""
     with Relay(int(cluster.workers[1].flight.rpartition(":")[2])) as relay:
         client, is_open = flight.connect(f"grpc://{relay.address}"), threading.Event()
         client.wait_for_available(PATIENCE_S)
@@ -255,10 +254,15 @@ def test_a_stream_that_the_network_has_delayed_does_not_fence_the_newer_one(clus
         newer = log_stream(cluster, [1])
         newer.await_offset(1)
         is_open.set()
-        with contextlib.suppress(pa.ArrowException):
-            older.await_offset(1)
-        newer.send(2, [(2,)])
-        newer.await_offset(2)
+        older.send(2, [(666,)])
+        older.await_offset(2)
+        with pytest.raises(pa.ArrowException, match="(?i)aborted"):
+            newer.send(2, [(2,)])
+            newer.await_offset(2)
+        with invalid_argument("its next is 3"):
+            log_stream(cluster, [2]).await_offset(2)
+        log_stream(cluster, [3]).await_offset(3)
+    assert logged(cluster) == [1, 3, 666]
 
 
 def test_a_producer_that_keeps_changing_workers_applies_each_batch_once(cluster):

@@ -12,6 +12,11 @@ impl RelationId {
     /// The built-in table `(table_id bigint, producer text, last_offset bigint)`, keyed by the first two. As it is
     /// written in the same epoch as each batch, offsets commit with their rows.
     pub const OFFSETS: Self = Self(1);
+    /// The built-in table `(table_id bigint, producer text, slot bigint, digests bytea)`, keyed by the first three. It has
+    /// the digests of the batches that Flight producers have had applied.
+    pub const DIGESTS: Self = Self(u32::MAX - 1);
+    /// The built-in tables whose rows are about producers, and are removed with the producers' tables.
+    pub const OF_PRODUCERS: [Self; 2] = [Self::OFFSETS, Self::DIGESTS];
     /// The built-in table behind [`Plan::Now`](crate::plan::Plan::Now). It is written only while some view reads it.
     pub const CLOCK: Self = Self(u32::MAX);
     pub(crate) const FIRST_OF_USERS: Self = Self(2);

@@ -60,6 +60,12 @@ pub trait Cluster: Send + Sync {
     /// reached this worker. It is `UNAVAILABLE` if another stream of the producer has arrived since, and was opened first.
     async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>>;
 
+    /// Fences a producer's streams, waits until all that they have had admitted is committed or lost, and returns the
+    /// offset for its next batch.
+    async fn next_offset(&self, _table: RelationId, _producer: &str, _age: Duration) -> Result<u64> {
+        Err(crate::SqlState::NOT_SUPPORTED.error("this cluster keeps no offsets"))
+    }
+
     /// Has the coordinator carry out a command.
     async fn command(&self, command: Command) -> Result<Outcome>;
 
@@ -231,18 +237,35 @@ pub struct Read {
 /// Resolves to the first commit that covers a batch.
 pub type Acknowledgement = BoxFuture<'static, Result<Epoch>>;
 
+/// The most batches of a stream whose acknowledgements may be outstanding. That is enough for a thousand a second while
+/// commits stall for four minutes.
+pub const MAX_UNACKNOWLEDGED: usize = 1 << 18;
+
+/// A hash of a batch's values, as its producer sent them.
+pub type Digest = std::num::NonZeroU64;
+
+/// One batch of a [`Producer`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamBatch {
+    /// Its rows, in the table's columns.
+    pub put: Put,
+    /// Tells it from any other batch under the same offset.
+    pub digest: Digest,
+}
+
 /// One stream of batches into a table.
 #[async_trait]
 pub trait Producer: Send {
     /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
     ///
-    /// An offset that was already applied is skipped and acknowledged. A gap is an `INVALID_ARGUMENT`; after a newer
-    /// stream has opened, everything is `FENCED`. A batch whose binding doesn't hold is `POSTPONED`, and can be sent anew.
-    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement>;
+    /// A batch that was already applied is skipped and acknowledged. Any other under an old offset is an
+    /// `INVALID_ARGUMENT`, and so is a gap. After a newer stream has opened, everything is `FENCED`.
+    /// A batch whose binding doesn't hold is `POSTPONED`, and can be sent anew.
+    async fn send(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement>;
 
     /// Sends batches whose offsets are consecutive, and yields what [`Self::send`] would for each. They may travel together,
     /// so that a backlog of small batches doesn't cost a round trip for each. The caller must stop at the first error.
-    fn send_all(&mut self, batches: Vec<(u64, Put)>) -> BoxStream<'_, Result<Acknowledgement>> {
+    fn send_all(&mut self, batches: Vec<(u64, StreamBatch)>) -> BoxStream<'_, Result<Acknowledgement>> {
         Box::pin(futures::stream::unfold((self, batches.into_iter()), |(this, mut batches)| async move {
             let (offset, batch) = batches.next()?;
             Some((this.send(offset, batch).await, (this, batches)))

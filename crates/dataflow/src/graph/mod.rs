@@ -174,6 +174,9 @@ impl Graphs {
         let graph = Arc::new(match id {
             RelationId::UNIT => Graph::built_in(Vec::new(), &[]),
             RelationId::CLOCK => Graph::built_in(vec![DataType::Timestamp(TimeUnit::Microsecond, None)], &[]),
+            RelationId::DIGESTS => {
+                Graph::built_in(vec![DataType::Int64, DataType::Utf8, DataType::Int64, DataType::Binary], &[0, 1, 2])
+            }
             RelationId::OFFSETS => {
                 Graph::built_in(vec![DataType::Int64, DataType::Utf8, DataType::Int64, DataType::Binary], &[0, 1])
             }

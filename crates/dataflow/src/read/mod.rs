@@ -182,7 +182,7 @@ impl Reader {
 
     /// Fails if the relation is not ready at `commit`, or if its query fails then.
     pub async fn check(&self, commit: &Commit, catalog: &Catalog, relation: RelationId) -> Result<()> {
-        if relation != RelationId::OFFSETS {
+        if !RelationId::OF_PRODUCERS.contains(&relation) {
             check_ready(catalog, relation)?;
         }
         if let Some(view) = catalog.get(relation).filter(|_| commit.trailing.cause(relation).is_some()) {

@@ -139,6 +139,7 @@ impl Dataflow {
         };
         dataflow.create_arrangements(RelationId::UNIT);
         dataflow.create_arrangements(RelationId::OFFSETS);
+        dataflow.create_arrangements(RelationId::DIGESTS);
         dataflow.create_arrangements(RelationId::CLOCK);
         match commit {
             Some(commit) => dataflow.resume(&commit).await?,

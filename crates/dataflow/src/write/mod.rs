@@ -360,11 +360,13 @@ impl<'a> Writer<'a> {
 
     async fn forget_offsets_of_dropped(&self, changes: &mut ByTable) -> Result<()> {
         if self.barrier.definitions.iter().any(|definition| matches!(definition, Definition::Drop(_))) {
-            let offsets = self.state.trace(rows_of(RelationId::OFFSETS));
-            match retry(|| offsets::of_dropped(&self.host.store, &offsets, self.catalog)).await {
-                // A drop must get through damage.
-                Err(error) if error.is_damage() => {}
-                removal => changes.entry(RelationId::OFFSETS).or_default().held.push(removal?),
+            for built_in in RelationId::OF_PRODUCERS {
+                let offsets = self.state.trace(rows_of(built_in));
+                match retry(|| offsets::of_dropped(&self.host.store, &offsets, self.catalog)).await {
+                    // A drop must get through damage.
+                    Err(error) if error.is_damage() => {}
+                    removal => changes.entry(built_in).or_default().held.push(removal?),
+                }
             }
         }
         Ok(())
@@ -480,7 +482,10 @@ impl<'a> Writer<'a> {
             if let Err(conflict) = write.binding().check(self.catalog) {
                 outcomes.push(Err(conflict));
                 continue;
-            } else if tables.iter().any(|&it| ![RelationId::OFFSETS, RelationId::CLOCK].contains(&it) && is_gone(it)) {
+            } else if tables
+                .iter()
+                .any(|&it| ![RelationId::OFFSETS, RelationId::DIGESTS, RelationId::CLOCK].contains(&it) && is_gone(it))
+            {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
             } else if tables.iter().any(|&it| self.stages.has(it)) && !matches!(write, Write::Replay(_)) {
@@ -492,7 +497,8 @@ impl<'a> Writer<'a> {
             }
             match write {
                 Write::Put(put)
-                    if put.table == RelationId::OFFSETS && offsets::tables(put.rows.columns()).any(is_gone) =>
+                    if RelationId::OF_PRODUCERS.contains(&put.table)
+                        && offsets::tables(put.rows.columns()).any(is_gone) =>
                 {
                     outcomes.push(Ok(0));
                 }

@@ -1,4 +1,5 @@
 //! Source offsets, as rows of the built-in table [`RelationId::OFFSETS`]. They commit, move and are read like any rows.
+//! So do the digests of Flight producers' batches, in [`RelationId::DIGESTS`].
 
 use std::sync::Arc;
 
@@ -21,17 +22,33 @@ pub fn home(table: RelationId, producer: &str, partition_count: usize) -> Partit
 
 /// The write that records an offset. It must be in the same epoch as the batch.
 pub fn put(table: RelationId, producer: &str, offset: &Offset) -> Put {
-    let mut columns = key(table, producer).to_vec();
-    columns.push(Arc::new(Int64Array::from(vec![offset.last as i64])));
-    columns.push(Arc::new(BinaryArray::from_iter_values([&offset.history_token])));
-    Put::new(RelationId::OFFSETS, ipc::batch_of(columns, 1))
+    put_row(RelationId::OFFSETS, key(table, producer), offset.last, &offset.history_token)
 }
 
-/// The read of a producer's last offset: no row, or one with one `Int64` column.
+/// The write that stores a page of digests in one of a producer's slots.
+pub fn put_digests(table: RelationId, producer: &str, slot: u64, page: &[u8]) -> Put {
+    put_row(RelationId::DIGESTS, key(table, producer), slot, page)
+}
+
+fn put_row(built_in: RelationId, [table, producer]: [ArrayRef; 2], number: u64, bytes: &[u8]) -> Put {
+    let bytes = Arc::new(BinaryArray::from_iter_values([bytes]));
+    Put::new(built_in, ipc::batch_of(vec![table, producer, bigint(number), bytes], 1))
+}
+
+/// The read of a producer's offset: no row, or one with the last offset and the history token.
 pub fn read(table: RelationId, producer: &str) -> Read {
+    read_row(RelationId::OFFSETS, key(table, producer), vec![2, 3])
+}
+
+/// The read of one of a producer's slots: no row, or one with a page of digests.
+pub fn read_digests(table: RelationId, producer: &str, slot: u64) -> Read {
+    read_row(RelationId::DIGESTS, key(table, producer).into_iter().chain([bigint(slot)]), vec![3])
+}
+
+fn read_row(relation: RelationId, key: impl IntoIterator<Item = ArrayRef>, columns: Vec<usize>) -> Read {
     let pin = |(column, value)| Pin { column, values: ipc::batch_of(vec![value], 1) };
-    let pins = key(table, producer).into_iter().enumerate().map(pin).collect();
-    Read { relation: RelationId::OFFSETS, selection: Selection { pins, ..Selection::default() }, columns: vec![2] }
+    let pins = key.into_iter().enumerate().map(pin).collect();
+    Read { relation, selection: Selection { pins, ..Selection::default() }, columns }
 }
 
 /// The id of each row's table.
@@ -39,7 +56,7 @@ pub(crate) fn tables(rows: &[ArrayRef]) -> impl Iterator<Item = RelationId> {
     rows[0].as_primitive::<Int64Type>().values().iter().map(|&id| RelationId(id as u32))
 }
 
-/// The changes that remove this worker's offsets of tables that are gone.
+/// The changes that remove this worker's offsets, or digests, of tables that are gone.
 pub(crate) async fn of_dropped(store: &Store, offsets: &Trace, catalog: &Catalog) -> Result<Sorted> {
     let rows = offsets.page(store, &Key::everything(), usize::MAX, Cut::Anywhere).await?.sorted(None);
     let rows = rows.filter(&tables(&rows.changes().columns).map(|table| catalog.get(table).is_none()).collect());
@@ -47,5 +64,9 @@ pub(crate) async fn of_dropped(store: &Store, offsets: &Trace, catalog: &Catalog
 }
 
 fn key(table: RelationId, producer: &str) -> [ArrayRef; 2] {
-    [Arc::new(Int64Array::from(vec![i64::from(table.0)])), Arc::new(StringArray::from(vec![producer]))]
+    [bigint(table.0.into()), Arc::new(StringArray::from(vec![producer]))]
+}
+
+fn bigint(number: u64) -> ArrayRef {
+    Arc::new(Int64Array::from(vec![number as i64]))
 }

@@ -15,12 +15,13 @@ use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::root_as_message;
 use arrow_flight::FlightData;
 use seamline_core::binding::Premise;
-use seamline_core::cluster::Cluster;
+use seamline_core::cluster::{Cluster, Digest};
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Error, Result};
 use seamline_sql::Target;
 use serde::Deserialize;
 
+use super::digest::digest;
 use super::mapping::Mapping;
 use super::messages::{Messages, buffer_bytes};
 use super::{MAX_BATCH_BYTES, invalid, too_large};
@@ -40,6 +41,7 @@ pub struct Batch {
     pub offset: u64,
     /// As the producer sent it.
     sent: RecordBatch,
+    pub digest: Digest,
     pub put: Put,
 }
 
@@ -65,7 +67,8 @@ impl Decoder {
             messages.reserve(bytes).await?;
         }
         let put = self.attempt(cluster, |this| this.put(&sent).map_err(|error| at_offset(offset, error))).await?;
-        Ok(Some(Batch { offset, sent, put }))
+        let digest = self.attempt(cluster, |_| digest(&sent).map_err(|error| at_offset(offset, error))).await?;
+        Ok(Some(Batch { offset, sent, digest, put }))
     }
 
     /// Takes up the columns that its table has in `catalog`, and says whether those are other ones.

@@ -11,7 +11,7 @@ use seamline_sql::{Target, Type};
 
 use super::{MAX_BATCH_BYTES, invalid, too_large};
 
-const DELETE: &str = "_delete";
+pub const DELETE: &str = "_delete";
 
 /// A stream's schema, checked against its table.
 pub struct Mapping {

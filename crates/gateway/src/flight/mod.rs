@@ -7,6 +7,7 @@
 
 mod arrivals;
 mod decode;
+mod digest;
 mod mapping;
 mod messages;
 mod read_throttle;
@@ -32,7 +33,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use seamline_core::binding::Binding;
 use seamline_core::catalog::name;
-use seamline_core::cluster::{Acknowledgement, Cluster};
+use seamline_core::cluster::{Acknowledgement, Cluster, MAX_UNACKNOWLEDGED, StreamBatch};
 use seamline_core::login::Login;
 use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
@@ -51,8 +52,6 @@ use crate::guard::{joined, on_own_account};
 use crate::lobby::{Lobby, Visit};
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 
-/// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
-const MAX_UNACKNOWLEDGED: usize = 1 << 18;
 /// The most batches that are handed to the cluster together, and the decoded bytes after which no more are added.
 const MAX_GROUP: (usize, usize) = (256, 1 << 20);
 /// gRPC clients put all their streams on one connection, where those that are held back must not starve the rest.
@@ -60,6 +59,8 @@ const MAX_STREAMS: u32 = 256;
 /// The most that a batch's columns may take, as sent and once unpacked.
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_PRODUCER_NAME_BYTES: usize = 1024;
+/// The action by which a producer that starts anew learns where to go on.
+const NEXT_OFFSET: &str = "next_offset";
 /// How long an idle stream may outlast its user's right to write.
 const RECHECK_EVERY: Duration = Duration::from_secs(4);
 /// How long a worker that is left out tries each step of opening a stream, which it would pass on to a member.
@@ -133,6 +134,33 @@ async fn unless_left_out<T>(cluster: &dyn Cluster, step: impl Future<Output = Re
     }
 }
 
+/// A decoder for the table in the `path` `[table, producer]`, if `login` may write to it; and the producer's name.
+async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Result<(Decoder, String)> {
+    let (table, producer) = match path {
+        [table, producer] if (1..=MAX_PRODUCER_NAME_BYTES).contains(&producer.len()) => (table, producer),
+        _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
+    };
+    let catalog = unless_left_out(cluster, cluster.snapshot()).await?.catalog().clone();
+    login.require(&catalog, Role::Writer)?;
+    // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
+    let (schema, own) = Some(name::split(table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, table));
+    Ok((Decoder::new(&catalog, &name::qualify(schema, own))?, producer.clone()))
+}
+
+/// Answers the action [`NEXT_OFFSET`].
+async fn next_offset(cluster: &dyn Cluster, login: &Login, arrived: Instant, body: &[u8]) -> Result<String> {
+    #[derive(serde::Deserialize)]
+    struct Question {
+        table: String,
+        producer: String,
+    }
+    let Question { table, producer } = serde_json::from_slice(body)
+        .map_err(|_| invalid(format!(r#"the body of {NEXT_OFFSET} must be {{"table": ..., "producer": ...}}"#)))?;
+    let (decoder, producer) = resolve(cluster, login, &[table, producer]).await?;
+    let offset = cluster.next_offset(decoder.target.table, &producer, arrived.elapsed()).await?;
+    Ok(format!(r#"{{"offset": {offset}}}"#))
+}
+
 /// Hands each batch to the cluster and queues its acknowledgement, until the producer has no more.
 async fn receive(
     cluster: &dyn Cluster,
@@ -142,17 +170,8 @@ async fn receive(
     unacknowledged: mpsc::Sender<(u64, Acknowledgement)>,
 ) -> Result<()> {
     let first = messages.next().await?.unwrap_or_default();
-    let (table, name) = match first.flight_descriptor.as_ref().map(|descriptor| &descriptor.path[..]) {
-        Some([table, name]) if (1..=MAX_PRODUCER_NAME_BYTES).contains(&name.len()) => (table.clone(), name.clone()),
-        _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
-    };
-    let catalog = unless_left_out(cluster, cluster.snapshot()).await?.catalog().clone();
-    login.require(&catalog, Role::Writer)?;
-    // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
-    let (schema, own) =
-        Some(name::split(&table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, &table));
-    let mut decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
-    drop(catalog);
+    let (mut decoder, name) =
+        resolve(cluster, login, first.flight_descriptor.as_ref().map_or(&[], |it| &it.path)).await?;
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batches = VecDeque::from_iter(decoder.decode(cluster, first, &mut messages).await?);
     let mut producer =
@@ -161,8 +180,10 @@ async fn receive(
         let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
         while let Some(first) = batches.front().map(|batch| batch.offset) {
             let group = batches.iter().zip(first..).take_while(|(batch, offset)| batch.offset == *offset);
-            let mut group = Vec::from_iter(group.map(|(batch, offset)| (offset, batch.put.clone())));
-            group.iter_mut().for_each(|(_, put)| put.binding.merge(Binding::to_role(login, Role::Writer)));
+            let mut group = Vec::from_iter(
+                group.map(|(batch, offset)| (offset, StreamBatch { put: batch.put.clone(), digest: batch.digest })),
+            );
+            group.iter_mut().for_each(|(_, batch)| batch.put.binding.merge(Binding::to_role(login, Role::Writer)));
             let mut admitted = producer.send_all(group);
             while let Some(acknowledgement) = admitted.next().await {
                 if acknowledgement.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) {
@@ -276,8 +297,14 @@ struct Ingest {
 type Answers<T> = BoxStream<'static, Result<T, Status>>;
 type Reply<T> = Result<Response<T>, Status>;
 
-fn only_do_put<T>() -> Reply<T> {
-    Err(Status::unimplemented("Seamline takes DoPut only; read with SQL"))
+fn unimplemented<T>() -> Reply<T> {
+    Err(Status::unimplemented(format!("Seamline takes only DoPut and the action {NEXT_OFFSET}; read with SQL")))
+}
+
+/// Who has made a call, and when it may have arrived.
+fn caller<T>(request: &Request<T>) -> (Login, Instant) {
+    let login = request.extensions().get::<Login>().expect("it has passed the gate").clone();
+    (login, *request.extensions().get().expect("its arrival was noted"))
 }
 
 #[tonic::async_trait]
@@ -291,8 +318,7 @@ impl FlightService for Ingest {
     type ListActionsStream = Answers<ActionType>;
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        let login = request.extensions().get::<Login>().expect("it has passed the gate").clone();
-        let arrived = *request.extensions().get::<Instant>().expect("its arrival was noted");
+        let (login, arrived) = caller(&request);
         let messages = request.extensions().get::<Arc<Mutex<Option<Messages>>>>().and_then(|it| it.lock().take());
         Ok(Response::new(acknowledge(self.cluster.clone(), login, arrived, messages.expect("its body was set aside"))))
     }
@@ -309,34 +335,40 @@ impl FlightService for Ingest {
     }
 
     async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
-        only_do_put()
+        unimplemented()
     }
 
     async fn get_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<FlightInfo> {
-        only_do_put()
+        unimplemented()
     }
 
     async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<PollInfo> {
-        only_do_put()
+        unimplemented()
     }
 
     async fn get_schema(&self, _: Request<FlightDescriptor>) -> Reply<SchemaResult> {
-        only_do_put()
+        unimplemented()
     }
 
     async fn do_get(&self, _: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        only_do_put()
+        unimplemented()
     }
 
     async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoExchangeStream> {
-        only_do_put()
+        unimplemented()
     }
 
-    async fn do_action(&self, _: Request<Action>) -> Reply<Self::DoActionStream> {
-        only_do_put()
+    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        let ((login, arrived), action) = (caller(&request), request.get_ref());
+        if action.r#type != NEXT_OFFSET {
+            return unimplemented();
+        }
+        let answer = next_offset(&*self.cluster, &login, arrived, &action.body).await.map_err(status_of)?;
+        Ok(Response::new(stream::iter([Ok(arrow_flight::Result::new(answer))]).boxed()))
     }
 
     async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
-        only_do_put()
+        let description = r#"Fences the streams of {"table": ..., "producer": ...}, and gives its next offset"#.into();
+        Ok(Response::new(stream::iter([Ok(ActionType { r#type: NEXT_OFFSET.into(), description })]).boxed()))
     }
 }

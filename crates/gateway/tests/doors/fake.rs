@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::clock::Uptime;
 use seamline_core::cluster::{
-    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, Subject,
-    ViewStatus,
+    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, StreamBatch,
+    Subject, ViewStatus,
 };
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::{HIDDEN_KEY, Put, Write};
@@ -243,7 +243,7 @@ struct FakeProducer {
 
 #[async_trait]
 impl Producer for FakeProducer {
-    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
+    async fn send(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
         let state = &mut *self.fake.state();
         state.write_failure.map_or(Ok(()), |state| Err(state.error("the write failed")))?;
         let (streams, last) = state.producers.get_mut(&self.name).unwrap();
@@ -254,7 +254,7 @@ impl Producer for FakeProducer {
             return Err(SqlState::INVALID_ARGUMENT.error("a gap"));
         }
         *last = offset;
-        state.puts.push(batch);
+        state.puts.push(batch.put);
         Ok(self.fake.clone().commit().boxed())
     }
 }

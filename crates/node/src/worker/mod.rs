@@ -10,6 +10,7 @@ mod calls;
 mod clock;
 mod costs;
 mod credit_gate;
+mod digests;
 mod exchange;
 mod follow;
 mod grid;
@@ -393,10 +394,23 @@ impl Cluster for Worker {
     }
 
     async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>> {
-        let arrived = Instant::now() - age;
-        let opened = self.0.patiently(|| self.0.produce((table, producer.to_owned()), arrived)).await;
-        // Ages are estimates, so a stream that loses by its age may yet be the newer. Only its producer knows.
-        opened.map_err(|error| if error.state == SqlState::FENCED { unavailable(error.message) } else { error })
+        Ok(self.0.open_stream((table, producer.into()), age).await?.0)
+    }
+
+    async fn next_offset(&self, table: RelationId, producer: &str, age: Duration) -> Result<u64> {
+        let generation = self.snapshot().await?.generation();
+        let (_, admitted) = self.0.open_stream((table, producer.into()), age).await?;
+        loop {
+            let snapshot = self.snapshot().await?;
+            if snapshot.generation() != generation {
+                return Err(recovering());
+            }
+            let committed = digests::committed_offset(&*snapshot, table, producer).await?.last;
+            if committed >= admitted {
+                return Ok(committed + 1);
+            }
+            let _ = tokio::time::timeout(producers::LOOK_EVERY, self.commit_after(snapshot.epoch())).await;
+        }
     }
 
     async fn command(&self, command: Command) -> Result<Outcome> {

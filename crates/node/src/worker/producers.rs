@@ -1,8 +1,9 @@
 //! Streams of batches, each applied exactly once.
 //!
-//! A producer has one *home* in a generation, which fences its older streams, skips repeats and refuses gaps. The home
-//! admits each batch to the same epoch as the row that records its offset, so any commit has a prefix of the batches
-//! and says how long it is. A stream ends with its generation; the next home starts from the committed offset.
+//! A producer has one *home* in a generation, which fences its older streams, skips repeats, which it knows by their
+//! [digests], and refuses anything else but the next batch. The home admits each batch to the same epoch as the row that
+//! records its offset, so any commit has a prefix of the batches and says how long it is. A stream ends with its
+//! generation; the next home starts from the committed offset.
 //!
 //! Streams are ordered by when they reached the cluster, as an opening can take seconds to reach the home. It carries its
 //! age there, so no two clocks are compared. A home knows only its own generation's streams, so an opening that was held up
@@ -13,24 +14,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use seamline_core::cluster::{Acknowledgement, Producer, Snapshot};
-use seamline_core::source_writer::Batch;
+use seamline_core::cluster::{Acknowledgement, Digest, Producer, StreamBatch};
+use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Put, Write};
-use seamline_core::{Epoch, Generation, Ownership, RelationId, Result, SqlState};
+use seamline_core::{Epoch, Error, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::snapshots::{Pinned, Snapshots};
-use super::{Shared, WorkerAssignment, recovering};
-use crate::network::{Encoded, Link, Purpose};
+use super::{Shared, WorkerAssignment, digests, recovering};
+use crate::network::{Encoded, Link, Purpose, unavailable};
 
 /// Batches that are further apart than this are taken to be new ones, and not a backlog that is being resent.
 const RESEND_GAP: Duration = Duration::from_millis(15);
@@ -39,6 +38,8 @@ const MAX_RESEND_WAIT: Duration = Duration::from_millis(250);
 /// For how long before a generation's end an opening may have arrived, and still go on to the next: as long as a crash
 /// takes to be noticed, and less than a hang that could have been seen.
 const MAX_OVERLAP: Duration = Duration::from_millis(400);
+/// How often the log is read by one who waits for a commit, as a worker that is cut off hears of none.
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// A table, and a producer's name.
 pub(super) type Key = (RelationId, String);
@@ -72,22 +73,32 @@ struct StreamId {
     number: u64,
 }
 
+#[derive(Clone)]
 struct Position {
     /// The only stream that may send.
     newest_stream: StreamId,
     /// The last offset admitted.
-    offset: u64,
+    offset: Offset,
 }
 
-/// What a home answers: `Admitted` to the opening and to each batch, and later `Acknowledged` to each that it took.
+/// What a home answers: `Opened` with the last offset admitted, `Admitted` to each batch, and later `Acknowledged` to each that it took.
 #[derive(Serialize, Deserialize)]
 enum FromHome {
+    Opened(Result<u64>),
     Admitted(Result<()>),
     Acknowledged(Result<Epoch>),
 }
 
 impl Shared {
-    pub(super) async fn produce(&self, key: Key, arrived: Instant) -> Result<Box<dyn Producer>> {
+    /// Opens a stream whose call arrived this long ago. Also returns the last offset that older ones have had admitted.
+    pub(super) async fn open_stream(&self, key: Key, age: Duration) -> Result<(Box<dyn Producer>, u64)> {
+        let arrived = Instant::now() - age;
+        let opened = self.patiently(|| self.try_open_stream(key.clone(), arrived)).await;
+        // Ages are estimates, so a stream that loses by its age may yet be the newer. Only its producer knows.
+        opened.map_err(|error| if error.state == SqlState::FENCED { unavailable(error.message) } else { error })
+    }
+
+    async fn try_open_stream(&self, key: Key, arrived: Instant) -> Result<(Box<dyn Producer>, u64)> {
         self.check_not_held_up(&key, arrived)?;
         let purpose = |generation| Purpose::Produce(generation, key.0, key.1.clone(), arrived.elapsed());
         let home_in =
@@ -107,20 +118,22 @@ impl Shared {
             let assignment = self.assignment()?;
             let home = home_in(&assignment.terms.ownership);
             if home == assignment.me {
-                return Ok(Box::new(self.open_at_home(assignment, key, arrived).await?));
+                let stream = self.open_at_home(assignment, key, arrived).await?;
+                let admitted = stream.page.last;
+                return Ok((Box::new(stream), admitted));
             }
             let dialling = assignment.dial(&self.environment, home, purpose(assignment.terms.generation));
             let link = assignment.ended.run_until_cancelled(dialling).await.ok_or_else(recovering)??;
             (assignment.terms.workers[home].1.clone(), link)
         };
-        let FromHome::Admitted(opened) = peers.unless_gone(&address, link.receiver.recv()).await? else {
+        let FromHome::Opened(opened) = peers.unless_gone(&address, link.receiver.recv()).await? else {
             return Err(recovering());
         };
-        opened?;
+        let admitted = opened?;
         let (batches, to_forward) = mpsc::unbounded_channel();
         // The producer hears that its home is gone as soon as the leader knows.
         self.serving.spawn(async move { peers.unless_gone(&address, forward(link, to_forward).map(Ok)).await });
-        Ok(Box::new(Away(batches)))
+        Ok((Box::new(Away(batches)), admitted))
     }
 
     /// Fails if a stream had `arrived` while a generation ran that has ended since.
@@ -138,20 +151,18 @@ impl Shared {
         let stream = StreamId { arrived, number: assignment.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
         let snapshot = confirm_home(&self.snapshots, &assignment).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
-        let found: Vec<_> =
-            stream::iter(snapshot.read(offsets::read(key.0, &key.1)).await?).flatten().try_collect().await?;
-        let found = found.iter().find(|batch| batch.num_rows() > 0);
-        let offset = found.map_or(0, |row| row.column(0).as_primitive::<Int64Type>().value(0) as u64);
-        let newest = (assignment.producers.positions.lock().entry(key.clone()))
-            .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
-            .or_insert(Position { newest_stream: stream, offset })
-            .newest_stream;
+        let offset = digests::committed_offset(&*snapshot, key.0, &key.1).await?;
+        let Position { newest_stream: newest, offset: page } =
+            (assignment.producers.positions.lock().entry(key.clone()))
+                .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
+                .or_insert(Position { newest_stream: stream, offset })
+                .clone();
         if newest > stream && newest.number < stream.number {
             let reason = format!("another stream of producer \"{}\" was opened while this one was held up", key.1);
             return Err(SqlState::FENCED.error(reason));
         }
         assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
-        Ok(AtHome { assignment, snapshots: self.snapshots.clone(), key, stream })
+        Ok(AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, page, refused: None })
     }
 
     /// Is the home of a stream that came in at another worker.
@@ -164,7 +175,7 @@ impl Shared {
     ) -> Result<()> {
         let (Link { sender, mut receiver }, arrived) = (link, Instant::now() - age);
         let opened = async { self.open_at_home(self.assignment_in(generation).await?, key, arrived).await }.await;
-        sender.send(&FromHome::Admitted(opened.as_ref().map(drop).map_err(Clone::clone))).await?;
+        sender.send(&FromHome::Opened(opened.as_ref().map(|it| it.page.last).map_err(Clone::clone))).await?;
         let mut producer = opened?;
 
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Acknowledgement>();
@@ -203,49 +214,96 @@ struct AtHome {
     snapshots: Arc<Snapshots>,
     key: Key,
     stream: StreamId,
+    /// The page of [digests] that was last read. At first it is the last one, as of the opening.
+    page: Offset,
+    /// The offset of the last batch, if that was refused, and why. Those behind it may be on their way already.
+    refused: Option<(u64, Error)>,
 }
 
 #[async_trait]
 impl Producer for AtHome {
-    async fn send(&mut self, offset: u64, mut batch: Put) -> Result<Acknowledgement> {
-        // A change that this catalog lacks was not committed when the batch was sent, so the batch counts as before it.
-        let catalog = self.assignment.catalog.lock().clone().expect("an open stream has set it");
-        std::mem::take(&mut batch.binding).check(&catalog).map_err(|error| SqlState::POSTPONED.error(error.message))?;
-        let is_next = self.assignment.producers.positions.lock()[&self.key].offset + 1 == offset;
-        if self.assignment.terms.suspects_damage && is_next {
-            self.snapshots.try_put(&batch).await?;
+    async fn send(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
+        if let Some((_, error)) = self.refused.as_ref().filter(|(refused, _)| *refused < offset) {
+            return Err(error.clone());
         }
-        let admitted = self.admit(offset, batch).await;
+        let mut admitted = self.check_and_admit(offset, batch).await;
         if admitted.as_ref().is_err_and(|error| error.state == SqlState::INVALID_ARGUMENT) {
-            confirm_home(&self.snapshots, &self.assignment).await?;
+            admitted = confirm_home(&self.snapshots, &self.assignment).await.and(admitted);
         }
+        self.refused = admitted.as_ref().err().map(|error| (offset, error.clone()));
         admitted
     }
 }
 
 impl AtHome {
-    async fn admit(&self, offset: u64, batch: Put) -> Result<Acknowledgement> {
-        let assignment = self.assignment.clone();
-        let nothing = Put::new(batch.table, batch.rows.slice(0, 0));
-        let batch = Write::Put(batch);
-        assignment.inbox.uncongested().await;
-        let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&batch)).await?;
+    async fn check_and_admit(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
+        let StreamBatch { mut put, digest } = batch;
+        // A change that this catalog lacks was not committed when the batch was sent, so the batch counts as before it.
+        let catalog = self.assignment.catalog.lock().clone().expect("an open stream has set it");
+        std::mem::take(&mut put.binding).check(&catalog).map_err(|error| SqlState::POSTPONED.error(error.message))?;
+        // Only this stream can move it, until it is fenced.
+        let next = self.own_offset(&mut self.assignment.producers.positions.lock())?.last + 1;
+        if offset == next {
+            if self.assignment.terms.suspects_damage {
+                self.snapshots.try_put(&put).await?;
+            }
+            return self.admit(put, Some(digest)).await;
+        }
+        let fault = if !(1..next).contains(&offset) {
+            "a gap"
+        } else if !self.turn_to_page_of(offset).await? {
+            "a batch that is too old to be told from a repeat"
+        } else if digests::digest_of(&self.page, offset).is_some_and(|applied| applied != digest) {
+            "other rows have been applied under this offset"
+        } else {
+            // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
+            return self.admit(Put::new(put.table, put.rows.slice(0, 0)), None).await;
+        };
+        let reason = format!("{fault}: producer \"{}\" sent offset {offset}, but its next is {next}", self.key.1);
+        Err(SqlState::INVALID_ARGUMENT.error(reason))
+    }
 
-        let mut positions = assignment.producers.positions.lock();
-        let position = positions.get_mut(&self.key).expect("an open stream has a position");
-        let (name, next) = (&self.key.1, position.offset + 1);
+    /// Gets the page of an offset that has been admitted, which may take a commit. False if it has been overwritten.
+    async fn turn_to_page_of(&mut self, old: u64) -> Result<bool> {
+        if !digests::covers(&self.page, old) {
+            self.page = self.own_offset(&mut self.assignment.producers.positions.lock())?.clone();
+        }
+        let mut seen = Epoch::default();
+        while !digests::covers(&self.page, old) {
+            let _ = timeout(LOOK_EVERY, self.snapshots.commit_after(seen)).await;
+            let snapshot = confirm_home(&self.snapshots, &self.assignment).await?;
+            if snapshot.catalog.get(self.key.0).is_none() {
+                return Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped"));
+            }
+            let Some(page) = digests::read_page(&*snapshot, self.key.0, &self.key.1, old).await? else {
+                return Ok(false);
+            };
+            (self.page, seen) = (page, snapshot.commit.epoch);
+        }
+        Ok(true)
+    }
+
+    /// The producer's offset, unless this stream has been fenced.
+    fn own_offset<'a>(&self, positions: &'a mut BTreeMap<Key, Position>) -> Result<&'a mut Offset> {
+        let (position, name) = (positions.get_mut(&self.key).expect("an open stream has a position"), &self.key.1);
         if position.newest_stream != self.stream {
             return Err(SqlState::FENCED.error(format!("a newer stream of producer \"{name}\" has taken over")));
         }
-        if !(1..=next).contains(&offset) {
-            let gap = format!("a gap: producer \"{name}\" sent offset {offset}, but its next is {next}");
-            return Err(SqlState::INVALID_ARGUMENT.error(gap));
-        }
-        // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
-        let batch = if offset == next { batch } else { Write::Put(nothing) };
-        position.offset = position.offset.max(offset);
-        let offsets = vec![(self.key.0, name.clone(), position.offset.into())];
-        let pending = assignment.inbox.admit_batch(capacity, Batch { writes: vec![batch], offsets });
+        Ok(&mut position.offset)
+    }
+
+    /// Admits the next batch, which has this `digest`; or without one, a repeat.
+    async fn admit(&self, put: Put, digest: Option<Digest>) -> Result<Acknowledgement> {
+        let (assignment, (table, name)) = (self.assignment.clone(), &self.key);
+        let mut writes = vec![Write::Put(put)];
+        assignment.inbox.uncongested().await;
+        let capacity = assignment.inbox.capacity_for(&writes).await?;
+
+        let mut positions = assignment.producers.positions.lock();
+        let offset = self.own_offset(&mut positions)?;
+        writes.extend(digest.and_then(|digest| digests::advance(*table, name, offset, digest)).map(Write::Put));
+        let offsets = vec![(*table, name.clone(), offset.clone())];
+        let pending = assignment.inbox.admit_batch(capacity, Batch { writes, offsets });
         drop(positions);
         assignment.producers.batch_count.fetch_add(1, Ordering::Relaxed);
 
@@ -263,7 +321,7 @@ struct Away(mpsc::UnboundedSender<(Encoded, Verdict)>);
 
 impl Away {
     /// Puts a batch on its way at once, and returns the wait for its verdict.
-    fn post(&self, offset: u64, batch: Put) -> impl Future<Output = Result<Acknowledgement>> + use<> {
+    fn post(&self, offset: u64, batch: StreamBatch) -> impl Future<Output = Result<Acknowledgement>> + use<> {
         let (verdict, admitted) = oneshot::channel();
         let posted = Encoded::new(&(offset, batch)).map(|batch| drop(self.0.send((batch, verdict))));
         async move {
@@ -275,11 +333,11 @@ impl Away {
 
 #[async_trait]
 impl Producer for Away {
-    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
+    async fn send(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
         self.post(offset, batch).await
     }
 
-    fn send_all(&mut self, batches: Vec<(u64, Put)>) -> BoxStream<'_, Result<Acknowledgement>> {
+    fn send_all(&mut self, batches: Vec<(u64, StreamBatch)>) -> BoxStream<'_, Result<Acknowledgement>> {
         let verdicts = Vec::from_iter(batches.into_iter().map(|(offset, batch)| self.post(offset, batch)));
         stream::iter(verdicts).then(|verdict| verdict).boxed()
     }
@@ -301,6 +359,7 @@ async fn forward(mut link: Link, mut batches: mpsc::UnboundedReceiver<(Encoded, 
                     }));
                 }
                 FromHome::Acknowledged(epoch) => drop(unacknowledged.pop_front()?.send(epoch)),
+                FromHome::Opened(_) => return None,
             },
             batch = batches.recv(), if is_open => match batch {
                 Some((batch, verdict)) => {

@@ -13,7 +13,7 @@ use seamline_core::write::Write;
 use seamline_store::log::CommitLog;
 use tokio::time::{Instant, sleep, timeout};
 
-use rig::{Rig, TABLE, row, rows, rows_at};
+use rig::{Rig, TABLE, batch, row, rows, rows_at};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -24,13 +24,13 @@ const PRODUCERS: [&str; 6] = ["p0", "p1", "p2", "p3", "p4", "p5"];
 async fn a_stream_skips_repeats_refuses_gaps_and_is_fenced_by_a_newer_one() {
     let (_rig, a, b) = Rig::start().await;
     let mut older = a.produce(TABLE, "p", Duration::ZERO).await.unwrap();
-    let first = older.send(1, row(1)).await.unwrap();
-    assert_eq!(older.send(3, row(3)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
+    let first = older.send(1, batch(1)).await.unwrap();
+    assert_eq!(older.send(3, batch(3)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
 
     let mut newer = b.produce(TABLE, "p", Duration::ZERO).await.unwrap();
-    assert_eq!(older.send(2, row(-2)).await.err().unwrap().state, SqlState::FENCED);
-    let (repeat, second) = (newer.send(1, row(-1)).await.unwrap(), newer.send(2, row(2)).await.unwrap());
-    assert_eq!(newer.send(4, row(4)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
+    assert_eq!(older.send(2, batch(-2)).await.err().unwrap().state, SqlState::FENCED);
+    let (repeat, second) = (newer.send(1, batch(1)).await.unwrap(), newer.send(2, batch(2)).await.unwrap());
+    assert_eq!(newer.send(4, batch(4)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
     drop((older, newer));
 
     let epochs = [first.await, repeat.await, second.await].map(Result::unwrap);
@@ -39,15 +39,32 @@ async fn a_stream_skips_repeats_refuses_gaps_and_is_fenced_by_a_newer_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn other_rows_under_an_uncommitted_offset_are_refused_with_the_batches_behind_them() {
+    let (_rig, a, b) = Rig::start().await;
+    let mut first = a.produce(TABLE, "p", Duration::ZERO).await.unwrap();
+    for offset in 1..=300 {
+        drop(first.send(offset, batch(offset as i64)).await.unwrap());
+    }
+    for (worker, old) in [(&a, 300), (&b, 300), (&a, 128), (&b, 129)] {
+        let mut stream = worker.produce(TABLE, "p", Duration::ZERO).await.unwrap();
+        let batches = vec![(old - 1, batch(old as i64 - 1)), (old, batch(-1)), (old + 1, batch(old as i64 + 1))];
+        let refusals: Vec<_> = stream.send_all(batches).map(|it| it.err().map(|error| error.state)).collect().await;
+        assert_eq!(refusals, [None, Some(SqlState::INVALID_ARGUMENT), Some(SqlState::INVALID_ARGUMENT)]);
+    }
+    assert_eq!(b.next_offset(TABLE, "p", Duration::ZERO).await, Ok(301));
+    assert_eq!(rows(&a).await, Vec::from_iter(1..=300));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stream_that_was_held_up_on_its_way_to_the_home_fences_only_those_that_arrived_before_it() {
     let (_rig, a, b) = Rig::start().await;
     for name in PRODUCERS {
         let mut live = a.produce(TABLE, name, Duration::ZERO).await.unwrap();
         assert_eq!(b.produce(TABLE, name, MINUTE).await.err().unwrap().state, SqlState::UNAVAILABLE);
-        live.send(1, row(1)).await.unwrap().await.unwrap();
+        live.send(1, batch(1)).await.unwrap().await.unwrap();
         tokio::time::sleep(2 * MINUTE).await;
         b.produce(TABLE, name, MINUTE).await.unwrap();
-        assert_eq!(live.send(2, row(2)).await.err().unwrap().state, SqlState::FENCED);
+        assert_eq!(live.send(2, batch(2)).await.err().unwrap().state, SqlState::FENCED);
     }
 }
 
@@ -58,14 +75,14 @@ async fn a_home_that_has_been_replaced_unawares_does_not_blame_its_producer_for_
     let mut entry = rig.log.latest().await.unwrap().unwrap();
     (entry.number, entry.generation.0) = (entry.number + 1, entry.generation.0 + 1);
     assert!(rig.log.append(&entry).await);
-    assert_eq!(stream.send(2, row(2)).await.err().unwrap().state, SqlState::UNAVAILABLE);
+    assert_eq!(stream.send(2, batch(2)).await.err().unwrap().state, SqlState::UNAVAILABLE);
 }
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_acknowledged_or_read_before_its_commit() {
     let (_rig, a, b) = Rig::start().await;
     a.command(Command::HoldCommits(true)).await.unwrap();
-    let mut batch = a.produce(TABLE, "p", Duration::ZERO).await.unwrap().send(1, row(1)).await.unwrap();
+    let mut batch = a.produce(TABLE, "p", Duration::ZERO).await.unwrap().send(1, batch(1)).await.unwrap();
     let mut statement = b.write(Write::Put(row(2)));
     assert!(timeout(MINUTE, &mut batch).await.is_err() && timeout(MINUTE, &mut statement).await.is_err());
     assert!(rows(&b).await.is_empty());
@@ -82,7 +99,7 @@ async fn a_batch_for_a_table_that_has_been_dropped_is_not_acknowledged() {
     a.command(Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: false, cascade: false })
         .await
         .unwrap();
-    assert_eq!(stream.send(1, row(1)).await.unwrap().await.unwrap_err().state, SqlState::UNDEFINED_RELATION);
+    assert_eq!(stream.send(1, batch(1)).await.unwrap().await.unwrap_err().state, SqlState::UNDEFINED_RELATION);
 }
 
 #[tokio::test(start_paused = true)]
@@ -90,10 +107,10 @@ async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silen
     let (rig, a, b) = Rig::start().await;
     let mut unacknowledged = Vec::new();
     for name in PRODUCERS {
-        a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
+        a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, batch(1)).await.unwrap().await.unwrap();
     }
     for name in PRODUCERS {
-        unacknowledged.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(2, row(-2)).await.unwrap());
+        unacknowledged.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(2, batch(-2)).await.unwrap());
     }
     rig.cut_off("b");
     for lost in unacknowledged {
@@ -101,8 +118,8 @@ async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silen
     }
     for name in PRODUCERS {
         let mut stream = a.produce(TABLE, name, Duration::ZERO).await.unwrap();
-        drop(stream.send(1, row(1)).await.unwrap());
-        stream.send(2, row(2)).await.unwrap().await.unwrap();
+        drop(stream.send(1, batch(1)).await.unwrap());
+        stream.send(2, batch(2)).await.unwrap().await.unwrap();
     }
 
     // Reads need only the log and the bucket, so even the worker that is cut off is never behind.
@@ -118,7 +135,7 @@ async fn a_worker_that_has_heartbeats_but_cannot_be_dialed_is_left_out() {
     let (rig, _a, b) = Rig::start().await;
     rig.close_port("a");
     for name in PRODUCERS {
-        b.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
+        b.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, batch(1)).await.unwrap().await.unwrap();
     }
     assert_eq!(rows(&b).await, [1; 6]);
 }
@@ -136,7 +153,7 @@ async fn a_worker_that_is_left_out_passes_streams_and_writes_on() {
     let came_at = Instant::now();
     let mut stream = a.produce(TABLE, PRODUCERS[0], Duration::ZERO).await.unwrap();
     assert!(came_at.elapsed() < Duration::from_secs(1));
-    stream.send(1, row(1)).await.unwrap().await.unwrap();
+    stream.send(1, batch(1)).await.unwrap().await.unwrap();
     assert_eq!(rows(&b).await, [1]);
     a.write(Write::Put(row(2))).await.unwrap();
     assert_eq!(rows(&b).await, [1, 2]);
@@ -235,7 +252,7 @@ async fn batches_that_are_sent_together_are_applied_in_order_and_none_after_a_ga
     let (_rig, a, b) = Rig::start().await;
     for (worker, done) in [(&a, 0), (&b, 3)] {
         let mut stream = worker.produce(TABLE, "p", Duration::ZERO).await.unwrap();
-        let batches = |first: u64| Vec::from_iter((first..first + 3).map(|offset| (offset, row(offset as i64))));
+        let batches = |first: u64| Vec::from_iter((first..first + 3).map(|offset| (offset, batch(offset as i64))));
         let refused: Vec<_> = stream.send_all(batches(done + 2)).map(|it| it.err().unwrap().state).collect().await;
         assert_eq!(refused, [SqlState::INVALID_ARGUMENT; 3]);
         let admitted: Vec<_> = stream.send_all(batches(done + 1)).map(Result::unwrap).collect().await;

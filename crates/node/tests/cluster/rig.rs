@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::catalog::{Column, Kind, Relation};
-use seamline_core::cluster::{Cluster, Command, Read, Snapshot};
+use seamline_core::cluster::{Cluster, Command, Read, Snapshot, StreamBatch};
 use seamline_core::expr::{Compiler, Function, Selection};
 use seamline_core::write::Put;
 use seamline_core::{Addresses, RelationId, Result, SqlState, ipc};
@@ -175,6 +175,10 @@ fn addresses(name: &str, environment: &Environment) -> Addresses {
 
 pub fn row(n: i64) -> Put {
     Put::new(TABLE, ipc::batch_of(vec![Arc::new(Int64Array::from(vec![n]))], 1))
+}
+
+pub fn batch(n: i64) -> StreamBatch {
+    StreamBatch { put: row(n), digest: (n as u64).try_into().unwrap() }
 }
 
 pub async fn rows_at(snapshot: &dyn Snapshot) -> Vec<i64> {

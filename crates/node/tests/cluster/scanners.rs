@@ -11,7 +11,7 @@ use seamline_core::write::Write;
 use seamline_node::Worker;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Rig, TABLE, row, rows, rows_of};
+use crate::rig::{Rig, TABLE, batch, row, rows, rows_of};
 
 /// Starts a copy of the table, at ten rows a second.
 async fn copy_slowly(worker: &Worker) -> RelationId {
@@ -33,7 +33,7 @@ async fn a_scanner_takes_scans_and_comes_and_goes_without_a_new_generation() {
     // A stream ends with its generation, so this one shows that there is no other.
     let mut stream = a.produce(TABLE, "p", Duration::ZERO).await.unwrap();
     for n in 1..=200 {
-        drop(stream.send(n as u64, row(n)).await.unwrap());
+        drop(stream.send(n as u64, batch(n)).await.unwrap());
     }
     a.command(Command::Flush).await.unwrap();
 
@@ -48,7 +48,7 @@ async fn a_scanner_takes_scans_and_comes_and_goes_without_a_new_generation() {
 
     rig.cut_off("s");
     sleep(Duration::from_secs(30)).await;
-    stream.send(201, row(201)).await.unwrap().await.unwrap();
+    stream.send(201, batch(201)).await.unwrap().await.unwrap();
     assert_eq!(rows_of(&*a.snapshot().await.unwrap(), view).await, Vec::from_iter(1..=201));
 }
 
@@ -57,7 +57,7 @@ async fn a_scanner_serves_clients_like_any_worker() {
     let (rig, _a, _b) = Rig::start().await;
     let scanner = rig.scanner("s");
     assert_eq!(scanner.write(Write::Put(row(1))).await, Ok(1));
-    scanner.produce(TABLE, "p", Duration::ZERO).await.unwrap().send(1, row(2)).await.unwrap().await.unwrap();
+    scanner.produce(TABLE, "p", Duration::ZERO).await.unwrap().send(1, batch(2)).await.unwrap().await.unwrap();
     assert_eq!(rows(&scanner).await, [1, 2]);
 }
 

@@ -7,7 +7,7 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use futures::future::join_all;
 use seamline_core::catalog::Column;
-use seamline_core::cluster::Cluster;
+use seamline_core::cluster::{Cluster, Digest, StreamBatch};
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{RelationId, Result, SqlState, ipc};
@@ -49,10 +49,18 @@ impl Session {
                 (stream.batches[offset - 1].clone(), stream.newest_open > contemporaries, is_new)
             };
             let (rows, deletes): (Vec<_>, _) = batch.into_iter().unzip();
-            let acknowledgement = match producer
-                .send(offset as u64, Put { deletes, ..Put::new(table, self.typed(&rows, &columns)) })
-                .await
-            {
+            let put = Put { deletes, ..Put::new(table, self.typed(&rows, &columns)) };
+            if offset % 4 == 0 && offset <= world.audit().ledger.streams[index].acknowledged {
+                let other = producer.send(offset as u64, StreamBatch { put: put.clone(), digest: Digest::MAX }).await;
+                // A home that has been replaced unawares may admit it as its next batch, but can't commit it.
+                if let Ok(acknowledgement) = other {
+                    acknowledgement.await?;
+                    panic!("other rows under offset {offset} of producer {index} are acknowledged");
+                }
+            }
+            // The ledger has one batch for each offset, so that will do for its digest.
+            let digest = Digest::new(offset as u64).expect("offsets start at 1");
+            let acknowledgement = match producer.send(offset as u64, StreamBatch { put, digest }).await {
                 Err(error) if error.state == SqlState::FENCED => {
                     Mark::StreamFenced.hit();
                     break;

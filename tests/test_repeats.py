@@ -1,0 +1,131 @@
+"""A Flight batch under an old offset counts once if it is a repeat, and is refused if it is anything else."""
+
+import contextlib
+import json
+
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+
+from harness import Stream, in_background
+
+IDS = pa.schema({"id": pa.int64()})
+
+
+@pytest.fixture
+def cluster(launch):
+    cluster = launch()
+    cluster.sql("CREATE TABLE t (id bigint)")
+    return cluster
+
+
+def produce(cluster, batches, first=1):
+    """One run of a producer, which waits for each batch to be acknowledged."""
+    with contextlib.closing(Stream(cluster, "t", IDS)) as stream:
+        for offset, batch in enumerate(batches, first):
+            stream.send(offset, [(n,) for n in batch])
+            stream.await_offset(offset)
+
+
+def send(cluster, offset, columns, table="t"):
+    batch = pa.record_batch(columns)
+    with contextlib.closing(Stream(cluster, table, batch.schema)) as stream:
+        stream.send_raw(batch, json.dumps({"offset": offset}))
+        stream.await_offset(offset)
+
+
+def count_to(cluster, last, worker=0):
+    """Sends batches that each hold their own offset, without waiting in between."""
+    stream, numbers = Stream(cluster, "t", IDS, worker=worker), pa.record_batch({"id": range(last + 1)})
+    acknowledging = in_background(stream.await_offset, last)
+    for offset in range(1, last + 1):
+        stream.send_raw(numbers.slice(offset, 1), json.dumps({"offset": offset}))
+    acknowledging.result()
+
+
+def next_offset(cluster, **question):
+    client = flight.connect(cluster.workers[1].flight)
+    [answer] = client.do_action(("next_offset", json.dumps({"table": "t", "producer": "p"} | question).encode()))
+    return json.loads(answer.body.to_pybytes())["offset"]
+
+
+def ids(cluster):
+    return [n for [n] in cluster.sql("FLUSH", "SELECT id FROM t ORDER BY id")]
+
+
+def refusal(saying):
+    return pytest.raises(pa.ArrowInvalid, match=saying)
+
+
+@pytest.mark.parametrize("after_a_crash", [False, True])
+def test_control_the_same_batches_sent_again_count_once(cluster, after_a_crash):
+    produce(cluster, [[1], [2, 3]])
+    if after_a_crash:
+        cluster.kill()
+        cluster.start()
+    produce(cluster, [[1], [2, 3], [4]])
+    assert ids(cluster) == [1, 2, 3, 4]
+
+
+def test_a_producer_that_starts_over_with_new_rows_loses_none_that_is_acknowledged(cluster):
+    produce(cluster, [[1]])
+    with refusal("other rows.*its next is 2"):
+        produce(cluster, [[2]])
+    assert ids(cluster) == [1]
+    produce(cluster, [[2]], first=next_offset(cluster))
+    assert ids(cluster) == [1, 2]
+
+
+def test_every_batch_of_a_long_stream_is_compared_after_a_crash_and_with_other_workers(cluster):
+    count_to(cluster, 1000)
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.flags["workers"] = 2
+    cluster.start()
+    for offset in [1, 128, 129, 500, 896, 897, 1000]:
+        with refusal("other rows.*its next is 1001"):
+            send(cluster, offset, {"id": [offset + 1]})
+    count_to(cluster, 1200, worker=1)
+    assert ids(cluster) == list(range(1, 1201))
+
+
+def test_a_batch_whose_digest_is_gone_is_refused(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (id bigint)")
+    count_to(cluster, last := 2**18 + 129)
+    with refusal(f"too old.*its next is {last + 1}"):
+        send(cluster, 128, {"id": [128]})
+    for offset in [129, last - 1]:
+        send(cluster, offset, {"id": [offset]})
+        with refusal("other rows"):
+            send(cluster, offset, {"id": [0]})
+    assert cluster.value("SELECT count(*) FROM t") == last
+    cluster.sql("DROP TABLE t")
+
+
+def test_a_repeat_counts_once_in_another_layout_and_after_the_table_has_changed(cluster):
+    cluster.sql("CREATE TABLE u (n int, word text, gone text)")
+    batch = {"n": pa.array([1, None], pa.int32()), "word": ["a", None], "gone": ["x", "y"]}
+    send(cluster, 1, batch, "u")
+    cluster.sql("ALTER TABLE u ADD added int DEFAULT 7", "ALTER TABLE u DROP gone", "ALTER TABLE u ALTER n TYPE bigint")
+    send(cluster, 1, batch, "u")
+    words = pa.DictionaryArray.from_arrays([2, 0], [None, "unused", "a"])
+    gone = pa.array(["x", "y"], pa.string_view())
+    send(cluster, 1, {"gone": gone, "_delete": [False, None], "word": words, "n": [1, None]}, "u")
+    with refusal("other rows"):
+        send(cluster, 1, batch | {"word": ["a", ""]}, "u")
+    assert cluster.sql("SELECT * FROM u ORDER BY n") == [(1, "a", 7), (None, None, 7)]
+
+
+def test_asking_for_the_next_offset_fences_the_producers_stream(cluster):
+    assert next_offset(cluster) == 1
+    stream = Stream(cluster, "t", IDS)
+    stream.send(1, [(1,)])
+    stream.await_offset(1)
+    assert (next_offset(cluster, producer="another"), next_offset(cluster)) == (1, 2)
+    with pytest.raises(pa.ArrowException, match=r"(?i)aborted"):
+        stream.send(2, [(2,)])
+        stream.await_offset(2)
+    for question, saying in [({"table": "nowhere"}, "nowhere"), ({"producer": 1}, "the body of next_offset")]:
+        with refusal(saying):
+            next_offset(cluster, **question)
