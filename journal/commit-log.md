@@ -66,3 +66,15 @@ rebuilt elsewhere. So either it stops reading in both cases, or a rebuild lets i
 
 The lease is 10 s, so that a sound cluster never asks the store for it. It rests on the rates of clocks, and not on their readings: either the monotonic or the wall clock must keep going. A rebuild can't tell
 whether its log is the old one, so it always waits. Asking for each read was [tried later](bugs/old-site-after-a-rebuild.md); the other options that lost were only reasoned about.
+
+## Compacting etcd
+
+etcd keeps every value of the key unless its operator has set a flag. With a quota of 2 MiB, 2,000 commits filled it, and all writes stopped; the default of 2 GiB lasts for days.
+These options were reasoned about, and only the chosen one was built.
+
+| option | why not |
+| --- | --- |
+| compact to the latest revision | A compaction is of all keys, so it breaks the watches of a program that shares etcd and lags by a moment. |
+| always keep some minutes | A small quota is full sooner. |
+| never compact a shared etcd | Two clusters would leave it to each other. |
+| **compact after each 128 KiB written, but not past another program's write of the last 5 minutes** | Chosen. A shared etcd needs room for those minutes. |

@@ -59,6 +59,7 @@ impl Coordinator {
             never = self.keep_reserve(&events, published.subscribe()) => match never {},
             never = self.report_symptoms(&events) => match never {},
             never = self.trim_mirror(timeline) => match never {},
+            never = self.environment.log.keep_compact() => match never {},
             never = self.keep_pulse(timeline) => match never {},
             never = self.welcome(timeline, &events) => match never {},
             never = collecting => match never.expect("the collector doesn't panic") {},

@@ -1,8 +1,9 @@
 //! A register in one key of etcd. The value opens with its number, big-endian, so that etcd can compare it.
 //!
-//! That takes two calls of etcd's v3 API. Their messages are declared here, with only the fields in use, because the
+//! That takes three calls of etcd's v3 API. Their messages are declared here, with only the fields in use, because the
 //! `etcd-client` crate can't be built on a machine without `protoc`.
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -13,19 +14,26 @@ use parking_lot::Mutex;
 use prost::Message;
 use rustls::ClientConfig;
 use seamline_core::{Result, SqlState};
+use tokio::sync::watch;
+use tokio::time::Instant;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Channel, Endpoint};
 
+use super::revisions::{Revisions, Sample};
 use super::{Register, unavailable};
 
 /// Longer than an election among etcd's members.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// How much the leader writes between two compactions. That is a few minutes' worth, and fits any quota.
+const COMPACT_EVERY_BYTES: usize = 128 << 10;
 
 pub(super) struct Etcd {
     key: Vec<u8>,
     members: Vec<Member>,
     /// The member that answered last.
     preferred: AtomicUsize,
+    /// What this process has written since it last tried to compact.
+    written_bytes: watch::Sender<usize>,
 }
 
 /// One of etcd's servers.
@@ -67,7 +75,22 @@ impl Etcd {
             key: format!("/{}/commit", prefix.trim_matches('/')).into_bytes(),
             members: hosts.split(',').map(member).collect::<Result<_>>()?,
             preferred: AtomicUsize::new(0),
+            written_bytes: watch::Sender::new(0),
         })
+    }
+
+    /// Has etcd forget the revisions that nobody needs, by what `revisions` has seen.
+    async fn compact(&self, revisions: &mut Revisions) -> Result<()> {
+        let RangeResponse { header, kvs } = self.range().await?;
+        let (revision, own_writes) = (header.unwrap_or_default().revision, kvs.first().map_or(0, |it| it.version));
+        match revisions.advance(Sample { at: Instant::now(), revision, own_writes }) {
+            Some(revision) => self.call("/etcdserverpb.KV/Compact", CompactionRequest { revision }).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn range(&self) -> Result<RangeResponse> {
+        self.call("/etcdserverpb.KV/Range", RangeRequest { key: self.key.clone() }).await
     }
 
     /// Asks one member. If that fails, the next call asks another.
@@ -98,9 +121,7 @@ impl Etcd {
 #[async_trait]
 impl Register for Etcd {
     async fn read(&self) -> Result<Option<Vec<u8>>> {
-        let mut range: RangeResponse =
-            self.call("/etcdserverpb.KV/Range", RangeRequest { key: self.key.clone() }).await?;
-        Ok(range.kvs.pop().map(|found| found.value.get(size_of::<u64>()..).unwrap_or_default().to_vec()))
+        Ok(self.range().await?.kvs.pop().map(|found| found.value.get(size_of::<u64>()..).unwrap_or_default().to_vec()))
     }
 
     async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool> {
@@ -116,12 +137,28 @@ impl Register for Etcd {
             _ => vec![value_is(Compare::GREATER, last), value_is(Compare::LESS, last + 1)],
         };
         let value = [&number.to_be_bytes()[..], &value].concat();
+        self.written_bytes.send_modify(|bytes| *bytes += value.len());
         let request = TxnRequest {
             compare,
             success: vec![RequestOp { request_put: Some(PutRequest { key: self.key.clone(), value }) }],
         };
         let response: TxnResponse = self.call("/etcdserverpb.KV/Txn", request).await?;
         Ok(response.succeeded)
+    }
+
+    async fn keep_compact(&self) -> Infallible {
+        let mut revisions = Revisions::default();
+        loop {
+            match self.compact(&mut revisions).await {
+                // etcd itself, or another of its clients, may have been first.
+                Err(error) if !error.message.contains("has been compacted") => {
+                    tracing::warn!("etcd will be compacted later: {error}");
+                }
+                _ => {}
+            }
+            let _ = self.written_bytes.subscribe().wait_for(|bytes| *bytes >= COMPACT_EVERY_BYTES).await;
+            self.written_bytes.send_replace(0);
+        }
     }
 }
 
@@ -134,12 +171,29 @@ struct RangeRequest {
 
 #[derive(Message)]
 struct RangeResponse {
+    #[prost(message, optional, tag = 1)]
+    header: Option<ResponseHeader>,
     #[prost(message, repeated, tag = 2)]
     kvs: Vec<KeyValue>,
 }
 
 #[derive(Message)]
+struct ResponseHeader {
+    #[prost(uint64, tag = 3)]
+    revision: u64,
+}
+
+#[derive(Message)]
+struct CompactionRequest {
+    #[prost(uint64, tag = 1)]
+    revision: u64,
+}
+
+#[derive(Message)]
 struct KeyValue {
+    /// How often the key has been written.
+    #[prost(uint64, tag = 4)]
+    version: u64,
     #[prost(bytes, tag = 5)]
     value: Vec<u8>,
 }

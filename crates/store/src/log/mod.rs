@@ -8,9 +8,11 @@ mod etcd;
 mod folder;
 mod memory;
 mod mirror;
+mod revisions;
 #[cfg(test)]
 mod tests;
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -67,6 +69,11 @@ pub trait Register: Send + Sync {
     /// Stores `value` under `number`, if the latest value has the lower number `last`; 0 stands for none. After an
     /// error that may have happened, or may still.
     async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool>;
+
+    /// Keeps freeing the space of the values that this process replaces, unless [`Self::swap`] does.
+    async fn keep_compact(&self) -> Infallible {
+        std::future::pending().await
+    }
 }
 
 /// A cluster's commit log.
@@ -110,6 +117,11 @@ impl CommitLog {
     /// The latest entry, as of some moment during this call.
     pub async fn latest(&self) -> Result<Option<Entry>> {
         self.watched(self.register.read()).await?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// Keeps freeing the space of old entries. The leader runs this.
+    pub async fn keep_compact(&self) -> Infallible {
+        self.register.keep_compact().await
     }
 
     /// How its real requests fare, if badly.

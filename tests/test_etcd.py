@@ -1,0 +1,46 @@
+"""The leader keeps etcd from filling up, and leaves other programs their recent history."""
+
+import json
+import signal
+import urllib.request
+
+import pytest
+
+from harness import until
+from harness.bucket import free_ports, is_listening
+from harness.processes import spawn
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    """The address of an etcd with a quota of 2 MiB, which doesn't compact itself."""
+    port, peer_port = free_ports(2)
+    argv = ["etcd", f"--quota-backend-bytes={2 << 20}", f"--listen-peer-urls=http://127.0.0.1:{peer_port}"]
+    argv += [f"--{use}-client-urls=http://127.0.0.1:{port}" for use in ("listen", "advertise")]
+    process = spawn(argv, tmp_path / "log", signal.SIGKILL, cwd=tmp_path)
+    until(lambda: is_listening(port), "etcd listens")
+    yield f"127.0.0.1:{port}"
+    process.kill()
+    process.wait()
+
+
+def commit(launch, etcd, count):
+    cluster = launch(workers=1, partitions=1024, meta=f"etcd://{etcd}/cluster")
+    inserts = [f"INSERT INTO t VALUES ({n})" for n in range(count)]
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", "SET statement_timeout = '10s'", *inserts)
+    assert cluster.value("SELECT count(*) FROM t") == count
+
+
+def test_commits_do_not_fill_an_etcd_that_does_not_compact_itself(etcd, launch):
+    commit(launch, etcd, 2000)
+
+
+def test_another_program_keeps_its_recent_history(etcd, launch):
+    def call(name, **fields):
+        body = json.dumps({"key": "a2V5", **fields}).encode()
+        return json.load(urllib.request.urlopen(f"http://{etcd}/v3/kv/{name}", body))
+
+    revision = call("put", value="b2xk")["header"]["revision"]
+    call("put", value="bmV3")
+    commit(launch, etcd, 300)
+    assert call("range", revision=revision)["kvs"][0]["value"] == "b2xk"
