@@ -60,12 +60,16 @@ It has the cluster's id, and its files are those of a store that was rolled back
 
 | option | why not |
 | --- | --- |
-| note the last commit, and refuse any store without it | refuses every rollback in place, and writes to each node's disk at each commit |
 | note the marker's inode, or the device | a move or a rollback by copying changes the first, and a reboot may change the second |
 | refuse whenever the mount is gone | a store may have been moved off its disk, or restored because that was lost |
-| **a label for each term; a running node needs the last that committed, and a restarted one needs either that or the mount** | chosen: only a store that has gone back *and* lost its mount is refused |
+| a restarted node needs either the last term's label or its mount | built, and released in `0a942d44`. It lost rows in a container, which sees no mount go, and with a copy from within the last term |
+| **note the last commit, and refuse any store without it unless given `--accept-rollback`** | chosen: only the operator knows whether a rollback is meant |
 
-These too were only reasoned about.
+The last was at first rejected for writing to each node's disk at each commit. But that write needs no sync, as an older note only demands less.
+`up` also took a missing `<dir>/store` for a fresh start, though an automounted one vanishes too. That guess went with the other.
+
+Nodes that have all lost their folders are kept from founding a cluster by `--resume`, which `up` adds to its coordinators. The reverse, a flag without which
+no coordinator founds one, would be safer. It was left out because it breaks every script that starts a new cluster by hand.
 
 ## Epochs that clients hold
 

@@ -88,6 +88,7 @@ def test_a_backup_that_succeeds_after_the_machine_went_back_to_a_snapshot_can_be
     cluster.kill()
     shutil.rmtree(store)
     snapshot.rename(store)
+    cluster.flags["accept_rollback"] = True
 
     write("kept")
     cluster.pass_commits(20)

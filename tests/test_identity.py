@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import RESUME_S, Stream, in_background, known_issue, patiently, seconds_until, until
+from harness import RESUME_S, Stream, in_background, patiently, seconds_until, until
 from harness.cluster import BINARY, with_flags
 
 TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, v text)"
@@ -90,6 +90,13 @@ def crash_all(cluster):
     cluster.nodes = cluster.listed()
 
 
+def start_by_hand(cluster, *flags):
+    starts = len(cluster.logged(" port=")) + len(cluster.nodes)
+    for node in cluster.nodes:
+        node.pid = cluster.spawn_node([*node.argv, *flags], node.name).pid
+    until(lambda: len(cluster.logged(" port=")) >= starts, "the nodes have their ports")
+
+
 class Disk:
     """A `folder` that can be mounted `at` another."""
 
@@ -116,8 +123,8 @@ def launch_over_an_old_copy(launch, disk):
     cluster = launch(workers=1, store=disk.at / "store", restart=True)
     cluster.sql(TABLE)
     await_notes(cluster)
-    forget_notes(cluster.nodes)
     cluster.kill()
+    forget_notes(cluster.nodes)
     shutil.copytree(disk.at / "store", disk.folder / "store")
     disk.mount()
     cluster.start()
@@ -131,6 +138,12 @@ def assert_refuses(cluster, complaint):
     until(lambda: cluster.logged(complaint), "a node says what it waits for")
     with pytest.raises(psycopg.OperationalError):
         cluster.sql("CREATE TABLE u (n int)")
+
+
+def assert_up_refuses(cluster):
+    with pytest.raises(AssertionError, match="has exited"):
+        cluster.start()
+    assert "--accept-rollback" in (cluster.folder / "up.log").read_text().splitlines()[-1]
 
 
 def assert_has_rows(cluster):
@@ -162,7 +175,7 @@ def test_a_store_folder_that_is_away_for_a_moment_loses_nothing(launch, tmp_path
 
 @pytest.mark.parametrize("case", ["with its log", "without its log", "with a wiped coordinator"])
 def test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it(launch, tmp_path, case):
-    """A coordinator that has lost its own folder founds a cluster, but no worker joins that."""
+    """A coordinator that has lost its own folder waits too."""
     cluster = launch(workers=1, restart=True, **({"meta": tmp_path / "log"} if case == "without its log" else {}))
     cluster.sql(TABLE, UPSERT)
     await_notes(cluster)
@@ -184,13 +197,14 @@ def test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it(launch, t
 
 
 def test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_founded(launch):
-    """Those exit once the store is back, so that they get restarted."""
+    """Those exit once the store is back, and must be told to give up what they have committed."""
     cluster = launch(workers=2)
     cluster.sql(TABLE, UPSERT)
     await_notes(cluster)
     coordinator, (wiped, kept) = cluster.leader(), cluster.workers
     cluster.kill()
     forget_notes([coordinator, wiped])
+    coordinator.argv.remove("--resume")
     (store := cluster.folder / "store").rename(cluster.folder / "volume")
 
     def start(node, **flags):
@@ -210,7 +224,8 @@ def test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_fou
     mount_again(cluster)
     until(lambda: all(it.poll() is not None for it in founders), "the founders have exited")
     cluster.nodes = [kept]
-    start(coordinator)
+    start(coordinator, accept_rollback=True)
+    wiped.argv.append("--accept-rollback")
     cluster.revive(wiped)
     patiently(cluster.sql, "FLUSH")
     assert patiently(cluster.value, "SELECT count(*) FROM t") == 100
@@ -277,6 +292,8 @@ def test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place(launch
     old, new = disk.at / "store", disk.folder / "store"
     if case == "rolled back":
         shutil.rmtree(new), old.rename(new), disk.mount()
+        assert_up_refuses(cluster)
+        cluster.flags["accept_rollback"] = True
     elif case == "moved off its disk":
         shutil.rmtree(old), new.rename(old)
     else:
@@ -287,27 +304,61 @@ def test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place(launch
     assert patiently(cluster.value, "SELECT count(*) FROM t") == (0 if case == "rolled back" else 100)
 
 
-@known_issue("nodes without notes take what lies beneath a mount for their store")
-def test_nodes_that_have_lost_their_own_folders_do_not_serve_an_old_copy_beneath_the_mount(launch, disk):
-    cluster = launch_over_an_old_copy(launch, disk)
+@pytest.mark.parametrize("kept", ["worker-0", "coordinator-0"])
+def test_one_node_with_its_folder_keeps_a_copy_from_earlier_in_the_last_term_from_being_served(launch, kept):
+    """No mount is seen to go, as in a container."""
+    cluster = launch(workers=1)
+    cluster.sql(TABLE)
+    snapshot(cluster, store := cluster.folder / "store", cluster.folder / "old")
+    cluster.sql(UPSERT, "FLUSH")
+    cluster.kill()
+    forget_notes(node for node in cluster.nodes if node.name != kept)
+    shutil.rmtree(store), (cluster.folder / "old").rename(store)
+    assert_up_refuses(cluster)
+
+    start_by_hand(cluster)
+    assert_refuses(cluster, "mount it again")
+    cluster.kill()
+    start_by_hand(cluster, "--accept-rollback")
+    assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM t") == [(0,)]
+
+
+def test_nodes_that_have_all_lost_their_folders_found_no_cluster_on_the_mount_point(launch):
+    cluster = launch(workers=1)
+    cluster.sql(TABLE, UPSERT)
     cluster.kill()
     cluster.wipe_node_folders()
-    disk.unmount()
+    (cluster.folder / "store").rename(cluster.folder / "volume")
+    start_by_hand(cluster)
+    assert_refuses(cluster, "no cluster to resume")
+    mount_again(cluster)
+    assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM t") == [(100,)]
+
+
+def test_a_note_that_could_not_be_written_is_written_at_a_later_commit(launch):
+    cluster = launch(workers=1)
+    await_notes(cluster)
+    cluster.kill()
+    forget_notes(cluster.nodes)
+    (note := cluster.folder / "worker-0/served").mkdir()
     cluster.start()
-    assert patiently(cluster.value, "SELECT count(*) FROM t") == 100
+    until(lambda: cluster.logged("can't write"), "the write has failed")
+    note.rmdir()
+    await_notes(cluster)
 
 
-def test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed(launch):
+@pytest.mark.parametrize("leaves_mount_point", [True, False], ids=["mounted", "automounted"])
+def test_up_starts_afresh_where_its_store_was_only_if_it_is_told_to(launch, leaves_mount_point):
     cluster = launch(workers=1)
     cluster.sql(TABLE)
     cluster.kill()
     shutil.rmtree(store := cluster.folder / "store")
-    store.mkdir()
-    with pytest.raises(AssertionError, match="has exited"):
-        cluster.start()
-    assert cluster.logged("mount it again") and not list(store.iterdir())
+    if leaves_mount_point:
+        store.mkdir()
+    assert_up_refuses(cluster)
+    assert not list(store.iterdir())
 
-    store.rmdir()
+    cluster.flags["accept_rollback"] = True
     cluster.start()
     cluster.sql(TABLE)
 
@@ -317,8 +368,9 @@ def test_up_grows_again_after_a_fresh_start_with_fewer_workers(launch):
     await_notes(cluster)
     cluster.kill()
     shutil.rmtree(cluster.folder / "store")
-    cluster.flags["workers"] = 1
+    cluster.flags |= {"workers": 1, "accept_rollback": True}
     cluster.start()
+    del cluster.flags["accept_rollback"]
     cluster.sql(TABLE, UPSERT)
     cluster.kill()
     cluster.flags["workers"] = 2

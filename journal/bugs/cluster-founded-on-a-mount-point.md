@@ -16,12 +16,10 @@
   - An old copy beneath the mount had the cluster's label, and was served, even by running nodes. Now [each term has a label](../identity.md#an-old-copy-beneath-the-mount), and a
     node needs that of the last one that committed. After a restart it does without only while the store's mount point is still one. No worker follows a leader whose commit is older than one that it has heard of.
   - That copy was itself mounted at the same point, which so stayed a mount point. Now the note has the number of mounts there, and fewer count as an unmount.
-- **Still open.** Nodes without notes see the same files and mounts as at a first start, or after a move. Nodes that can't see the mount go, as in a container, see the same as after a
-  rollback in place. Both must go on working, so no fix is possible without a new step for the operator. And restarted nodes don't tell a copy that was made within the last term from the store: that takes
-  a note at each commit, which wasn't tried.
-- **Cost.** To start afresh in an emptied folder, the nodes' notes must be removed, as the message says. `up` does that itself if its default store has been removed.
-  So must they to go back to an older copy while also giving up its disk, or to put a younger cluster's store at the same path. A takeover writes one more empty file to a folder, which stays, and each node's note anew.
+- **Second fix.** Counting mounts failed in a container, and for a copy from within the last term. Now the note has the last commit, a store without that needs
+  [`--accept-rollback`](../identity.md#an-old-copy-beneath-the-mount), and nothing looks at mounts. A coordinator that `up` has started founds no cluster when it restarts.
+- **Cost.** A rollback or a fresh start takes that flag once. Each commit overwrites a small file on each node.
 - **Tests.** `test_nodes_that_restart_while_their_store_is_unmounted_wait_for_it`,
-  `test_up_refuses_an_empty_mount_point_but_starts_afresh_once_its_default_store_is_removed`, `test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_founded`,
+  `test_up_starts_afresh_where_its_store_was_only_if_it_is_told_to`, `test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_founded`,
   `test_up_grows_again_after_a_fresh_start_with_fewer_workers`, `test_a_store_that_is_named_by_a_link_on_its_own_disk_is_waited_for`, `test_an_old_copy_beneath_the_mount_is_not_served`,
   `test_an_old_copy_that_is_itself_mounted_beneath_the_mount_is_not_served`, `test_running_workers_follow_no_leader_of_a_copy_from_earlier_in_the_same_term`, `test_nodes_with_notes_serve_a_store_that_an_operator_has_put_in_place`.

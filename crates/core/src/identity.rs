@@ -91,7 +91,13 @@ impl Lineage {
             .any(|(timeline, epochs)| *timeline == position.timeline && epochs.contains(&position.epoch))
     }
 
-    /// The same for a bare epoch, as a client names it.
+    /// The same, but a position from before the timelines that it remembers counts too.
+    pub fn may_contain(&self, position: Position) -> bool {
+        self.contains(position)
+            || self.timelines.len() == MAX_TIMELINES && position.epoch < *self.timelines[0].1.start()
+    }
+
+    /// Whether it [contains](Self::contains) a bare epoch, as a client names it.
     pub fn contains_epoch(&self, epoch: Epoch) -> bool {
         self.timelines.iter().any(|(_, epochs)| epochs.contains(&epoch))
     }
@@ -161,5 +167,6 @@ mod tests {
     fn a_lineage_forgets_its_oldest_timelines() {
         let lineage = (1..=1000).fold(Lineage::default(), |lineage, term| lineage.then(at(term, term)));
         assert!(lineage.contains(at(745, 745)) && !lineage.contains(at(744, 744)));
+        assert!(lineage.may_contain(at(744, 744)) && !lineage.may_contain(at(1000, 1001)));
     }
 }

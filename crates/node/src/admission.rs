@@ -64,7 +64,7 @@ impl Environment {
                 () = sender.broken() => return Err(unavailable("the leader has gone, or is of another term")),
                 verdict = self.prove(entry, bucket, &mut link) => verdict,
             };
-            if let Err(refusal) = verdict.and_then(|()| bucket.bind(entry.cluster, entry.commit.is_some())) {
+            if let Err(refusal) = verdict.and_then(|()| bucket.bind(entry.cluster, entry.commit.as_ref())) {
                 sender.post(&Plea::Trouble(refusal.message.clone()));
                 if last_refusal.replace(refusal.clone()).as_ref() != Some(&refusal) {
                     tracing::warn!("not admitted by {}: {}", entry.leader.name, refusal.message);

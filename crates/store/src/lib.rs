@@ -40,7 +40,7 @@ pub use batch::loose::Loose;
 pub use batch::partitioner::RadixPartitioner;
 pub use batch::sorted::Sorted;
 pub use block::Block;
-pub use bucket::{Bucket, folder_at, forget_store};
+pub use bucket::{Bucket, Note, folder_at, forget_store};
 pub use layout::Layout;
 pub use order::{Key, Rows, Sorting, sort};
 pub use pool::Pool;

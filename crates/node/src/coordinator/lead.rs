@@ -152,7 +152,7 @@ impl Coordinator {
                 return;
             }
             let event = commit.map_or(Event::Raised, |(commit, holdings)| {
-                self.bucket.rely_on(entry.timeline);
+                self.bucket.rely_on(Position { timeline: entry.timeline, epoch: commit.epoch });
                 if std::mem::replace(&mut last_generation, commit.generation) != commit.generation {
                     tracing::info!("generation {} has committed", commit.generation);
                 }

@@ -26,6 +26,8 @@ pub struct Coordinator {
     bucket: Bucket,
     mirror: Mirror,
     environment: Environment,
+    /// Whether it founds a cluster if the store and the log are empty.
+    may_found: bool,
     leading: AtomicBool,
     /// Whether its store has ever lacked what a commit was to rest on.
     has_missed_objects: AtomicBool,
@@ -45,10 +47,16 @@ impl Coordinator {
             bucket,
             mirror,
             environment,
+            may_found: true,
             leading: AtomicBool::new(false),
             has_missed_objects: AtomicBool::new(false),
             claim_count: AtomicU64::new(0),
         }
+    }
+
+    /// The same, but it waits while the store and the log are empty, as they are beneath a mount.
+    pub fn resuming(self) -> Self {
+        Self { may_found: false, ..self }
     }
 
     /// Whether it is in charge, as far as it knows.
@@ -155,12 +163,17 @@ impl Coordinator {
                 let reason = "the store holds a cluster's data, but the commit log is empty: check --store and --meta";
                 return Err(SqlState::INVALID_ARGUMENT.error(reason));
             }
+            None if !self.may_found || self.bucket.note().is_some() => {
+                return Err(unavailable(
+                    "the store holds no cluster to resume: mount it again, or check --store and --meta",
+                ));
+            }
             None => {
                 let (cluster, partition_count) = (ClusterId(timeline.0), self.settings.partitions);
                 Entry { number: 1, cluster, timeline, generation: Generation(1), leader, partition_count, commit: None }
             }
         };
-        self.bucket.check_cluster(entry.cluster, entry.commit.is_some())?;
+        self.bucket.check_cluster(entry.cluster)?;
         let mut catalogs = Catalogs::default();
         let layers = entry.commit.as_ref().map_or(&[][..], |commit| &commit.catalog);
         if let Err(error) = futures::try_join!(is_mirrored(), catalogs.read(&self.bucket, layers)) {
@@ -173,7 +186,7 @@ impl Coordinator {
         if is_mirrored().await.is_err() || !log.append(&entry).await {
             return Ok(None);
         }
-        self.bucket.bind(entry.cluster, entry.commit.is_some())?;
+        self.bucket.bind(entry.cluster, entry.commit.as_ref())?;
         self.environment.credentials.admit_to(timeline);
         Ok(Some((entry, catalogs)))
     }

@@ -45,7 +45,7 @@ impl Coordinator {
             let Some(entry) = self.environment.log.latest().await? else { return Ok(None) };
             // The store may have been mounted over a cluster that this process had founded. Only a restart helps then.
             if entry.commit.is_some() {
-                self.bucket.check_cluster(entry.cluster, true)?;
+                self.bucket.check_cluster(entry.cluster)?;
             }
             // That was this coordinator before it stepped down or restarted; or a twin, to whom it will yield next time.
             if entry.leader == self.me || entry.leader.name == self.me.name && !has_led {
@@ -126,8 +126,8 @@ impl Coordinator {
                 link.sender.give_up_sooner();
                 while let Ok(FromLeader::Leading) = link.receiver.recv().await {
                     let position = latest.borrow().commit.as_ref().and_then(|commit| commit.lineage.position());
-                    if position.is_some_and(|it| it.timeline == entry.timeline) {
-                        self.bucket.rely_on(entry.timeline);
+                    if let Some(position) = position.filter(|it| it.timeline == entry.timeline) {
+                        self.bucket.rely_on(position);
                     }
                     reassure();
                     has_heard = true;

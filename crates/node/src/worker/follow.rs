@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Ticket, ToLeader};
-use seamline_core::{Commit, Epoch, Result, Timeline};
+use seamline_core::{Commit, Epoch, Position, Result, Timeline};
 use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
@@ -68,7 +68,10 @@ impl Shared {
                     }
                     trouble
                 }
-                Ok(None) => unavailable("no coordinator has started yet"),
+                Ok(None) => {
+                    let unmounted = self.host.store.bucket().check_label().await.err();
+                    unmounted.unwrap_or_else(|| unavailable("no coordinator has started yet"))
+                }
                 Err(trouble) => trouble,
             };
             self.snapshots.hears_leader.store(false, Ordering::Relaxed);
@@ -91,7 +94,7 @@ impl Shared {
         // The store may have been mounted over a cluster that this process had helped to found. Only a restart helps then.
         if entry.commit.is_some() {
             bucket
-                .check_cluster(entry.cluster, true)
+                .check_cluster(entry.cluster)
                 .inspect_err(|error| drop(self.failure.send_replace(Some(error.clone()))))?;
         }
         // This leader's epochs would soon pass those that are lost.
@@ -181,7 +184,7 @@ impl Shared {
             }
             FromLeader::Committed(generation, epoch) => {
                 *line.heard_of.lock() = epoch;
-                self.host.store.bucket().rely_on(line.timeline);
+                self.host.store.bucket().rely_on(Position { timeline: line.timeline, epoch });
                 self.announced.notify_waiters();
                 self.snapshots.hear_of(epoch);
                 self.snapshots.hears_leader.store(true, Ordering::Relaxed);

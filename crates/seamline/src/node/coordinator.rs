@@ -14,13 +14,18 @@ pub struct Options {
     /// How many workers a new cluster waits for
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = count(4096))]
     workers: usize,
+    /// Wait if the store is empty, as an unmounted one is, instead of founding a cluster there
+    // Keeps nodes that have all lost their folders from founding a cluster on a mount point. Off because the documented
+    // command line must found one. Turn it on after the first start, as `up` does. See journal/identity.md.
+    #[arg(long)]
+    resume: bool,
     #[command(flatten)]
     identity: Identity,
     #[command(flatten)]
     cadence: Cadence,
 }
 
-pub fn run(Options { workers, identity, cadence }: Options) -> Result<()> {
+pub fn run(Options { workers, resume, identity, cadence }: Options) -> Result<()> {
     process::prepare();
     // It holds little, but may have dozens of threads that wait for files.
     process::forgo_huge_pages();
@@ -29,7 +34,7 @@ pub fn run(Options { workers, identity, cadence }: Options) -> Result<()> {
         identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;
     let settings = cadence.settings(workers, bucket.is_remote());
     let coordinator = Coordinator::new(identity.name, peer_address, settings, bucket, environment);
-    let coordinator = &*Box::leak(Box::new(coordinator));
+    let coordinator = &*Box::leak(Box::new(if resume { coordinator.resuming() } else { coordinator }));
     let find_worker = || coordinator.find_worker().map_ok(|worker| worker.http.unwrap_or_default()).boxed();
     clients.spawn(seamline_gateway::serve_signpost(http, find_worker));
     Err(peers.block_on(coordinator.run()).into())

@@ -15,8 +15,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use seamline_gateway::Port;
 use seamline_node::{Environment, Tcp};
-use seamline_store::Bucket;
 use seamline_store::log::CommitLog;
+use seamline_store::{Bucket, forget_store};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
@@ -39,6 +39,11 @@ struct Identity {
     /// Where commits are decided: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
+    /// Serve the store although it lacks commits that this node has seen. Give it for one start only
+    // Lets a store that was rolled back or emptied on purpose be served. Off because what lies beneath a mount looks the
+    // same. See journal/identity.md.
+    #[arg(long)]
+    accept_rollback: bool,
     /// For drills: the store takes 100 ms longer for each request, and 2 s for one in a hundred
     // Shows on one machine what a slow bucket does: with it, a worker that joined with a cold cache cost 9.0 to 23.3 s
     // of staleness, which a fast store had hidden (`9ce2d04`, without its warming). Off because it only slows the
@@ -74,6 +79,10 @@ impl Identity {
         let is_exposed = self.access.is_exposed(&keys);
         let Keys { secret, admin_password, tls } = keys;
         lock::hold(&self.dir)?;
+        if self.accept_rollback {
+            tracing::warn!("with --accept-rollback, this node serves whatever is in its store: leave it out next time");
+            forget_store(&self.dir).context("can't forget the commits that this node has seen")?;
+        }
         let ports = Ports::choose(self.access.listen, self.port.unwrap_or(default_port))?;
         let [sql, flight, http, peer] = ports.bind(self.access.listen)?;
         let peer_address = self.peer_advertise.clone().unwrap_or_else(|| self.access.address(ports.peer()));

@@ -14,13 +14,14 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use listing::{Entry, Listing};
 use seamline_client::Target;
+use seamline_store::log::{CommitLog, Mirror};
 use seamline_store::{Bucket, folder_at, forget_store};
 use supervised::Supervised;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 
-use crate::access::Access;
+use crate::access::{Access, Keys};
 use crate::flags::{Argv, Cadence, Resources, count};
 use crate::lock;
 use crate::ports::{self, Ports};
@@ -59,6 +60,10 @@ pub struct Options {
     /// Where commits are decided: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
+    /// Go on with a store that has been rolled back or emptied, and lose the commits that it lacks
+    // Off because what lies beneath a mount looks the same. Turn it on for one start. See journal/identity.md.
+    #[arg(long)]
+    accept_rollback: bool,
     /// Leave a node that dies dead
     // Keeps a crash from going unnoticed; the gain was not measured. Off so that the cluster heals by itself. Turn it
     // on in tests and drills that restart nodes themselves. journal/testing-the-seam.md says why tests do.
@@ -83,7 +88,7 @@ pub fn run(mut options: Options) -> Result<()> {
 
     // On this one thread, because a node is killed when the thread that started it ends.
     let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        options.check_store(&dir, &nodes).await?;
+        options.check_store(&dir, &nodes, &keys).await?;
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             biased;
@@ -103,18 +108,25 @@ impl Options {
     }
 
     /// Fails if the nodes would wait for their store to be mounted, as only their logs would say so.
-    async fn check_store(&self, dir: &Path, nodes: &[Supervised]) -> Result<()> {
-        let store = self.store(dir)?;
-        // Unmounting would have left the mount point, so the default store has been removed to start afresh.
-        if self.store.is_none() && !Path::new(&store).is_symlink() && !Path::new(&store).try_exists()? {
+    async fn check_store(&self, dir: &Path, nodes: &[Supervised], keys: &Keys) -> Result<()> {
+        if self.accept_rollback {
             // Earlier runs may have had more nodes than this one.
-            std::fs::read_dir(dir)?.flatten().for_each(|folder| forget_store(&folder.path()));
+            return Ok(std::fs::read_dir(dir)?.try_for_each(|folder| forget_store(&folder?.path()))?);
         }
-        // The nodes say why a store can't be opened.
-        if let Ok(bucket) = Bucket::open(&store) {
-            for node in nodes {
-                bucket.clone().remembered_in(&node.entry.dir).check_label().await?;
-            }
+        // The nodes say why a store or a log can't be read.
+        let store = self.store(dir)?;
+        let Ok(bucket) = Bucket::open(&store) else { return Ok(()) };
+        let mut notes = Vec::new();
+        for node in nodes {
+            let bucket = bucket.clone().remembered_in(&node.entry.dir);
+            bucket.check_label().await?;
+            notes.extend(bucket.note());
+        }
+        if !notes.is_empty()
+            && let Ok(log) = CommitLog::open(self.meta.as_deref(), &store, keys.tls.as_ref().map(|tls| &*tls.client))
+            && let Ok(Some(latest)) = Mirror::new(log, bucket).latest().await
+        {
+            notes.iter().try_for_each(|note| note.check(latest.cluster, latest.commit.as_ref()))?;
         }
         Ok(())
     }
@@ -186,6 +198,10 @@ async fn start(nodes: &mut [Supervised], dir: &Path) -> Result<()> {
     tokio::select! {
         outcome = failing => outcome?,
         _ = serving => {}
+    }
+    // The cluster exists now, so no restart may found another.
+    for coordinator in &mut nodes[urls.len()..] {
+        coordinator.entry.argv.push("--resume".into());
     }
     let (workers, coordinators) = (urls.len(), nodes.len() - urls.len());
     say(format!(

@@ -34,15 +34,15 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use parking_lot::Mutex;
-use seamline_core::{ClusterId, Error, Extent, ObjectName, Result, SqlState, Timeline};
+use seamline_core::{ClusterId, Commit, Error, Extent, ObjectName, Position, Result, SqlState, Timeline};
 use serde::Serialize;
 use tokio::time::Instant;
 
 use self::damage::Unreadable;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
-pub use self::served::forget_store;
-use self::served::{Note, Served, term_label};
+pub use self::served::{Note, forget_store};
+use self::served::{Served, term_label};
 use crate::budget::ByteBudget;
 use crate::format::{self, Document, tagged};
 use crate::watch::Watch;
@@ -171,46 +171,41 @@ impl Bucket {
         self.label(cluster).await
     }
 
-    /// If it is a folder, notes in a node's own folder what it [relies on](Self::rely_on). After a restart it is then out of reach
-    /// for as long as it may be what lies beneath the mount, and the node takes no part in founding another cluster in it.
+    /// If it is a folder, keeps a [`Note`] in a node's own folder of what it [relies on](Self::rely_on).
     pub fn remembered_in(self, node_folder: &std::path::Path) -> Self {
-        Self { served: self.folder.as_ref().map(|store| Arc::new(Served::read(node_folder, store))), ..self }
+        let served = self.folder.as_ref().map(|store| Arc::new(Served::read(node_folder, store, &self.location)));
+        Self { served, ..self }
     }
 
-    /// Fails if this node must not serve `cluster` from it. One that `has_committed` may have been restored or moved here.
-    pub fn check_cluster(&self, cluster: ClusterId, has_committed: bool) -> Result<()> {
-        match (self.cluster.get(), self.remembered()) {
-            (Some(bound), _) if *bound != cluster => {
-                Err(SqlState::INVALID_ARGUMENT.error("this process has served another cluster: restart it"))
-            }
-            (None, Some((served, note))) if !has_committed && note.cluster != cluster.to_string() => {
-                Err(unavailable(served.advice()))
-            }
-            _ => Ok(()),
+    /// The last commit that this node has seen in it, in this process or before.
+    pub fn note(&self) -> Option<Note> {
+        *self.served.as_ref()?.note.lock()
+    }
+
+    /// Fails if it is bound to another `cluster`.
+    pub fn check_cluster(&self, cluster: ClusterId) -> Result<()> {
+        if self.cluster.get().is_some_and(|bound| *bound != cluster) {
+            return Err(SqlState::INVALID_ARGUMENT.error("this process has served another cluster: restart it"));
         }
+        Ok(())
     }
 
-    /// Takes it for the store of `cluster` from now on, if it [may](Self::check_cluster). That is for life, as a process
-    /// caches objects by their names.
-    pub fn bind(&self, cluster: ClusterId, has_committed: bool) -> Result<()> {
-        self.check_cluster(cluster, has_committed)?;
+    /// Takes it for the store of `cluster`, whose latest `commit` this is, unless the node has seen otherwise. That is for
+    /// life, as a process caches objects by their names.
+    pub fn bind(&self, cluster: ClusterId, commit: Option<&Commit>) -> Result<()> {
+        self.check_cluster(cluster)?;
+        self.note().map_or(Ok(()), |note| note.check(cluster, commit))?;
         let _ = self.cluster.set(cluster);
         Ok(())
     }
 
-    /// The term of `timeline`, to which this node has been admitted, has committed. A folder without its label lacks
-    /// those commits, and is out of reach from now on.
-    pub fn rely_on(&self, timeline: Timeline) {
-        if let (Some(cluster), Some(served)) = (self.cluster.get(), &self.served)
-            && self.term.lock().replace(timeline) != Some(timeline)
-        {
-            served.clone().renew(cluster.to_string(), timeline.to_string());
+    /// Notes a commit of the term to which this node has been admitted. A folder without that term's label is out of reach
+    /// from now on.
+    pub fn rely_on(&self, commit: Position) {
+        if let (Some(cluster), Some(served)) = (self.cluster.get(), &self.served) {
+            *self.term.lock() = Some(commit.timeline);
+            served.clone().renew(*cluster, commit);
         }
-    }
-
-    /// The node's note, if that shows that it served a cluster from this store before it last started.
-    fn remembered(&self) -> Option<(&Served, &Note)> {
-        self.served.as_deref().and_then(|served| Some((served, served.note.as_ref()?)))
     }
 
     /// Fails unless it is still the store that it is bound to and relies on; or, until it does, one that the node's note accepts.
@@ -221,12 +216,11 @@ impl Bucket {
     async fn find_label(&self) -> object_store::Result<()> {
         let absent = |reason: String| Err(object_store::Error::Generic { store: "identity", source: reason.into() });
         let term = *self.term.lock();
-        if let (None, Some((served, note))) = (term, self.remembered()) {
-            let is_mounted = note.is_mounted();
+        if let (None, Some(note)) = (term, self.note()) {
             let files = self.objects.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;
             let label = |file: &ObjectMeta| Some((file.location.filename()?.into(), file.last_modified.into()));
-            if !note.accepts(&files.iter().filter_map(label).collect(), is_mounted) {
-                return absent(served.advice());
+            if let Err(refusal) = note.check_labels(&files.iter().filter_map(label).collect()) {
+                return absent(refusal.message);
             }
         }
         let Some(cluster) = self.cluster.get() else { return Ok(()) };

@@ -163,8 +163,17 @@ impl Mirror {
         Ok(if has_pulse { Some(self.bucket.get_file(PULSE.0, PULSE.1).await?) } else { None })
     }
 
-    /// The log's latest entry, checked against the bucket: it has every commit that was ever acknowledged.
+    /// The log's latest entry, checked against the bucket and the node's note: it has every commit that was ever acknowledged.
     pub async fn latest(&self) -> Result<Option<Entry>> {
+        let (note, latest) = (self.bucket.note(), self.decide_latest().await?);
+        if let Some((note, entry)) = note.zip(latest.as_ref()) {
+            note.check(entry.cluster, entry.commit.as_ref())?;
+        }
+        Ok(latest)
+    }
+
+    /// The log's latest entry, once a commit that only the bucket has is appended.
+    async fn decide_latest(&self) -> Result<Option<Entry>> {
         let (highest, files, latest) = self.compare().await?;
         let last = latest.as_ref().map_or(0, |entry| entry.number);
         let (true, Some(current)) = (highest > last, &latest) else { return Ok(latest) };
