@@ -18,13 +18,14 @@ from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.processes import is_running
 from harness.relay import Relay
-from test_time import faked
+
+SITE_IS_OFF = "--old-site-is-off"
 
 
-def rebuild_log(cluster, **flags):
+def rebuild_log(cluster, *switches, **flags):
     flags = {"store": cluster.flags.get("store", cluster.folder / "store"), "meta": cluster.flags.get("meta")} | flags
     argv = [text for name, value in flags.items() if value for text in (f"--{name}", value)]
-    return subprocess.run([BINARY, "rebuild-log", *argv], env=cluster.environment, capture_output=True, text=True)
+    return subprocess.run([BINARY, "rebuild-log", *argv, *switches], env=cluster.environment, capture_output=True, text=True)
 
 
 def etcd(bucket, call, **fields):
@@ -152,7 +153,7 @@ def test_a_leader_that_slept_while_its_log_was_rebuilt_elsewhere_commits_nothing
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
     cluster.nodes.remove(leader := cluster.leader())
     with cluster.paused(leader):
-        assert rebuild_log(cluster, meta=tmp_path / "second").returncode == 0
+        assert rebuild_log(cluster, SITE_IS_OFF, meta=tmp_path / "second").returncode == 0
     with pytest.raises((psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown)):
         cluster.sql("INSERT INTO t VALUES (2)")
     until(lambda: not is_running(leader.pid, cluster.folder), "the coordinator has given up")
@@ -185,7 +186,7 @@ def test_a_coordinator_that_slept_over_the_copy_of_an_entry_is_fenced_by_a_rebui
             bucket.delay = hold_one_copy
         until(is_held.is_set, "the coordinator copies an entry")
         with cluster.paused(leader):
-            rebuild = rebuild_log(cluster, meta=second)
+            rebuild = rebuild_log(cluster, SITE_IS_OFF, meta=second)
             last = etcd(bucket, "range")["kvs"]
             is_rebuilt.set()
         assert rebuild.returncode == 0, rebuild.stderr
@@ -210,7 +211,7 @@ def test_a_site_that_is_cut_off_from_the_bucket_serves_no_old_epoch_after_a_rebu
             old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "SELECT * FROM t")
             path.drops = lambda *_: True
             flags["meta"] += "-2"
-            argv = ["rebuild-log", "--store", flags["store"], "--meta", flags["meta"]]
+            argv = ["rebuild-log", "--store", flags["store"], "--meta", flags["meta"], SITE_IS_OFF]
             # A write that was already on its way to the bucket is taken for a sign of life.
             until(lambda: seamline(*argv, env=os.environ | flags["environment"]).returncode == 0, "the log is rebuilt")
             with Cluster(workers=1, **flags) as new:
@@ -229,7 +230,7 @@ def test_a_snapshot_of_a_log_that_was_given_up_is_not_read_once_that_log_is_rebu
         flags = bucket.flags()
 
         def rebuild(meta):
-            argv = ["rebuild-log", "--store", flags["store"], "--meta", meta]
+            argv = ["rebuild-log", "--store", flags["store"], "--meta", meta, SITE_IS_OFF]
             until(lambda: seamline(*argv, env=os.environ | flags["environment"]).returncode == 0, "the log is rebuilt")
 
         with (
@@ -256,26 +257,29 @@ def test_a_snapshot_of_a_log_that_was_given_up_is_not_read_once_that_log_is_rebu
             old.nodes = old.workers
 
 
-@known_issue("a lease can't lapse while all of a machine's clocks stand still", strict=False)
-def test_a_site_whose_clocks_all_stood_still_serves_no_old_epoch_after_a_rebuild_elsewhere(tmp_path):
-    clock = tmp_path / "clock"
-    clock.write_text("+0")
-    clocks = faked(FAKETIME_TIMESTAMP_FILE=str(clock), FAKETIME_NO_CACHE="1", FAKETIME_DONT_FAKE_MONOTONIC="0")
-    with Bucket() as bucket, Relay(bucket.port) as path:
-        flags = bucket.flags()
-        environment = flags["environment"] | clocks | {"AWS_ENDPOINT": path.endpoint}
-        with Cluster(workers=1, **flags | {"environment": environment}) as old:
-            old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "SELECT * FROM t")
-            with old.paused(*old.nodes):
-                began, path.drops = time.monotonic(), lambda *_: True
-                flags["meta"] += "-2"
-                argv = ["rebuild-log", "--store", flags["store"], "--meta", flags["meta"]]
-                until(lambda: seamline(*argv, env=os.environ | flags["environment"]).returncode == 0, "the log is rebuilt")
-                with Cluster(workers=1, **flags) as new:
-                    patiently(new.sql, "INSERT INTO t VALUES (2)")
-                clock.write_text(f"-{int(time.monotonic() - began)}")
-            with refused("57P03"):
-                old.sql("SELECT * FROM t")
+def test_no_log_is_rebuilt_elsewhere_until_the_old_site_is_said_to_be_off():
+    """A paused machine may have stopped all its clocks, and then its lease never lapses."""
+    with Bucket() as bucket, Cluster(workers=1, **bucket.flags()) as old:
+        old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+        with old.paused(*old.nodes):
+            time.sleep(1)  # What it had sent arrives, and so isn't taken for a sign of life.
+            rebuild = rebuild_log(old, meta=old.flags["meta"] + "-2")
+        assert rebuild.returncode != 0 and SITE_IS_OFF in rebuild.stderr
+        assert patiently(old.sql, "FLUSH", "SELECT * FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("apart_s", [0, 5])
+def test_of_two_rebuilds_at_once_only_one_succeeds(launch, tmp_path, apart_s):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    cluster.kill()
+    rebuilds = {}
+    for log in [tmp_path / "first", tmp_path / "second"]:
+        rebuilds[log] = in_background(lambda log=log: rebuild_log(cluster, SITE_IS_OFF, meta=log))
+        time.sleep(apart_s)
+    [cluster.flags["meta"]] = [log for log, rebuild in rebuilds.items() if rebuild.result().returncode == 0]
+    cluster.start()
+    assert cluster.sql("SELECT * FROM t") == [(1,)]
 
 
 def test_a_rebuild_elsewhere_gives_up_if_the_old_leader_wakes_meanwhile():
@@ -284,7 +288,7 @@ def test_a_rebuild_elsewhere_gives_up_if_the_old_leader_wakes_meanwhile():
         second, leader = cluster.flags["meta"] + "-2", cluster.leader()
         is_held, has_committed = threading.Event(), threading.Event()
         relay.delay = lambda method, _: method == "PUT" and (is_held.set() or has_committed.wait())
-        flags = ["--store", cluster.flags["store"], "--meta", second]
+        flags = ["--store", cluster.flags["store"], "--meta", second, SITE_IS_OFF]
         environment = cluster.environment | {"AWS_ENDPOINT": relay.endpoint}
         with cluster.paused(leader):
             time.sleep(1)  # What it had sent arrives, and so isn't taken for a sign of life.

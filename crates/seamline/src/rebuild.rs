@@ -20,12 +20,17 @@ pub struct Options {
     /// Its commit log: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
+    /// Allow another log than the cluster has had: all nodes that used the old one have ended, and none is only paused
+    // Off because a paused virtual machine may wake with its lease unexpired, and serve old rows. Turn it on once those
+    // machines are off. See journal/bugs/old-site-after-a-rebuild.md.
+    #[arg(long)]
+    old_site_is_off: bool,
     #[command(flatten)]
     access: Access,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Options { store, meta, access }: Options) -> Result<()> {
+pub async fn run(Options { store, meta, old_site_is_off, access }: Options) -> Result<()> {
     let tls = access.keys()?.tls;
     let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
     let bucket = Bucket::open(&store).with_context(|| format!("can't open the store {store}"))?;
@@ -45,7 +50,8 @@ pub async fn run(Options { store, meta, access }: Options) -> Result<()> {
 
     // A tenth longer, as clocks differ in their rates.
     let leases_lapse = async { tokio::time::sleep(LEASE + LEASE / 10).await };
-    let Rebuilt { before, after } = mirror.rebuild(leases_lapse).await.context("the log was not rebuilt")?;
+    let Rebuilt { before, after } =
+        mirror.rebuild(old_site_is_off, leases_lapse).await.context("the log was not rebuilt")?;
     let Some(after) = after else {
         println!("The log has lost nothing. It is at {}.", describe(before.as_ref()));
         return Ok(());

@@ -181,7 +181,11 @@ impl Coordinator {
             let has_moved_on = log.latest().await?.is_some_and(|latest| latest.number >= entry.number);
             return if has_moved_on { Ok(None) } else { Err(error) };
         }
-        futures::try_join!(self.mirror.copy(&entry), self.bucket.label_term(entry.cluster, timeline))?;
+        futures::try_join!(
+            self.mirror.copy(&entry),
+            self.mirror.put_log_location(timeline),
+            self.bucket.label_term(entry.cluster, timeline)
+        )?;
         // The log may have been rebuilt elsewhere since the first look. The next attempt says so.
         if is_mirrored().await.is_err() || !log.append(&entry).await {
             return Ok(None);

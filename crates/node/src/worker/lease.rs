@@ -92,11 +92,14 @@ impl Lease {
         if !self.covers(began) {
             let asked_at = self.now();
             let latest = log.latest().await?.ok_or_else(|| unavailable("the commit log is empty"))?;
-            if !Mirror::new(log.clone(), bucket.clone()).has_copy(&latest).await? {
+            let mirror = Mirror::new(log.clone(), bucket.clone());
+            if !mirror.has_copy(&latest).await? {
                 let reason =
                     "the store lacks the commit log's latest entry: has `seamline rebuild-log` made another log?";
                 return Err(unavailable(reason));
             }
+            // A late duplicate of its `PUT` may have brought back a copy that a rebuild had deleted.
+            mirror.check_log().await.map_err(|error| unavailable(error.message))?;
             self.renew(asked_at, latest.generation);
         }
         Ok(())
@@ -105,6 +108,8 @@ impl Lease {
 
 #[cfg(test)]
 mod tests {
+    use seamline_store::log::{Entry, Incumbent};
+
     use super::*;
 
     #[test]
@@ -115,6 +120,24 @@ mod tests {
         assert!(lease.covers(start));
         assert!(!lease.covers(Moment { wall: start.wall + LEASE, ..start }), "the machine was suspended");
         assert!(!lease.covers(Moment { monotonic: start.monotonic + LEASE, ..start }), "the wall clock was set back");
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_reappears_after_a_rebuild_renews_no_lease_once_the_new_log_has_a_leader() {
+        let (bucket, log) = (Bucket::new(Arc::new(object_store::memory::InMemory::new())), CommitLog::in_memory());
+        let leader = Incumbent { name: "c".into(), address: Default::default(), started_at: SystemTime::now() };
+        let (cluster, timeline, commit) = Default::default();
+        let entry =
+            Entry { number: 1, cluster, timeline, generation: Generation(1), leader, partition_count: 1, commit };
+        let confirm = async || Lease::new(Arc::new(SystemTime::now)).confirm(&log, &bucket).await;
+        let elsewhere = Mirror::new(CommitLog::in_memory(), bucket.clone());
+        elsewhere.copy(&entry).await.unwrap();
+        assert!(log.append(&entry).await && confirm().await.is_ok());
+
+        let rebuilt = elsewhere.rebuild(true, async {}).await.unwrap().after.unwrap();
+        elsewhere.copy(&Entry { number: rebuilt.number + 1, ..rebuilt }).await.unwrap();
+        elsewhere.copy(&entry).await.unwrap();
+        assert!(confirm().await.is_err());
     }
 
     #[test]

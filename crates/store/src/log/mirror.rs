@@ -44,6 +44,7 @@ const KEPT: u64 = 8;
 pub const LEASE: Duration = Duration::from_secs(10);
 
 /// The bucket's folder for proofs, which are empty. Each is named by a leader's timeline and a node's incarnation.
+/// Beside them is the location of that leader's log.
 const PROOFS: &str = "proofs";
 
 /// The folder and the name of the pulse.
@@ -140,6 +141,19 @@ impl Mirror {
         self.bucket.has_file(PROOFS, &proof_name(timeline, node)).await
     }
 
+    /// Records where the log is for the leader of `timeline`, so that a rebuild can tell whether it is into another.
+    pub async fn put_log_location(&self, timeline: Timeline) -> Result<()> {
+        match &*self.log.location {
+            "" => Ok(()),
+            location => self.bucket.put_file(PROOFS, &location_name(timeline), location.to_owned().into()).await,
+        }
+    }
+
+    /// Whether the log is where it was for the leader of `timeline`, or for the last rebuild since.
+    async fn is_log_of(&self, timeline: Timeline) -> Result<bool> {
+        Ok(self.file(PROOFS, &location_name(timeline)).await?.unwrap_or_default() == *self.log.location)
+    }
+
     /// Deletes the proofs of all terms but `timeline`.
     pub async fn trim_proofs(&self, timeline: Timeline) -> Result<()> {
         let mut names = self.bucket.list_files(PROOFS).await?;
@@ -154,13 +168,13 @@ impl Mirror {
 
     /// What changes every few seconds, for as long as any coordinator leads from this bucket.
     pub async fn signs_of_life(&self) -> Result<(u64, Option<Bytes>)> {
-        let pulse = self.pulse().await?;
+        let pulse = self.file(PULSE.0, PULSE.1).await?;
         Ok((self.highest().await?, pulse))
     }
 
-    async fn pulse(&self) -> Result<Option<Bytes>> {
-        let has_pulse = self.bucket.has_file(PULSE.0, PULSE.1).await?;
-        Ok(if has_pulse { Some(self.bucket.get_file(PULSE.0, PULSE.1).await?) } else { None })
+    async fn file(&self, folder: &str, name: &str) -> Result<Option<Bytes>> {
+        let exists = self.bucket.has_file(folder, name).await?;
+        Ok(if exists { Some(self.bucket.get_file(folder, name).await?) } else { None })
     }
 
     /// The log's latest entry, checked against the bucket and the node's note: it has every commit that was ever acknowledged.
@@ -245,8 +259,9 @@ impl Mirror {
 
     /// Brings a log that has lost entries up to the bucket's last commit, once all that commit's objects are found.
     /// If it is the bucket that has lost its copy of the log's latest entry, that entry's commit is the last.
-    /// `leases_lapse` must take longer than a [`LEASE`] from its first poll, unless there can be no other log.
-    pub async fn rebuild(&self, leases_lapse: impl Future<Output = ()>) -> Result<Rebuilt> {
+    /// `leases_lapse` must take longer than a [`LEASE`] from its first poll, unless there can be no other log. A paused
+    /// machine's lease never lapses, so the log must be where it was, unless the operator says that `is_old_site_off`.
+    pub async fn rebuild(&self, is_old_site_off: bool, leases_lapse: impl Future<Output = ()>) -> Result<Rebuilt> {
         let (highest, files) = self.newest_files().await?;
         let before = self.log.latest().await?;
         let last = before.as_ref().map_or(0, |entry| entry.number);
@@ -271,13 +286,27 @@ impl Mirror {
         if let Some(commit) = &newest.commit {
             self.check_objects(commit, &objects).await?;
         }
+        let has_moved = !self.is_log_of(newest.timeline).await?;
+        if has_moved && !is_old_site_off {
+            return Err(SqlState::INVALID_ARGUMENT.error(
+                "--meta is not known to be that of the last leader, whose site would serve old rows if it were only paused: \
+                 end its nodes or power their machines off, and then run this with --old-site-is-off",
+            ));
+        }
         // No generation that may have written an object, or may still, is used again. A rival for the highest number
         // may have raised it by one.
         let used = objects.iter().map(|object| object.generation).fold(newest.generation, Generation::max);
         let entry = Entry { number: newest.number + 1, generation: Generation(used.0 + 1), ..newest };
         self.copy(&entry).await?;
         self.fence(highest, &entry).await?;
+        if has_moved {
+            self.bucket.delete_file(PROOFS, &location_name(entry.timeline)).await?;
+            self.put_log_location(entry.timeline).await?;
+        }
         leases_lapse.await;
+        if !self.has_copy(&entry).await? || !self.is_log_of(entry.timeline).await? {
+            return Err(SqlState::UNAVAILABLE.error("another rebuild has overtaken this one"));
+        }
         if !self.log.append_after(last, &entry).await {
             return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
         }
@@ -288,7 +317,8 @@ impl Mirror {
     /// One that was made for another bucket, since a copy of either was taken, is of a term that has left no trace here.
     async fn has_lost_copy_of(&self, entry: &Entry, newest: &Entry) -> Result<bool> {
         let is_of_its_term = |pulse: Bytes| pulse.starts_with(format!("{} ", entry.timeline).as_bytes());
-        let has_led_here = newest.timeline == entry.timeline || self.pulse().await?.is_some_and(is_of_its_term);
+        let has_led_here =
+            newest.timeline == entry.timeline || self.file(PULSE.0, PULSE.1).await?.is_some_and(is_of_its_term);
         Ok(has_led_here && leads_to(newest, entry))
     }
 
@@ -360,6 +390,10 @@ fn leads_to(earlier: &Entry, later: &Entry) -> bool {
 
 fn proof_name(timeline: Timeline, node: Incarnation) -> String {
     format!("{timeline}-{:016x}", node.0)
+}
+
+fn location_name(timeline: Timeline) -> String {
+    format!("{timeline}-log")
 }
 
 fn number_of(file_name: &str) -> Option<u64> {

@@ -81,12 +81,14 @@ pub trait Register: Send + Sync {
 pub struct CommitLog {
     register: Arc<dyn Register>,
     watch: Arc<Watch>,
+    /// Its address in etcd, or its folder. It is empty for a log that goes wherever its store does.
+    location: Arc<str>,
 }
 
 impl CommitLog {
     /// A log kept in any register.
     pub fn new(register: Arc<dyn Register>) -> Self {
-        Self { register, watch: Arc::default() }
+        Self { register, watch: Arc::default(), location: Arc::default() }
     }
 
     /// A log that lasts as long as this process.
@@ -99,10 +101,10 @@ impl CommitLog {
     pub fn open(meta: Option<&str>, store: &str, tls: Option<&ClientConfig>) -> Result<Self> {
         if let Some(location) = meta.and_then(|meta| meta.strip_prefix("etcds://")) {
             let tls = tls.ok_or_else(|| SqlState::INVALID_ARGUMENT.error("etcds:// needs --tls-cert"))?;
-            return Ok(Self::new(Arc::new(etcd::Etcd::new(location, Some(tls))?)));
+            return Self::in_etcd(location, Some(tls));
         }
         if let Some(location) = meta.and_then(|meta| meta.strip_prefix("etcd://")) {
-            return Ok(Self::new(Arc::new(etcd::Etcd::new(location, None)?)));
+            return Self::in_etcd(location, None);
         }
         if store.starts_with("s3://") {
             return Err(SqlState::INVALID_ARGUMENT.error("an S3 store needs etcd: --meta etcd://host:port/prefix"));
@@ -111,7 +113,18 @@ impl CommitLog {
         let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor etcd://host:port"));
         let folder = folder_at(url).ok_or_else(unknown)?;
         let folder = if meta.is_some() { folder.into() } else { Path::new(folder).join("meta") };
-        Ok(Self::new(Arc::new(folder::Folder::open(&folder).map_err(unavailable)?)))
+        let log = Self::new(Arc::new(folder::Folder::open(&folder).map_err(unavailable)?));
+        let folder = folder.canonicalize().map_err(unavailable)?;
+        let default = folder_at(store).and_then(|store| Path::new(store).join("meta").canonicalize().ok());
+        Ok(if default.as_ref() == Some(&folder) {
+            log
+        } else {
+            Self { location: folder.to_string_lossy().into(), ..log }
+        })
+    }
+
+    fn in_etcd(location: &str, tls: Option<&ClientConfig>) -> Result<Self> {
+        Ok(Self { location: location.into(), ..Self::new(Arc::new(etcd::Etcd::new(location, tls)?)) })
     }
 
     /// The latest entry, as of some moment during this call.

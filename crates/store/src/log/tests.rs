@@ -219,7 +219,7 @@ async fn no_log_of_another_cluster_or_history_is_rebuilt() {
     for foreign in [forked, Entry { cluster: ClusterId(7), ..committing(3, 3) }] {
         let (log, mirror) = mirrored(2, 20).await;
         assert!(log.append(&foreign).await);
-        assert_eq!(mirror.rebuild(async {}).await.unwrap_err().state, SqlState::INVALID_ARGUMENT);
+        assert_eq!(mirror.rebuild(false, async {}).await.unwrap_err().state, SqlState::INVALID_ARGUMENT);
         assert_eq!(log.latest().await, Ok(Some(foreign)));
     }
 }
@@ -231,7 +231,7 @@ async fn a_log_whose_latest_copy_is_lost_keeps_its_commit() {
         let (log, mirror) = mirrored(4, 4).await;
         assert!(log.append(&latest).await);
         mirror.put_pulse(Timeline(7), 1).await.unwrap();
-        let rebuilt = mirror.rebuild(async {}).await.unwrap().after.unwrap();
+        let rebuilt = mirror.rebuild(false, async {}).await.unwrap().after.unwrap();
         assert!(rebuilt.commit == latest.commit && mirror.has_copy(&rebuilt).await.unwrap());
         assert_eq!(mirror.latest().await, Ok(Some(rebuilt)));
         assert!(!log.append(&committing(6, 6)).await, "the old leader is fenced");
@@ -252,7 +252,7 @@ async fn no_log_that_is_ahead_is_taken_over_by_a_store_that_it_was_not_written_f
         for entry in &entries {
             assert!(log.append(entry).await);
         }
-        assert_eq!(mirror.rebuild(async {}).await.unwrap_err().state, SqlState::INVALID_ARGUMENT);
+        assert_eq!(mirror.rebuild(false, async {}).await.unwrap_err().state, SqlState::INVALID_ARGUMENT);
         assert_eq!((log.latest().await.unwrap().as_ref(), mirror.highest().await), (entries.last(), Ok(4)));
     }
 }
@@ -263,10 +263,10 @@ async fn a_log_that_lacks_more_is_refused_until_it_is_rebuilt() {
         let (log, mirror) = mirrored(kept, 20).await;
         mirror.trim(20).await.unwrap();
         assert!(mirror.latest().await.unwrap_err().message.contains("rebuild-log"));
-        let rebuilt = mirror.rebuild(async {}).await.unwrap().after.unwrap();
+        let rebuilt = mirror.rebuild(false, async {}).await.unwrap().after.unwrap();
         assert!(rebuilt.commit == committing(20, 20).commit && rebuilt.generation > Generation(1));
         assert_eq!(mirror.latest().await, Ok(Some(rebuilt)));
         assert!(!log.append(&committing(21, 21)).await, "the old leader is fenced");
-        assert_eq!(mirror.rebuild(async {}).await.unwrap().after, None);
+        assert_eq!(mirror.rebuild(false, async {}).await.unwrap().after, None);
     }
 }

@@ -186,7 +186,7 @@ impl Audit {
             return;
         }
         Mark::LogRebuilt.hit();
-        let entry = at_once(mirror.rebuild(async {})).expect("a rebuilt log").after.expect("a new entry");
+        let entry = at_once(mirror.rebuild(false, async {})).expect("a rebuilt log").after.expect("a new entry");
         let last = self.entry.replace(entry.clone()).expect("an entry");
         assert!(entry.generation > last.generation, "generation {} is used again", entry.generation);
         self.is_claim = true;
