@@ -40,7 +40,7 @@ pub struct Access {
     /// A file with the key for those passwords where there is no secret, or was none when they were stored [default: for
     /// `up`, <dir>/key; for a node on loopback, ~/.config/seamline/key]
     #[arg(long, value_name = "FILE")]
-    key_file: Option<PathBuf>,
+    pub key_file: Option<PathBuf>,
     /// Listen beyond loopback without a secret
     // Saves handing out a secret, and lets in clients from any address; the gain was not measured. Off because whoever
     // reaches the ports can then join as a node. Turn it on only for a test cluster on a private network. No journal

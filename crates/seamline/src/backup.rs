@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::access::Access;
+use crate::key;
 use crate::up::listing::Listing;
 
 /// How many commits a backup tries. A transaction pins one for ten minutes, and each attempt keeps what it has copied.
@@ -118,6 +119,11 @@ pub async fn restore(RestoreOptions { from, epoch, dir, store, meta, access }: R
     let listed = Vec::from_iter(epochs.iter().map(Epoch::to_string)).join(", ");
     let epoch = epoch.with_context(|| format!("{from} has no such backup; it has the epochs [{listed}]"))?;
 
+    match (&access.key_file, &store) {
+        (Some(file), None) => key::install(file, &dir)?,
+        (Some(_), Some(_)) => eprintln!("warning: no key is kept in a store, so give --key-file to the new nodes too"),
+        (None, _) => {}
+    }
     let (store, tls) = (store.unwrap_or_else(|| dir.join("store").to_string_lossy().into()), access.keys()?.tls);
     let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
     let (store, log) = (open(&store)?, log.context("can't open the commit log")?);

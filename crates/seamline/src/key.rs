@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 const FILE: &str = "key";
 
@@ -25,6 +25,19 @@ pub fn of_user(may_create: bool) -> Option<PathBuf> {
 pub fn of_cluster(dir: &Path, may_create: bool) -> Result<Option<PathBuf>> {
     let key = || of_user(true).map_or_else(|| Ok(draw()), fs::read);
     find(dir, may_create, key).with_context(|| format!("can't make a key in {}", dir.display()))
+}
+
+/// Makes a copy of `file` the key in a cluster's folder, unless that has another.
+pub fn install(file: &Path, dir: &Path) -> Result<()> {
+    let key = fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
+    find(dir, true, || Ok(key.clone())).with_context(|| format!("can't make a key in {}", dir.display()))?;
+    let installed = dir.join(FILE);
+    ensure!(
+        fs::read(&installed)? == key,
+        "{} is another key than --key-file: choose another --dir",
+        installed.display()
+    );
+    Ok(())
 }
 
 fn draw() -> Vec<u8> {
