@@ -102,6 +102,22 @@ def test_reads_and_subscribers_wait_until_it_has_rejoined(cluster):
     assert not cluster.logged("can't go on")
 
 
+def test_a_subscriber_that_resumes_gets_each_commit_since_its_view_rejoined(cluster):
+    subscribers = [Subscriber("counted"), Subscriber("pairs")]
+    for subscriber in subscribers:
+        subscriber.catch_up(cluster)
+    flood(cluster, 20_000)
+    assert "counted" in trailing(cluster)
+    reads = []
+    for key in range(-10, -3):
+        reads += cluster.sql("SELECT current_epoch(), count FROM counted")
+        cluster.sql(f"INSERT INTO ev VALUES ({key}, 0, 0)")
+    for subscriber in subscribers:
+        subscriber.catch_up(cluster)
+    for epoch, count in reads:
+        assert (subscribers[0].at(epoch), subscribers[1].at(epoch).total()) == ({(count,): 1}, count)
+
+
 def test_nobody_subscribes_since_an_epoch_at_which_the_view_trailed(cluster):
     """A block can read the view at that epoch. But the changes that are kept start from the last epoch that had it whole."""
     subscriber = Subscriber("counted")

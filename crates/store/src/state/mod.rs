@@ -284,7 +284,11 @@ impl State {
         for (&id, &(milestone, Retention { span, .. })) in kept {
             let history = self.histories.entry(id).or_insert(History::starting_at(commit));
             let last_change = self.backlogs.get(&id).and_then(|backlog| backlog.last_through(commit));
-            if commit > history.floor && (milestone.is_doubtful || last_change > Some(history.last_through(commit))) {
+            // The changes of commits that are not shown come with the first that is, even if that has none of its own.
+            let follows_hidden = history.commits.last_key_value().is_some_and(|(_, last)| last.is_doubtful);
+            if commit > history.floor
+                && (milestone.is_doubtful || follows_hidden || last_change > Some(history.last_through(commit)))
+            {
                 history.commits.insert(commit, milestone);
             }
             history.trim(milestone.at, span);

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 pub struct History {
     /// The commit that it starts from.
     pub floor: Epoch,
-    /// The later ones that changed this worker's part, or that are doubtful; but for those in changelog segments.
+    /// The later ones that changed this worker's part, are doubtful, or follow one that is; but for those in changelog
+    /// segments.
     pub commits: BTreeMap<Epoch, Milestone>,
     /// They are only ever read whole, so they aren't split when partitions move: one of the new owners takes each.
     pub changelog_segments: Vec<ChangelogSegment>,
