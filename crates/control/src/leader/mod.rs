@@ -247,7 +247,9 @@ impl Leader {
             // is, and the drop goes in the next generation's first barrier.
             let may_lack_room = self.has_reserve && live.holds_up_a_drop(now);
             if may_lack_room || live.hangs_ahead_of_a_drop(now) {
-                self.commands.extend(live.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop)));
+                let drops = live.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop));
+                // First, as a cancel may name an id that was never committed, and that a waiting command would get.
+                self.commands.splice(..0, drops);
             }
             needs_room |= may_lack_room;
         }

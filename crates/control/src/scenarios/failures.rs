@@ -85,3 +85,17 @@ fn any_form_of_drop_gets_past_a_commit_that_has_no_room_and_nothing_else_does() 
         assert_eq!(story.trace.contains(&"free reserve".into()), is_drop, "{:?}", story.trace);
     }
 }
+
+#[test]
+fn the_cancel_of_an_undone_load_spares_the_relation_that_gets_its_id_next() {
+    let stage =
+        |name: &str| Command::Stage(Relation::new(name.into(), Vec::new(), Kind::Table { key: Vec::new() }).into());
+    let mut story = Story::running(true);
+    story.arrive("s", introduce("s", Role::Scanner { threads: 1 })).happen(Event::Reserve(true));
+    story.stall(|event| matches!(event, Event::Published(_))).command(Command::Flush).wait(1000);
+    story.say("s", ToLeader::Command(0, stage("lost"), Epoch(u64::MAX))).lose("s").wait(2500);
+    // This command waits for the next generation, as the cancel does once the commit is found to be stuck.
+    story.lose("b").command(stage("new")).wait(1000).resume().connect("b").wait(3000);
+    assert!(story.trace.contains(&"free reserve".into()), "{:?}", story.trace);
+    assert_eq!(story.committed.iter().count(), 1, "{:?}", story.trace);
+}
