@@ -10,12 +10,12 @@ not measured:
 - **Accept `BEGIN` and `ROLLBACK` and do nothing.** A rollback that undid nothing would be reported as done.
 - **At first: apply each write at once, and make the rollback that can't be honoured an error.** Nothing was hidden, but a
   transfer whose second `UPDATE` failed was left half made. This remains as `atomic_blocks = off`.
-- **Now: hold the changes until `COMMIT`,** if they come to one write or one command, and refuse the rest.
+- **Then: hold the changes until `COMMIT`,** if they come to one write or one command, and refuse the rest.
 
 The `UPDATE`'s count was the obstacle. Counting at a snapshot and writing later would tell a client that locks optimistically
 (`WHERE version = 3`) that it had won when it had lost. So the count travels with the edit as a promise. The workers already add
 up their counts in a vote, and drop the edit if the sum is another. Holding definitions is what dbt needs: it creates a view and
-renames two in one block. The price is that a script which creates a table, fills it and reads it must now use autocommit.
+renames two in one block. The price is that a script which creates a table, fills it and reads it had to use autocommit. [General transactions](transactions.md) have since replaced this, and the gathering of inserts below.
 
 ## The catalog is tables, and not answers to known queries
 

@@ -9,10 +9,12 @@ import pytest
 import sqlalchemy
 from sqlalchemy import orm
 
-from harness import in_background, outcome, refused, until
+from harness import in_background, known_issue, outcome, refused, until
 
 TABLES = """CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE log (id int);
     INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO log VALUES (0)"""
+#: Twice what a transaction may hold with 256 MiB of memory.
+LARGE_LOAD = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 15000);" * 4
 COLUMNS = "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 2"
 
 
@@ -49,6 +51,7 @@ def test_a_request_that_fails_has_written_truncated_and_dropped_nothing(cluster,
         "DROP TABLE t; CREATE TABLE t AS SELECT 1 / id FROM log",
         "CREATE TABLE new AS SELECT * FROM t; DELETE FROM t; SELECT 1 / 0",
         "ALTER TABLE t DROP n; INSERT INTO t VALUES (3); SELECT 1 / 0",
+        "DROP TABLE t; CREATE TABLE t (id int) WITH (connector = 'kafka')",
         "DELETE FROM t; DROP TABLE missing",
         "DELETE FROM t; DROP TABLE log",
         "DELETE FROM t; DROP USER missing",
@@ -118,11 +121,36 @@ def test_clients_that_each_create_a_table_if_it_is_missing_and_fill_it_all_succe
 
 def test_a_string_that_is_too_large_for_one_transaction_goes_on_only_if_it_destroys_nothing(launch):
     cluster = launch(workers=2, memory="256MiB")
-    load = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 15000);" * 4
-    cluster.sql(f"CREATE TABLE t (note text); {load}")
+    cluster.sql(f"CREATE TABLE t (note text); {LARGE_LOAD}")
     with refused("54000", "atomic_blocks"):
-        cluster.sql(f"TRUNCATE t; {load}")
+        cluster.sql(f"TRUNCATE t; {LARGE_LOAD}")
     assert cluster.value("SELECT count(*) FROM t") == 60000
+
+
+@known_issue("a load that is too large for one transaction is committed in parts")
+def test_a_large_string_of_inserts_that_fails_has_written_nothing(launch):
+    cluster = launch(workers=2, memory="256MiB")
+    cluster.sql("CREATE TABLE t (note text)")
+    with refused("22012"):
+        cluster.sql(f"{LARGE_LOAD} SELECT 1 / 0")
+    assert cluster.value("SELECT count(*) FROM t") == 0
+
+
+@known_issue("CREATE SINK first commits what precedes it")
+def test_a_string_whose_sink_is_refused_has_deleted_nothing(cluster):
+    cluster.sql(TABLES)
+    with pytest.raises(psycopg.Error):
+        cluster.sql("DELETE FROM log; CREATE SINK s FROM t WITH (connector = 'postgres')")
+    assert rows(cluster, "log") == [(0,)]
+
+
+@known_issue("a string that truncates one table and updates another takes two commits")
+def test_a_truncation_and_an_update_in_one_string_share_a_commit(launch):
+    cluster = launch(workers=2, early_commit="off")
+    cluster.sql(TABLES)
+    string = in_background(cluster.sql, "TRUNCATE log; UPDATE t SET n = 1")
+    while not string.done():
+        assert cluster.value("SELECT (SELECT count(*) FROM log) + (SELECT max(n) FROM t)") == 1
 
 
 # Blocks

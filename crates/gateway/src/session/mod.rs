@@ -310,6 +310,23 @@ impl Session {
             Statement::CreateSource { .. } if is_in_block => {
                 return Err(refusal("create a table with a connector"));
             }
+            Statement::CreateSource { relation, options, if_not_exists } if !self.transaction().held.is_empty() => {
+                // What precedes it may have dropped its namesake, and so is committed only if upstream can be followed.
+                match snapshot.catalog().find(&relation.name) {
+                    Some(_) if if_not_exists => {}
+                    Some(_) => {
+                        return Err(SqlState::DUPLICATE_RELATION
+                            .error(format!("relation \"{}\" already exists", relation.name)));
+                    }
+                    None => {
+                        interrupt.guard(self.cluster.await_admission()).await?;
+                        interrupt
+                            .guard(seamline_connectors::define(relation, options, snapshot.catalog(), &self.vault))
+                            .await?;
+                    }
+                }
+                return Err(SqlState::POSTPONED.error("create a table with a connector"));
+            }
             Statement::CreateSink(..) if is_in_block => return Err(refusal("create a sink")),
             Statement::CreateSink(mut relation, options) => {
                 let catalog = snapshot.catalog().clone();

@@ -37,7 +37,6 @@ impl Held {
             Statement::Command(
                 Command::Flush | Command::HoldCommits(_) | Command::Refresh(_) | Command::AdoptSources,
             )
-            | Statement::CreateSource { .. }
             | Statement::CreateSink(..)
             | Statement::AlterSource(..)
             | Statement::RefreshTable(_)
