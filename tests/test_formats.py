@@ -26,6 +26,7 @@ ROOTS = {
         "store/trace:Abridged",
         "dataflow/runtime:Positions",
         "dataflow/backfill:RelativeProgress",
+        "dataflow/graph:StoredGraph",
         "sql/scalar:Instruction",
         "sql/value:Type",
         "connectors/kafka:Settings",

@@ -78,6 +78,11 @@ pub trait Compiler: Send + Sync {
     /// Fails only on code that the SQL layer did not write.
     fn compile(&self, code: &[u8]) -> Result<Arc<dyn Function>>;
 
+    /// The functions and types that `expr` uses, as [`crate::semantics`] names them.
+    fn parts(&self, _expr: &Expr) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Tests over the same row that are all true just when `test` is.
     fn conjuncts(&self, test: &Expr) -> Vec<Expr> {
         vec![test.clone()]

@@ -20,6 +20,7 @@ pub mod login;
 pub mod memory;
 pub mod plan;
 pub mod seed;
+pub mod semantics;
 pub mod source;
 pub mod source_writer;
 pub mod statistics;

@@ -174,6 +174,21 @@ impl Plan {
         }
     }
 
+    /// All expressions in it and below it.
+    pub fn expressions(&self) -> Vec<&Expr> {
+        let own = match self {
+            Self::Filter(_, test) => std::slice::from_ref(test),
+            Self::Project(_, exprs) | Self::Unnest { lists: exprs, .. } | Self::Window { functions: exprs, .. } => {
+                exprs
+            }
+            Self::Join { condition, .. } => condition.as_slice(),
+            Self::RangeJoin(join) => join.condition.as_slice(),
+            Self::Unit | Self::Now | Self::Scan { .. } | Self::Union(_) => &[],
+            Self::Aggregate { .. } | Self::TopN { .. } | Self::Compare { .. } => &[],
+        };
+        own.iter().chain(self.inputs().into_iter().flat_map(Self::expressions)).collect()
+    }
+
     /// Has it read each relation's stand-in instead of that relation.
     pub(crate) fn redirect(&mut self, stand_ins: &BTreeMap<RelationId, RelationId>) {
         if let Self::Scan { relation, .. } = self {

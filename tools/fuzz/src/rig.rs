@@ -94,7 +94,8 @@ impl Rig {
             }
         };
         let settings = Settings { partitions: 4, expected_workers: 2, ..Settings::default() };
-        let leader = Coordinator::new("c".into(), "c".into(), settings, bucket.clone(), environment("c"));
+        let leader =
+            Coordinator::new("c".into(), "c".into(), settings, bucket.clone(), environment("c"), Arc::new(SqlCompiler));
         tokio::spawn(async move { leader.run().await });
         let [worker, _] = ["a", "b"].map(|name| {
             let host = Host {

@@ -267,8 +267,14 @@ impl Cluster {
             let start = if name == SCANNER { Worker::start_backfill_only } else { Worker::start };
             worker = Some(start(name.into(), addresses, host, environment));
         } else {
-            let coordinator =
-                Coordinator::new(name.into(), name.into(), shape.settings.clone(), process.bucket(), environment);
+            let coordinator = Coordinator::new(
+                name.into(),
+                name.into(),
+                shape.settings.clone(),
+                process.bucket(),
+                environment,
+                Arc::new(Ops),
+            );
             main = Some(process.foreground().spawn(async move {
                 let error = coordinator.run().await;
                 let is_garbled = error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0;

@@ -16,7 +16,7 @@
 //! joins of three relations. Those from [`PARTIAL`] on also have nodes that still answer but can't do all their work,
 //! and end with one that never can again. Those from [`EVOLVING`] on have no such nodes and no large clusters, and only
 //! one in five is extended. Instead they have long keys, and clients that truncate, alter, rename, load, refresh and
-//! replace what views read.
+//! replace what views read. From [`UPGRADED`] on, all nodes also restart now and then as a later release.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -47,6 +47,7 @@ const EXTENDED: u64 = 2_000_000;
 const AIMED: u64 = 3_000_000;
 const PARTIAL: u64 = 4_000_000;
 const EVOLVING: u64 = 5_000_000;
+const UPGRADED: u64 = 8_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -105,6 +106,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     dice::seed(seed);
     clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
     scenario::run(scenario::Variant {
+        is_upgraded: seed >= UPGRADED,
         is_governed: seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),
         is_extended: seed >= EXTENDED && (seed < EVOLVING || seed % 5 == 4),
         is_aimed: seed >= AIMED && seed % 4 < 2,

@@ -33,7 +33,7 @@ marks! {
     BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost HotKeySpread
 
     RebuiltForBacklog RebuiltWhenOutgrown RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
-    SwappedWithReaders
+    SwappedWithReaders Upgraded ViewPinned RebuiltForUpgrade
 
     BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 

@@ -45,6 +45,8 @@ enum Fault {
     Partial,
     /// A node is slow, but alive.
     Crawl,
+    /// All nodes restart as a release with another lowering, or in which an operator has another meaning.
+    Upgrade,
 }
 
 /// These cost time, but give no cause for a recovery, with the exceptions in [`crate::causes`].
@@ -79,6 +81,9 @@ const HARSH: [Fault; 19] = [
     Fault::Ailment(Service::Log, Ailment::Flaky),
 ];
 
+/// What an upgrade may change.
+const REVISED: [&str; 6] = ["lowering", "lowering", "lowering", "operator Join", "operator Reduce", "transform Filter"];
+
 /// What comes at a [`Phase`].
 const AIMED: [Fault; 6] = [Fault::Crash, Fault::Crash, Fault::Reset, Fault::Join, Fault::Drain, Fault::BriefStraggler];
 
@@ -99,6 +104,8 @@ pub struct Nemesis {
     aim: Option<(Phase, u64)>,
     /// The time before which no aimed fault comes, so that the cluster gets to its next phase.
     next_aimed_at: Duration,
+    /// What the upgrades so far have changed.
+    revisions: Vec<(&'static str, u32)>,
 }
 
 impl Nemesis {
@@ -122,6 +129,7 @@ impl Nemesis {
             crash: None,
             aim: None,
             next_aimed_at: Duration::ZERO,
+            revisions: Vec::new(),
         }
     }
 
@@ -133,6 +141,12 @@ impl Nemesis {
     /// Has it also deal partial faults.
     pub fn partial(mut self) -> Self {
         self.faults.extend([Fault::Partial, Fault::Partial, Fault::Partial, Fault::Crawl]);
+        self
+    }
+
+    /// Has it also upgrade the cluster, as about every third fault.
+    pub fn upgrading(mut self) -> Self {
+        self.faults.extend(vec![Fault::Upgrade; 1 + self.faults.len() / 2]);
         self
     }
 
@@ -187,6 +201,13 @@ impl Nemesis {
                 cluster.crash(name, duration);
             }
             Fault::Blackout => nodes.iter().for_each(|node| cluster.crash(node.name, dice::millis(1..2_000))),
+            Fault::Upgrade => {
+                Mark::Upgraded.hit();
+                self.strike(cluster, Fault::Blackout);
+                self.revisions.push((dice::pick(&REVISED), 1));
+                tracing::info!("the next release has changed {:?}", self.revisions);
+                seamline_core::semantics::pretend(self.revisions.clone().leak());
+            }
             Fault::Pause => {
                 Mark::Paused.hit();
                 afflict(Trouble::Paused(name));

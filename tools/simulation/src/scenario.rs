@@ -63,6 +63,7 @@ pub struct Variant {
     pub is_aimed: bool,
     pub is_partial: bool,
     pub is_evolving: bool,
+    pub is_upgraded: bool,
 }
 
 struct Scenario {
@@ -73,7 +74,7 @@ struct Scenario {
     causes: Option<Causes>,
 }
 
-pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving }: Variant) {
+pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving, is_upgraded }: Variant) {
     let mut cluster = Cluster::random(is_governed, is_extended && !is_evolving && dice::chance(0.3));
     let mut workload = WORKLOAD.to_vec();
     if is_evolving {
@@ -84,6 +85,7 @@ pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving
     }
     let nemesis = Nemesis::random(is_extended);
     let nemesis = if is_partial { nemesis.partial() } else { nemesis };
+    let nemesis = if is_upgraded { nemesis.upgrading() } else { nemesis };
     let mut nemesis = if is_aimed { nemesis.aimed() } else { nemesis };
     let mut scenario =
         Scenario { cluster, workload, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };

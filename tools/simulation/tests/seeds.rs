@@ -28,7 +28,9 @@ const ONLY_EVOLVING: &[&str] = &[
     "AlteredUnderTrailingReader",
     "SwappedUnderUnfinishedReader",
 ];
-/// What they bring about too seldom for the suite's forty to be sure of it.
+/// What only the seeds from 8,000,000 on are.
+const ONLY_UPGRADED: &[&str] = &["Upgraded", "ViewPinned", "RebuiltForUpgrade"];
+/// What the evolving seeds bring about too seldom for the suite's forty to be sure of it.
 const SELDOM: &[&str] = &["SwappedUnderTrailingReader", "SwappedUnderSeededReader"];
 
 fn simulate(arguments: &[&str]) -> Output {
@@ -58,7 +60,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let evolving = String::from_utf8(simulate(&["5000000..5000040"]).stdout).unwrap();
     let is_among = |marks: &[&str], line: &str| marks.iter().any(|mark| line.ends_with(&format!(" {mark}")));
     let is_only_evolving = |line: &&str| is_among(ONLY_EVOLVING, line);
-    let lines = lines.filter(|line| !is_among(SELDOM, line));
+    let lines = lines.filter(|line| !is_among(SELDOM, line) && !is_among(ONLY_UPGRADED, line));
+    let upgraded = String::from_utf8(simulate(&["8000000..8000060"]).stdout).unwrap();
+    let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));
     let lines = lines.chain(aimed.lines().filter(is_aimed));
     let lines = lines.chain(governed.lines().filter(is_only_there)).chain(extended.lines().filter(is_only_extended));

@@ -69,9 +69,10 @@ pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &
         && view.index_candidates.iter().filter(|index_candidate| index_candidate.supply == Supply::Open).any(is_coming)
 }
 
-/// Whether others may come to read a view's own indexes. Those of a shadow on a replacement are on relations that will go.
+/// Whether others may come to read a view's own indexes. Those of a shadow on a replacement are on relations that will go,
+/// and a pinned view keeps the inputs that it has.
 fn may_share(view: &View) -> bool {
-    !view.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Replacement(_)))
+    !view.is_pinned() && !view.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Replacement(_)))
 }
 
 /// What starts a queued view.

@@ -4,7 +4,7 @@
 //! if it would take the catalog past a share of the smallest worker's memory. One that makes it no larger never is.
 
 use postcard::ser_flavors::Flavor;
-use seamline_core::{Error, Result, SqlState};
+use seamline_core::{Catalog, Error, Result, SqlState};
 use serde::Serialize;
 
 /// The catalog's share of `--memory`, as a divisor. A node holds it several times over: encoded, decoded, and as flows.
@@ -23,6 +23,11 @@ pub fn limit(memory_bytes: u64) -> usize {
 /// About how many bytes a catalog or a command takes in memory. It is the same on every node.
 pub fn of(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, Counter(0)).expect("counting can't fail")
+}
+
+/// The same for a catalog. Physical plans don't count, as a leader has only those that were stored before its term.
+pub(super) fn of_catalog(catalog: &Catalog) -> usize {
+    of(catalog) - catalog.views().flat_map(|(_, view)| &view.physical).map(of).sum::<usize>()
 }
 
 /// Fails unless a command, or its definitions, of so many `bytes` are within `limit` by themselves.

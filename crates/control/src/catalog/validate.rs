@@ -26,8 +26,8 @@ pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_b
             || matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..) | AddWriterZone(..))
     }) {
         size::check_change(size::of(&definitions), max_bytes)?;
-        let bytes = size::of(&after);
-        if bytes > max_bytes && bytes > size::of(catalog) {
+        let bytes = size::of_catalog(&after);
+        if bytes > max_bytes && bytes > size::of_catalog(catalog) {
             return Err(size::too_large("the catalog", max_bytes, "drop some views, or give the workers more"));
         }
     }

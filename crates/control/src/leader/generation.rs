@@ -131,7 +131,7 @@ pub(crate) struct LiveGeneration {
 impl LiveGeneration {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
         let is_building = catalog.views().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
-        let mut generation = Self {
+        Self {
             governor: Governor::new(&settings, now),
             last_uptime: (now, terms.commit.as_ref().map_or(Uptime::default(), |commit| commit.uptime)),
             max_uptime_step: settings.fixed_interval() + STUCK_AFTER,
@@ -159,9 +159,13 @@ impl LiveGeneration {
             sources_down: BTreeMap::new(),
             objects_named: 0,
             loaders: BTreeMap::new(),
-        };
-        generation.define(commands::abandon_loads(&generation.catalog, |_| true));
-        generation
+        }
+    }
+
+    /// Gives the first barrier these definitions, and ends the bulk loads of earlier generations.
+    pub(crate) fn begin(&mut self, definitions: Vec<Definition>) {
+        self.define(definitions);
+        self.define(commands::abandon_loads(&self.catalog, |_| true));
     }
 
     /// Whether there will be another barrier.

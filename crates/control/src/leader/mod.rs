@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::time::Duration;
 
+use seamline_core::catalog::Definition;
 use seamline_core::clock::SteadyClock;
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
 use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownership, RelationId, SqlState};
@@ -92,6 +93,8 @@ pub struct Leader {
     stuck: BTreeMap<RelationId, Error>,
     /// Those that generations have mended since the last commit. A recovery undoes that, so each new one does it again.
     mended: BTreeMap<RelationId, Error>,
+    /// What each generation must define first, until one has committed.
+    replanning: Vec<Definition>,
     has_reserve: bool,
     stall: Stall,
     clock: SteadyClock,
@@ -127,6 +130,7 @@ impl Leader {
             damage_met_at: None,
             stuck: BTreeMap::new(),
             mended: BTreeMap::new(),
+            replanning: Vec::new(),
             has_reserve: false,
             stall: Stall::default(),
             clock: SteadyClock::default(),
@@ -137,6 +141,11 @@ impl Leader {
     /// The same leader, which leaves so many epochs unused before its first.
     pub fn skipping(self, skipped_epochs: u64) -> Self {
         Self { skipped_epochs, ..self }
+    }
+
+    /// The same leader, which first brings the views of an earlier release into line with its own, by these definitions.
+    pub fn replanning(self, replanning: Vec<Definition>) -> Self {
+        Self { replanning, ..self }
     }
 
     /// When the next [`Event::Tick`] is due.
@@ -457,6 +466,7 @@ impl Leader {
         self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
+        live.begin(self.replanning.clone());
         self.mended.append(&mut self.stuck);
         live.mend(&self.mended);
         self.phase = Phase::Running(Box::new(live));
@@ -478,6 +488,7 @@ impl Leader {
         self.silent.clear();
         self.stall.end(now.elapsed);
         self.mended.clear();
+        self.replanning.clear();
         if self.recent_commits.len() == RECENT_COMMITS {
             self.recent_commits.pop_front();
         }

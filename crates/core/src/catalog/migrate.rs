@@ -3,7 +3,10 @@
 //! It is a pure function, which every node applies as it reads the catalog. So all agree, before anything has been written. The
 //! leader stores the result with its first commit.
 
-use super::{Catalog, Definition, Relation, ViewState};
+use std::collections::BTreeSet;
+
+use super::{Catalog, Definition, Relation, View, ViewState};
+use crate::{RelationId, semantics};
 
 /// A change to each relation that was stored in a format before the given one.
 type Step = (u32, fn(&mut Relation));
@@ -11,27 +14,43 @@ type Step = (u32, fn(&mut Relation));
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
 const STEPS: &[Step] = &[];
 
-/// The first format whose views keep their state.
-const KEEPS_VIEWS: u32 = 25;
+/// The first format that has views' physical plans.
+const HAS_PHYSICAL_PLANS: u32 = 25;
 
 impl Catalog {
-    /// What this catalog, stored in `format`, is to this release; or none if it needs no change.
+    /// What this catalog, stored in `format`, is to this release; or none if it needs no change. Views whose state this release
+    /// can't go on from are queued again.
     pub fn migrated(&self, format: u32) -> Option<Self> {
-        let steps = Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since));
-        if steps.is_empty() && format >= KEEPS_VIEWS {
+        let (steps, outdated) =
+            (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
+        if steps.is_empty() && outdated.is_empty() {
             return None;
         }
         let mut catalog = self.clone();
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
-        for (id, view) in self.views().filter(|_| format < KEEPS_VIEWS) {
-            match view.state {
-                _ if view.shadow.is_some() => catalog.apply(&Definition::Drop(id)),
-                ViewState::Queued | ViewState::Failed(_) => {}
-                _ => catalog.apply(&Definition::SetState(id, ViewState::Queued)),
+        outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
+        // Those that are still needed start again by themselves.
+        self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
+        Some(catalog)
+    }
+
+    /// The views with state that use a part whose meaning has changed, and all that are fed from those.
+    fn outdated(&self, format: u32) -> BTreeSet<RelationId> {
+        let has_changed = |view: &View| {
+            format < HAS_PHYSICAL_PLANS
+                || view.physical.iter().flat_map(|plan| &plan.parts).any(|part| !semantics::is_current(part))
+        };
+        let running = || self.views().filter(|(_, view)| view.has_state());
+        let mut outdated = BTreeSet::from_iter(running().filter(|(_, view)| has_changed(view)).map(|(id, _)| id));
+        let mut known = 0;
+        while std::mem::replace(&mut known, outdated.len()) < outdated.len() {
+            for (id, view) in running() {
+                let mut inputs = view.plan.upstream().into_iter().chain(view.shared()).chain(view.donors());
+                outdated.extend(inputs.any(|input| outdated.contains(&input)).then_some(id));
             }
         }
-        Some(catalog)
+        outdated
     }
 }

@@ -7,6 +7,7 @@ mod alter;
 mod evolution;
 mod migrate;
 pub mod name;
+mod physical;
 mod relation;
 mod shadow;
 mod view;
@@ -18,9 +19,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::alter::ColumnChange;
 pub use self::evolution::{Constant, Evolution};
+pub use self::physical::{PhysicalPlan, Replanned};
 pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
 pub use self::view::{Cause, Placement, Reference, Shadow, Sql, View, ViewState};
 use crate::index::Supply;
+use crate::seed::Seed;
 use crate::source::{Retyping, Secret, Slot, Source, SourceState, UpstreamTypes, rejects_of};
 use crate::subscription::Retention;
 use crate::user::User;
@@ -46,6 +49,8 @@ pub enum Definition {
     Publish(RelationId, usize),
     /// Has a view fed from its own upstream, and no longer from its [seeds](crate::seed). One that is backfilling can't be.
     Unseed(RelationId),
+    /// Notes that this release lowers a view differently than the one that stored it.
+    Replan(RelationId, Replanned),
     /// Gives a relation a name that is free. A view that was to replace another has then done so.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
@@ -221,11 +226,12 @@ impl Catalog {
         self.with_shadows().filter_map(|(id, relation)| Some((id, relation.view()?)))
     }
 
-    /// Whether each donor of `view` is still ready, with the query that its seeds were matched against.
+    /// Whether each donor of `view` is still ready, with the query and the flows that its seeds were matched against.
     pub fn has_donors_of(&self, view: &View) -> bool {
-        view.seeds
-            .iter()
-            .all(|seed| self.get(seed.donor.0).is_some_and(|it| it.is_ready() && it.state_version() == seed.version))
+        let is_usable = |donor: &Relation| donor.is_ready() && !donor.view().is_some_and(View::is_pinned);
+        let has_donor =
+            |seed: &Seed| self.get(seed.donor.0).is_some_and(|it| is_usable(it) && it.state_version() == seed.version);
+        view.seeds.iter().all(has_donor)
     }
 
     /// The view that is being built to replace this one.
@@ -357,13 +363,15 @@ impl Catalog {
                 };
                 view.state = state.clone();
                 if matches!(state, ViewState::Queued | ViewState::Failed(_)) {
+                    view.drop_physical_plan();
                     view.index_candidates.iter_mut().for_each(|index_candidate| index_candidate.supply = Supply::Open);
                     view.seeds.clear();
                 }
             }
-            Definition::Unseed(id) => self.view_mut(*id).seeds.clear(),
+            Definition::Replan(id, replanned) => self.view_mut(*id).replan(replanned.clone()),
+            Definition::Unseed(id) => self.lowered_again(*id).seeds.clear(),
             Definition::Supply(id, index_candidate, supply) => {
-                self.view_mut(*id).index_candidates[*index_candidate].supply = supply.clone()
+                self.lowered_again(*id).index_candidates[*index_candidate].supply = supply.clone()
             }
             Definition::Measure(id, index_candidate, fraction) => {
                 self.view_mut(*id).index_candidates[*index_candidate].fraction = Some(*fraction)
@@ -371,7 +379,7 @@ impl Catalog {
             Definition::Publish(view, index_candidate) => {
                 let id = self.next_id;
                 let supply = std::mem::replace(
-                    &mut self.view_mut(*view).index_candidates[*index_candidate].supply,
+                    &mut self.lowered_again(*view).index_candidates[*index_candidate].supply,
                     Supply::Shared(id),
                 );
                 let Supply::Own(index) = supply else { panic!("{view:?} has no index to give") };
@@ -389,12 +397,12 @@ impl Catalog {
             }
             Definition::RenameColumn(id, index, name) => {
                 self.relation_mut(*id).rename_column(*index, name);
-                self.update_indexes(*id);
+                self.update_readers(*id);
             }
             Definition::SetColumns(id, columns, evolution) => {
                 let table = self.relation_mut(*id);
                 (table.columns, table.evolution) = (columns.clone(), evolution.clone());
-                self.update_indexes(*id);
+                self.update_readers(*id);
             }
             Definition::SetExpiry(id, expiry) => self.relation_mut(*id).set_expiry(expiry.clone()),
             Definition::AddWriterZone(id, zone) => self.relation_mut(*id).add_writer_zone(zone),
@@ -405,7 +413,7 @@ impl Catalog {
                 Arc::make_mut(&mut self.retentions).remove(new);
                 let view = self.view_mut(*old);
                 (view.replaces, view.built_as) = (None, Some(*new));
-                self.update_indexes(*old);
+                self.update_readers(*old);
             }
             Definition::SwapTogether(pairs) => {
                 self.apply(&Definition::Swap(pairs[0].0, pairs[0].1));
@@ -463,13 +471,26 @@ impl Catalog {
         let shadow = self.relations.remove(&shadow).and_then(|it| it.view().cloned()).expect("a shadow");
         let (View { plan, index_candidates, inherited_key, .. }, view) =
             (shadow.reading(originals), self.view_mut(view));
+        view.drop_physical_plan();
         (view.plan, view.index_candidates, view.inherited_key) = (plan, index_candidates, inherited_key);
         view.seeds.clear();
         view.rebuild_count += 1;
     }
 
-    /// Gives the indexes on a relation its columns as they are now.
-    fn update_indexes(&mut self, id: RelationId) {
+    /// A view that is about to be lowered to other flows, which take over its state.
+    fn lowered_again(&mut self, id: RelationId) -> &mut View {
+        let view = self.view_mut(id);
+        assert!(!view.is_pinned(), "{id:?} would lose the plan that made its state");
+        view.physical = None;
+        view
+    }
+
+    /// Gives the indexes on a relation its columns as they are now, and has its readers lowered for those, unless they are pinned.
+    fn update_readers(&mut self, id: RelationId) {
+        let readers = self.views().filter(|(_, view)| !view.is_pinned() && view.plan.upstream().contains(&id));
+        for reader in Vec::from_iter(readers.map(|(reader, _)| reader)) {
+            self.lowered_again(reader);
+        }
         let on = self.relations[&id].clone();
         for relation in self.relations.values_mut() {
             if let Some(index) = relation.index().filter(|index| index.on == id) {
@@ -497,6 +518,13 @@ impl Catalog {
                 catalog.relation_mut(id).kind = Kind::PlainView(view.sql.clone());
             }
         }
+        catalog
+    }
+
+    /// The same catalog, with these relations in the place of those with their ids.
+    pub fn with_relations(&self, relations: impl Iterator<Item = (RelationId, Arc<Relation>)>) -> Self {
+        let mut catalog = self.clone();
+        catalog.relations.extend(relations);
         catalog
     }
 

@@ -24,7 +24,7 @@ impl Relation {
     /// A shadow of this view that is yet to be built, with the plan and the index candidates of `view`.
     pub fn shadowed_by(&self, shadow: Shadow, view: View) -> Self {
         let (sql, state, seeds, shadow) = (Default::default(), ViewState::Queued, Vec::new(), Some(shadow));
-        let view = View { sql, state, seeds, shadow, rate_limit: None, built_as: None, ..view };
+        let view = View { sql, state, seeds, shadow, rate_limit: None, built_as: None, ..view.without_physical_plan() };
         Self { name: String::new(), kind: Kind::View(view), ..self.clone() }
     }
 
@@ -37,6 +37,7 @@ impl Relation {
 impl View {
     /// The same view, reading each relation's stand-in instead of that relation. It keeps its own indexes of those.
     pub fn reading(mut self, stand_ins: &BTreeMap<RelationId, RelationId>) -> Self {
+        self.drop_physical_plan();
         Arc::make_mut(&mut self.plan).redirect(stand_ins);
         for index_candidate in &mut self.index_candidates {
             let Some(&stand_in) = stand_ins.get(&index_candidate.index.on) else { continue };

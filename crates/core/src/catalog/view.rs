@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::physical::{PhysicalPlan, Replanned};
 use crate::index::{Index, IndexCandidate, Supply};
 use crate::plan::Plan;
 use crate::seed::Seed;
@@ -87,7 +88,13 @@ pub struct View {
     pub shares_indexes: bool,
     /// The state of other views that it is being built from. That worker lists these too.
     pub seeds: Vec<Seed>,
-    /// Tells that worker to list none. It is neither stored nor sent.
+    /// The plan that made its state, if that has been stored since it last changed.
+    pub physical: Option<Arc<PhysicalPlan>>,
+    /// If it is [pinned](Self::is_pinned), the index candidates that it has when it is next built.
+    pub next_index_candidates: Option<Vec<IndexCandidate>>,
+    /// The key of its stored rows, if it has ever been pinned. Its readers were planned for that key.
+    pub pinned_key: Option<Vec<usize>>,
+    /// Tells the worker that passes on its creation to list no seeds. It is neither stored nor sent.
     #[serde(skip)]
     pub refuses_seeds: bool,
 }
@@ -114,15 +121,48 @@ impl View {
             index_candidates: Vec::new(),
             shares_indexes: true,
             seeds: Vec::new(),
+            physical: None,
+            next_index_candidates: None,
+            pinned_key: None,
             refuses_seeds: false,
+        }
+    }
+
+    /// Whether it is backfilling or ready.
+    pub fn has_state(&self) -> bool {
+        matches!(self.state, ViewState::Backfilling { .. } | ViewState::Ready { .. })
+    }
+
+    /// Whether it runs an earlier release's physical plan, which this release would not lower it to.
+    pub fn is_pinned(&self) -> bool {
+        self.next_index_candidates.is_some()
+    }
+
+    /// The same view, as this release would build it from nothing.
+    pub fn without_physical_plan(mut self) -> Self {
+        self.drop_physical_plan();
+        self
+    }
+
+    pub(super) fn drop_physical_plan(&mut self) {
+        self.physical = None;
+        if let Some(next) = self.next_index_candidates.take() {
+            self.index_candidates = next;
+        }
+    }
+
+    pub(super) fn replan(&mut self, Replanned { index_candidates, key }: Replanned) {
+        match key {
+            Some(_) => (self.next_index_candidates, self.pinned_key) = (Some(index_candidates), key),
+            None => self.index_candidates = index_candidates,
         }
     }
 
     /// The same view with partitioned joins in place of its broadcast joins, and its rows by this `key`. Its index
     /// candidates are yet to be listed.
     pub fn without_broadcasts(&self, key: Vec<usize>) -> Self {
-        let mut view =
-            Self { inherited_key: Some(key), index_candidates: Vec::new(), seeds: Vec::new(), ..self.clone() };
+        let view = self.clone().without_physical_plan();
+        let mut view = Self { inherited_key: Some(key), index_candidates: Vec::new(), seeds: Vec::new(), ..view };
         Arc::make_mut(&mut view.plan).partition_joins();
         view
     }

@@ -69,8 +69,9 @@ pub async fn view(
 ) -> Result<Vec<String>> {
     // The flows are those that will keep it up to date, whatever it starts from.
     let view = relation.view().expect("a view");
-    let graph =
-        Arc::new(Graphs::default().lower(catalog, catalog.next_id(), &View { seeds: Vec::new(), ..view.clone() }));
+    let physical = view.physical.clone().filter(|_| view.seeds.is_empty());
+    let unseeded = View { seeds: Vec::new(), physical, ..view.clone() };
+    let graph = Arc::new(Graphs::default().of_view(catalog, catalog.next_id(), &unseeded));
     let report = match figures {
         Figures::None => None,
         Figures::Estimated => {

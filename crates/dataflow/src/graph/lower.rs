@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use seamline_core::RelationId;
 use seamline_core::catalog::View;
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, IndexCandidate};
 use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey, Total};
 use seamline_core::seed::Seed;
+use seamline_core::{RelationId, semantics};
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
@@ -28,16 +28,17 @@ pub(super) fn lower(
     upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>,
 ) -> Graph {
     let errors = Arc::new(Layout::new(vec![DataType::Utf8; 2], &[0, 1], &[]));
+    let pretended = semantics::pretended("lowering") as usize;
     // The view's rows come first, and their layout is known last.
     let mut lowering = Lowering {
         view: id,
         plan: &view.plan,
         upstream,
-        layouts: vec![errors; 2],
+        layouts: vec![errors; 2 + pretended],
         flows: Vec::new(),
         lowered: Vec::new(),
         arranged: Vec::new(),
-        supplies: &view.index_candidates,
+        supplies: view.next_index_candidates.as_ref().unwrap_or(&view.index_candidates),
         index_candidates: Vec::new(),
         shortlists: Vec::new(),
         seeds,
@@ -48,16 +49,14 @@ pub(super) fn lower(
 
     let rows = lowering.lower(&view.plan);
     let unique_key = view.unique_keys.iter().find(|key| !key.is_empty());
-    let key = view
-        .inherited_key
-        .as_ref()
-        .or(rows.key.as_ref())
-        .or(unique_key)
-        .cloned()
-        .unwrap_or_else(|| (0..rows.types.len()).collect());
+    let mut key = rows.key.as_ref().or(unique_key).cloned().unwrap_or_else(|| (0..rows.types.len()).collect());
+    if pretended % 2 == 1 {
+        key.reverse();
+    }
+    let key = view.inherited_key.as_ref().or(view.pinned_key.as_ref()).unwrap_or(&key);
     lowering.layouts[0] = Arc::new(match &view.index {
         Some(index) => rows.layout_for(index),
-        None => Layout::new(rows.types.clone(), &key, &[]),
+        None => Layout::new(rows.types.clone(), key, &[]),
     });
     lowering.feed(&rows, rows_of(id));
     lowering.find_winners();
@@ -65,10 +64,27 @@ pub(super) fn lower(
     lowering.finish(view)
 }
 
-/// The first round in which `input` is whole, if these are all the `flows` that may feed it.
-fn round_after(flows: &[Arc<Flow>], input: ArrangementId) -> u32 {
-    let feeders = flows.iter().filter(|flow| flow.sinks.iter().any(|sink| sink.target.id == input));
-    feeders.map(|flow| flow.round + 1).max().unwrap_or(0)
+/// The first round in which all `inputs` of one of a `view`'s flows are whole. Only its `earlier` flows may feed them, and those upstream.
+pub(super) fn round_after(
+    inputs: &[ArrangementId],
+    (view, earlier): (RelationId, &[Arc<Flow>]),
+    upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>,
+) -> u32 {
+    let after = |flows: &[Arc<Flow>], input| {
+        let feeders = flows.iter().filter(|flow| flow.sinks.iter().any(|sink| sink.target.id == input));
+        feeders.map(|flow| flow.round + 1).max()
+    };
+    let rounds = inputs.iter().filter_map(|&input| match input.relation == view {
+        true => after(earlier, input),
+        false => after(&upstream(input.relation).flows, input),
+    });
+    rounds.max().unwrap_or(0)
+}
+
+/// How an index keeps rows of these `types`, which are its columns.
+pub(super) fn index_layout(types: Vec<DataType>, index: &Index) -> Layout {
+    let order = index.order().zip(index.key.len()..).map(|(by, column)| SortKey { column, ..by });
+    Layout::new(types, &Vec::from_iter(0..index.key.len()), &Vec::from_iter(order))
 }
 
 /// Rows on their way to an arrangement.
@@ -114,8 +130,7 @@ impl Stream {
 
     /// How an index keeps these rows, which have its columns.
     pub fn layout_for(&self, index: &Index) -> Layout {
-        let order = index.order().zip(index.key.len()..).map(|(by, column)| SortKey { column, ..by });
-        Layout::new(self.types.clone(), &Vec::from_iter(0..index.key.len()), &Vec::from_iter(order))
+        index_layout(self.types.clone(), index)
     }
 
     pub fn select(self, columns: &[usize]) -> Self {
@@ -156,11 +171,8 @@ impl Lowering<'_> {
         unscheduled.sort_by_key(|flow| flow.stage);
         let (mut flows, mut counted) = (Vec::new(), BTreeSet::new());
         for flow in unscheduled {
-            let rounds = flow.inputs.iter().map(|&input| match input.relation == self.view {
-                true => round_after(&flows, input),
-                false => round_after(&(self.upstream)(input.relation).flows, input),
-            });
-            let (round, upstream) = (rounds.max().unwrap_or(0), flow.upstream.filter(|&it| counted.insert(it)));
+            let round = round_after(&flow.inputs, (self.view, &flows), self.upstream);
+            let upstream = flow.upstream.filter(|&it| counted.insert(it));
             flows.push(Arc::new(Flow { round, upstream, ..flow }));
         }
         let wirings = Vec::from_iter(flows.iter().map(|flow| self.wiring(flow)));

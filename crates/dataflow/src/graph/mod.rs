@@ -8,8 +8,8 @@
 //!                   +-- filter -----------> [lane, price]  --+
 //! ```
 //!
-//! All state is in arrangements, and operators keep none of their own. A graph is not stored: every node derives the
-//! same one from the catalog, so a change to [`lower`] is a change of the stored format.
+//! All state is in arrangements, and operators keep none of their own. Every node derives the same graph from
+//! the catalog: from the view's [`physical`] plan if that is stored there, and else by [`lower`]ing its query.
 //!
 //! > **Invariant.** A view's arrangements and flows follow from its own definition and from its inputs' keys, which never
 //! > change. Whatever else happens upstream changes only its flows' rounds, and the types of columns that it doesn't use.
@@ -23,16 +23,18 @@ mod index_candidate;
 mod join;
 mod lower;
 mod overflow;
+mod physical;
 mod range_join;
 mod seed;
 mod skew;
+mod upgrade;
 mod winners;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use seamline_core::catalog::{Kind, View};
+use seamline_core::catalog::{Kind, Relation, View};
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, IndexCandidate};
 use seamline_core::plan::Plan;
@@ -44,6 +46,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::fingerprint::Fingerprint;
 pub use self::seed::list_seeds;
 pub use self::skew::find_hot_keys;
+pub use self::upgrade::{PhysicalPlanner, replan};
 use crate::host::spending::FlowNumber;
 use crate::operator::Operator;
 use crate::output::{Measure, Sink, Target, Transform};
@@ -161,6 +164,10 @@ pub fn list_index_candidates(catalog: &Catalog, view: &mut View) {
     }
 }
 
+fn with_added_columns(rows: Layout, relation: &Relation) -> Arc<Layout> {
+    Arc::new(rows.with_added(relation.columns.len(), &relation.evolution.missing))
+}
+
 /// The graphs of some of a catalog's relations, each made when first asked for.
 #[derive(Default)]
 pub(crate) struct Graphs(BTreeMap<RelationId, Arc<Graph>>);
@@ -192,23 +199,48 @@ impl Graphs {
                     }
                     Kind::Table { key } => Graph::of_table(types.collect(), key),
                     Kind::PlainView(_) => unreachable!("no plan reads a plain view"),
-                    Kind::View(view) => self.lower(catalog, id, view),
+                    Kind::View(view) => self.of_view(catalog, id, view),
                 };
-                let rows =
-                    Layout::clone(graph.layout()).with_added(relation.columns.len(), &relation.evolution.missing);
-                graph.layouts[0] = Arc::new(rows);
+                graph.layouts[0] = with_added_columns(Layout::clone(graph.layout()), relation);
                 graph
             }
         });
         self.0.entry(id).or_insert(graph).clone()
     }
 
-    /// The graph of a view that needn't be in `catalog`, though all that it reads is.
+    /// The layout of a relation's rows. A view that has a physical plan needs no graph for that.
+    pub fn layout(&mut self, catalog: &Catalog, id: RelationId) -> Arc<Layout> {
+        let stored = catalog.get(id).and_then(|relation| Some((relation, relation.view()?.physical.as_ref()?)));
+        let Some((relation, plan)) = stored else { return self.get(catalog, id).layout().clone() };
+        match relation.index() {
+            Some(index) => Arc::new(physical::layout_on(&self.layout(catalog, index.on), index)),
+            None => with_added_columns(physical::rows_layout(plan), relation),
+        }
+    }
+
+    /// The graph that a view runs. It needn't be in `catalog`, though all that it reads is.
+    pub fn of_view(&mut self, catalog: &Catalog, id: RelationId, view: &View) -> Graph {
+        match view.physical.as_ref().filter(|_| catalog.has_donors_of(view)) {
+            Some(plan) => self.made_from(catalog, |upstream| physical::link(id, view, plan, upstream)),
+            None => self.lower(catalog, id, view),
+        }
+    }
+
+    /// The graph that this release would give it.
     pub fn lower(&mut self, catalog: &Catalog, id: RelationId, view: &View) -> Graph {
         // A view that has just lost a donor is moved to its own upstream later in the same barrier.
         let seeds = if catalog.has_donors_of(view) { &view.seeds[..] } else { &[] };
+        self.made_from(catalog, |upstream| lower::lower(id, view, seeds, upstream))
+    }
+
+    /// The graph that `make` gives, which may ask for those of other relations.
+    fn made_from(
+        &mut self,
+        catalog: &Catalog,
+        make: impl FnOnce(&mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph,
+    ) -> Graph {
         let mut dependencies = BTreeSet::new();
-        let graph = lower::lower(id, view, seeds, &mut |upstream| {
+        let graph = make(&mut |upstream| {
             dependencies.insert(upstream);
             self.get(catalog, upstream)
         });

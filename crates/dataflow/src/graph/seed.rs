@@ -229,12 +229,13 @@ pub fn list_seeds(catalog: &Catalog, view: &mut View, compiler: &dyn Compiler) {
     let wanted = Vec::from_iter(settled.filter_map(|contents| Described::of(contents, compiler)));
     let mut found = Vec::new();
     for (id, relation) in catalog.iter().filter(|(_, it)| it.is_ready() && !it.is_replacement()) {
-        let Some(donor) = relation.view() else { continue };
+        let Some(donor) = relation.view().filter(|view| !view.is_pinned()) else { continue };
         let relations = donor.plan.upstream();
         if !wanted.iter().any(|it| it.block.relations.iter().all(|relation| relations.contains(relation))) {
             continue;
         }
-        for given in graphs.get(catalog, id).contents.iter().filter_map(|contents| Described::of(contents, compiler)) {
+        let contents = graphs.lower(catalog, id, donor).contents;
+        for given in contents.iter().filter_map(|contents| Described::of(contents, compiler)) {
             let (Block { relations, predicates, .. }, is_grouped) = (&given.block, given.contents.arrangement > 0);
             for seed in wanted.iter().filter_map(|it| it.seed((id, relation), &given, compiler)) {
                 // An index has all rows of its relation, but those of a key lie together: they are skipped or added up at once.

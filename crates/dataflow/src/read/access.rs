@@ -25,8 +25,8 @@ impl Access {
         partition_count: usize,
     ) -> Self {
         let mut through = |relation, place: &dyn Fn(usize) -> usize| {
-            let graph = graphs.get(catalog, relation);
-            let selector = Selector::new(&read.selection.moved(place), graph.layout(), partition_count);
+            let layout = graphs.layout(catalog, relation);
+            let selector = Selector::new(&read.selection.moved(place), &layout, partition_count);
             Self { relation, selector, columns: read.columns.iter().map(|&column| place(column)).collect() }
         };
         let mut best = through(read.relation, &|column| column);

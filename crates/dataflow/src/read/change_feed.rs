@@ -67,7 +67,7 @@ pub async fn change_feed(
     };
 
     let columns = Vec::from_iter(0..subject.columns.len());
-    let layout = (subject.evolution.version > 0).then(|| Graphs::default().get(catalog, relation).layout().clone());
+    let layout = (subject.evolution.version > 0).then(|| Graphs::default().layout(catalog, relation));
     let tell = move |Span { after, epoch, changed }| {
         let pages = changed.into_iter().map(|owner| {
             let all = PageRead::first(&owners[owner], arrangement, Selector::default(), columns.clone());

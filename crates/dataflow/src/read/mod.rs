@@ -57,7 +57,7 @@ pub fn read_unchecked(
     let Access { relation, selector, columns } =
         Access::best(catalog, &commit.trailing, &mut graphs, &read, partition_count);
     // An earlier release may have stored a built-in table with fewer columns.
-    let layout = (relation == RelationId::OFFSETS).then(|| graphs.get(catalog, relation).layout().clone());
+    let layout = (relation == RelationId::OFFSETS).then(|| graphs.layout(catalog, relation));
     let stream_of = |owner: usize| {
         let member = &commit.members[owner];
         let first = PageRead::first(member, rows_of(relation), selector.clone(), columns.clone());

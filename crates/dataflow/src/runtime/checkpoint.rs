@@ -51,8 +51,9 @@ impl Dataflow {
         let mut manifest = manifest.keeping(|id| match self.views.get(&id) {
             // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
             Some(view) => made_by.get(&id).is_none_or(|it| *it == view.made_by),
-            // A view that has state and isn't running has been queued again by an upgrade.
-            None => self.catalog.get(id).is_none_or(|relation| relation.view().is_none()),
+            None if [RelationId::OFFSETS, RelationId::CLOCK, RelationId::UNIT].contains(&id) => true,
+            // An upgrade may have queued a view again, or dropped a shadow.
+            None => self.catalog.get(id).is_some_and(|relation| relation.view().is_none()),
         });
         manifest.traces.retain(|id, _| ![RelationId::CLOCK, RelationId::UNIT].contains(&id.relation));
         // An earlier release may have stored this table with fewer columns.

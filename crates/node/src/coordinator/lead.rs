@@ -9,6 +9,7 @@ use std::time::Duration;
 use seamline_control::message::{FromLeader, Progress, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
 use seamline_core::{Catalog, Commit, Extent, Generation, ObjectName, Position, Timeline, epochs_to_skip};
+use seamline_dataflow::{PhysicalPlanner, replan};
 use seamline_store::Catalogs;
 use seamline_store::log::Entry;
 use tokio::sync::{mpsc, watch};
@@ -45,6 +46,7 @@ impl Coordinator {
         let (timeline, now) = (entry.timeline, (self.environment.clock)());
         let skipped = entry.commit.as_ref().map(|last| epochs_to_skip(last.barrier_at, now));
         let leader = leader.skipping(skipped.unwrap_or(entry.cluster.epochs_to_skip()));
+        let leader = leader.replanning(replan(&catalogs.last()));
         let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
@@ -118,7 +120,7 @@ impl Coordinator {
         events: &mpsc::Sender<Input>,
         published: &watch::Sender<Option<Arc<Published>>>,
     ) {
-        let mut last_generation = Generation(0);
+        let (mut last_generation, mut planner) = (Generation(0), PhysicalPlanner::default());
         while let Some(record) = records.recv().await {
             let stored = if let Record::Commit(proposal) = &record { proposal.stored().collect() } else { Vec::new() };
             if !self.is_in_store(&entry, &stored).await {
@@ -134,7 +136,7 @@ impl Coordinator {
                         let record = self.store_record(last, &proposal).await;
                         proposal.trailing.add(last, record);
                     }
-                    let catalog = self.store_catalog(&mut catalogs, &proposal, &entry).await;
+                    let catalog = self.store_catalog(&mut catalogs, &mut planner, &proposal, &entry).await;
                     let lineage = entry.commit.take().map(|last| last.lineage).unwrap_or_default();
                     let lineage = lineage.then(Position { timeline: entry.timeline, epoch: proposal.epoch });
                     entry.commit = Some(commit.insert(proposal.complete(catalog, lineage)).0.clone());
@@ -173,15 +175,22 @@ impl Coordinator {
         false
     }
 
-    async fn store_catalog(&self, catalogs: &mut Catalogs, proposal: &Proposal, last: &Entry) -> Vec<Extent> {
+    async fn store_catalog(
+        &self,
+        catalogs: &mut Catalogs,
+        planner: &mut PhysicalPlanner,
+        proposal: &Proposal,
+        last: &Entry,
+    ) -> Vec<Extent> {
         let migrated = catalogs.is_migrated().then(|| catalogs.last());
         let Some(catalog) = proposal.new_catalog.as_ref().or(migrated.as_deref()) else {
             return last.commit.as_ref().expect("the first commit has a new catalog").catalog.clone();
         };
         let Proposal { generation, epoch, .. } = *proposal;
         let name = ObjectName { generation, writer: ObjectName::COORDINATOR, sequence: epoch.0 };
+        let catalog = planner.complete(catalog, &*self.compiler);
         loop {
-            match catalogs.write(&self.bucket, name, catalog).await {
+            match catalogs.write(&self.bucket, name, &catalog).await {
                 Ok(layers) => return layers,
                 Err(error) => tracing::warn!("epoch {epoch} can't commit yet: {error}"),
             }

@@ -6,10 +6,12 @@ mod collect;
 mod lead;
 mod standby;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use seamline_control::Settings;
 use seamline_control::message::{Introduction, Role};
+use seamline_core::expr::Compiler;
 use seamline_core::{Addresses, ClusterId, Error, Generation, Result, SqlState, Timeline};
 use seamline_store::log::{Entry, Incumbent, Mirror};
 use seamline_store::{Bucket, Catalogs, retry};
@@ -28,6 +30,7 @@ pub struct Coordinator {
     environment: Environment,
     /// Whether it founds a cluster if the store and the log are empty.
     may_found: bool,
+    compiler: Arc<dyn Compiler>,
     leading: AtomicBool,
     /// Whether its store has ever lacked what a commit was to rest on.
     has_missed_objects: AtomicBool,
@@ -37,7 +40,14 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// A coordinator whose peers reach it at `address`.
-    pub fn new(name: String, address: String, settings: Settings, bucket: Bucket, environment: Environment) -> Self {
+    pub fn new(
+        name: String,
+        address: String,
+        settings: Settings,
+        bucket: Bucket,
+        environment: Environment,
+        compiler: Arc<dyn Compiler>,
+    ) -> Self {
         let address = environment.credentials.address(address);
         let me = Incumbent { name, address, started_at: (environment.clock)() };
         let mirror = Mirror::new(environment.log.clone(), bucket.clone());
@@ -48,6 +58,7 @@ impl Coordinator {
             mirror,
             environment,
             may_found: true,
+            compiler,
             leading: AtomicBool::new(false),
             has_missed_objects: AtomicBool::new(false),
             claim_count: AtomicU64::new(0),

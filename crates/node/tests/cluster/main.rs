@@ -2,6 +2,7 @@
 
 mod rig;
 mod scanners;
+mod upgrades;
 
 use std::time::Duration;
 

@@ -87,9 +87,7 @@ impl Rig {
     pub async fn start() -> (Self, Worker, Worker) {
         let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
         let rig = Self { switch: Arc::default(), log: CommitLog::in_memory(), bucket };
-        let leader = rig.coordinator("leader");
-        tokio::spawn(async move { leader.run().await });
-        let (a, b) = (rig.worker("a"), rig.worker("b"));
+        let (a, b) = rig.start_nodes();
         let column = Column {
             name: "n".into(),
             data_type: DataType::Int64,
@@ -102,6 +100,13 @@ impl Rig {
         (rig, a, b)
     }
 
+    /// Starts those three nodes on whatever the log and the bucket hold.
+    pub fn start_nodes(&self) -> (Worker, Worker) {
+        let leader = self.coordinator("leader");
+        tokio::spawn(async move { leader.run().await });
+        (self.worker("a"), self.worker("b"))
+    }
+
     /// Has the connections that `a` has dialed to `b` lose all packets from now on, as when a firewall forgets them.
     pub fn silence_connections(&self) {
         self.switch.silenced.send_replace(());
@@ -109,7 +114,14 @@ impl Rig {
 
     pub fn coordinator(&self, name: &'static str) -> Arc<Coordinator> {
         let settings = Settings { partitions: 8, expected_workers: 2, ..Settings::default() };
-        Arc::new(Coordinator::new(name.into(), name.into(), settings, self.bucket.clone(), self.environment(name)))
+        Arc::new(Coordinator::new(
+            name.into(),
+            name.into(),
+            settings,
+            self.bucket.clone(),
+            self.environment(name),
+            Arc::new(NoExpressions),
+        ))
     }
 
     pub fn worker(&self, name: &'static str) -> Worker {

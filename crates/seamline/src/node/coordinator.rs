@@ -1,8 +1,11 @@
 //! `seamline coordinator`: it leads or stands by until it is stopped.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use futures::{FutureExt, TryFutureExt};
 use seamline_node::Coordinator;
+use seamline_sql::SqlCompiler;
 
 use super::process::{self, Pool};
 use super::{Footing, Identity};
@@ -33,7 +36,8 @@ pub fn run(Options { workers, resume, identity, cadence }: Options) -> Result<()
     let Footing { doors: [_, _, http], peer_address, bucket, environment, .. } =
         identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;
     let settings = cadence.settings(workers, bucket.is_remote());
-    let coordinator = Coordinator::new(identity.name, peer_address, settings, bucket, environment);
+    let coordinator =
+        Coordinator::new(identity.name, peer_address, settings, bucket, environment, Arc::new(SqlCompiler));
     let coordinator = &*Box::leak(Box::new(if resume { coordinator.resuming() } else { coordinator }));
     let find_worker = || coordinator.find_worker().map_ok(|worker| worker.http.unwrap_or_default()).boxed();
     clients.spawn(seamline_gateway::serve_signpost(http, find_worker));

@@ -24,6 +24,10 @@ impl Compiler for SqlCompiler {
         Ok(Arc::new(Code::decode(code).ok_or_else(|| SqlState::INTERNAL.error("unreadable expression"))?))
     }
 
+    fn parts(&self, expr: &Expr) -> Vec<String> {
+        decode(expr).iter().flat_map(Scalar::parts).collect()
+    }
+
     fn conjuncts(&self, test: &Expr) -> Vec<Expr> {
         let Some(scalar) = decode(test) else { return vec![test.clone()] };
         let row = Vec::from_iter((0..test.columns().len() as Id).map(|id| Var { id, ty: Type::Boolean }));

@@ -17,6 +17,7 @@ mod local;
 mod math;
 mod numerics;
 mod ordered_set;
+mod parts;
 mod patterns;
 mod position;
 mod regex;

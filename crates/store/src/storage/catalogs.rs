@@ -35,8 +35,7 @@ impl Catalogs {
         self.layers.truncate(known);
         for &extent in &layers[known..] {
             let (version, revision): (_, Revision) = bucket.get_versioned(extent).await?;
-            let beneath = self.layers.last().map(|layer| layer.stored.clone()).unwrap_or_default();
-            let stored = Arc::new(beneath.revised(revision));
+            let stored = Arc::new(self.last_stored().revised(revision));
             let migrated = stored.migrated(version).map(Arc::new).or((version < VERSION).then(|| stored.clone()));
             self.layers.push(Layer { extent, stored, migrated });
         }
@@ -58,6 +57,11 @@ impl Catalogs {
     /// The catalog that was last read or written, or else an empty one.
     pub fn last(&self) -> Arc<Catalog> {
         self.layers.last().map(|layer| layer.migrated.as_ref().unwrap_or(&layer.stored).clone()).unwrap_or_default()
+    }
+
+    /// The same as it is stored, without any migration.
+    pub fn last_stored(&self) -> Arc<Catalog> {
+        self.layers.last().map(|layer| layer.stored.clone()).unwrap_or_default()
     }
 
     /// Whether that catalog is another release's. The next commit must then store it again, even if it hasn't changed since.

@@ -13,7 +13,7 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Extent, Generation, ObjectName, RelationId, Result};
 use seamline_dataflow::{Frame, Request, Response};
-use seamline_store::log::Entry;
+use seamline_store::log::{self, Entry};
 use seamline_store::{Bucket, Catalogs, Store};
 use serde::de::DeserializeOwned;
 
@@ -24,6 +24,13 @@ use crate::rig::Rig;
 
 /// The version, a nonce and a proof.
 const HANDSHAKE_BYTES: usize = 8 + 16 + 32;
+
+/// What the first release stored for a table and a view.
+const OF_FORMAT_24: [&[u8]; 3] = [
+    include_bytes!("../../format-24/entry"),
+    include_bytes!("../../format-24/catalog"),
+    include_bytes!("../../format-24/manifest"),
+];
 
 type Decoder = fn(&[u8]) -> Result<(), String>;
 
@@ -105,14 +112,26 @@ fn path(object: ObjectName) -> Path {
 
 pub async fn documents(rig: &Rig) -> Vec<Input> {
     work(rig).await;
-    let commit = rig.log.latest().await.expect("the log").and_then(|entry| entry.commit).expect("a commit");
-    let mut all = Vec::new();
+    let entry = rig.log.latest().await.expect("the log").expect("an entry");
+    let mut all = Vec::from(OF_FORMAT_24.map(|bytes| vec![bytes.to_vec()]));
+    all.push(vec![log::encode(&entry)]);
+    let commit = entry.commit.expect("a commit");
     for extent in commit.members.iter().map(|member| member.manifest).chain(commit.catalog) {
         let bytes = rig.objects.get_range(&path(extent.object), extent.offset..extent.offset + extent.len).await;
         all.push(vec![bytes.expect("a stored object").into()]);
-        assert!(document(rig, &all[all.len() - 1]).await.contains("readable"));
+    }
+    for input in &all {
+        assert!(document(rig, input).await.contains("readable"));
     }
     all
+}
+
+/// Reads `bytes` as an entry of the log, once they have been given the right checksum.
+fn entry(mut bytes: Vec<u8>) -> Result<Entry> {
+    if let Some((header, body)) = bytes.split_first_chunk_mut::<12>() {
+        header[8..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    }
+    log::decode(&bytes)
 }
 
 /// It is stored beside the cluster's own objects, to which it may point.
@@ -122,6 +141,6 @@ pub async fn document(rig: &Rig, input: &Input) -> String {
     rig.objects.put(&path(object), bytes.into()).await.expect("writing to memory");
     let store = Store::new(Bucket::new(rig.objects.clone()), None).expect("no folder is needed");
     let catalog = Catalogs::default().read(store.bucket(), &[extent]).await;
-    let outcomes = [store.manifest(extent).await.err(), catalog.err()];
+    let outcomes = [store.manifest(extent).await.err(), catalog.err(), entry(input.concat()).err()];
     outcomes.map(|error| error.map_or("readable".into(), |error| error.message)).join(" ")
 }

@@ -22,7 +22,7 @@ pub enum Target {
     Http,
     /// The handshake between nodes, and all their messages
     Peer,
-    /// Manifests and the catalog, beneath their checksums
+    /// Manifests, the catalog and entries of the log, of each format, beneath their checksums
     Manifest,
     /// The blocks that runs are made of, likewise
     Block,

@@ -16,7 +16,7 @@ use seamline_store::{ArrangementId, Catalogs, Manifest};
 
 use super::ledger::Table;
 use super::steps::Steps;
-use super::{Audit, at_once, contents, evolution, indexes};
+use super::{Audit, at_once, contents, evolution, indexes, upgrades};
 use crate::clock;
 use crate::marks::Mark;
 use crate::names::{REPLACED, WRONG_STORE, stem};
@@ -79,8 +79,9 @@ impl Audit {
         let is_current = |member: &Member| member.manifest.object.generation == commit.generation;
         assert!(commit.members.iter().all(is_current), "a commit names a manifest of an earlier generation");
         let (store, epoch) = (&self.host.store, commit.epoch);
-        let catalog = at_once(Catalogs::default().read(store.bucket(), &commit.catalog));
-        let catalog = Arc::unwrap_or_clone(catalog.expect("a commit's catalog"));
+        let mut catalogs = Catalogs::default();
+        at_once(catalogs.read(store.bucket(), &commit.catalog)).expect("a commit's catalog");
+        let catalog = Arc::unwrap_or_clone(catalogs.last_stored());
         let manifest = |member: &Member| at_once(store.manifest(member.manifest)).expect("a manifest");
         let manifests: Vec<_> = commit.members.iter().map(manifest).collect();
         let backlogs = || manifests.iter().flat_map(|manifest| manifest.backlogs.values());
@@ -162,7 +163,9 @@ impl Audit {
         let scans = self.steps.scans.remove(&(commit.generation, epoch)).expect("an epoch that was run");
         let committed = Committed { commit, at: clock::now(), catalog, definitions, scans, rows, objects, own_objects };
         tracing::info!("{committed}");
-        if let Some(last) = last {
+        if let Some(last) = last
+            && !upgrades::compare(&last.catalog, &committed.catalog, &committed.definitions)
+        {
             evolution::count(&last.catalog, &last.commit.trailing.views().collect(), &committed.definitions);
             compare_views(&last, &committed, &self.steps);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);

@@ -11,6 +11,7 @@ mod indexes;
 pub mod ledger;
 mod objects;
 mod steps;
+mod upgrades;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -10,6 +10,7 @@ use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::expr::Selection;
 use seamline_core::{Epoch, RelationId, Result, SqlState};
 use seamline_model::rows_of;
+use seamline_store::format::VERSION;
 use tokio::time::sleep;
 
 use super::{Session, is_refusal};
@@ -76,7 +77,8 @@ impl Session {
         let at_least = self.world.audit().latest().map(|latest| latest.commit.epoch);
         let snapshot = self.worker.snapshot().await?;
         assert!(Some(snapshot.epoch()) >= at_least, "epoch {} is served after {at_least:?}", snapshot.epoch());
-        assert_eq!(**snapshot.catalog(), self.world.audit().at(snapshot.epoch()).catalog);
+        let stored = self.world.audit().at(snapshot.epoch()).catalog.clone();
+        assert_eq!(**snapshot.catalog(), stored.migrated(VERSION).unwrap_or(stored));
         Ok(snapshot)
     }
 
@@ -96,6 +98,9 @@ impl Session {
         let audit = self.world.audit();
         let (committed, latest) = (audit.at(snapshot.epoch()), audit.latest().expect("a commit"));
         let expected = committed.rows[&relation].clone().map_err(|error| error.state);
+        // An upgrade may have queued it again.
+        let is_ready = snapshot.catalog().get(relation).is_some_and(|it| it.is_ready());
+        let expected = if is_ready { expected } else { Err(SqlState::NOT_READY) };
         assert_eq!(answer, expected, "a read of {relation:?} at epoch {}", snapshot.epoch());
         Mark::ReadChecked.hit();
         Mark::UnfinishedViewRefused.hit_if(answer == Err(SqlState::NOT_READY));

@@ -58,14 +58,17 @@ pub(super) const MAP: u64 = 6;
 
 /// Appends `value` to `bytes`. Equal values give equal bytes.
 pub fn encode(value: &impl Serialize, bytes: Vec<u8>) -> Vec<u8> {
-    let mut writer = Writer::default();
-    value.serialize(&mut writer).expect("a type that can be stored");
-    writer.finish(bytes)
+    Writer::of(value).finish(bytes)
 }
 
 /// Reads what [`encode`] has appended, in this version or an earlier one.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     read::whole(bytes).map_err(|error| SqlState::CORRUPT.error(format!("a stored record can't be read: {error}")))
+}
+
+/// The name under which the variant of an enum is stored.
+pub fn variant_name(variant: &impl Serialize) -> &'static str {
+    Writer::of(variant).first_name().expect("a variant")
 }
 
 #[cfg(test)]

@@ -18,6 +18,16 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    pub fn of(value: &impl Serialize) -> Self {
+        let mut writer = Self::default();
+        value.serialize(&mut writer).expect("a type that can be stored");
+        writer
+    }
+
+    pub fn first_name(&self) -> Option<Name> {
+        self.shapes.first().map(|names| names[0])
+    }
+
     /// Appends all that has been written to `bytes`.
     pub fn finish(self, bytes: Vec<u8>) -> Vec<u8> {
         let mut bytes = postcard::to_extend(&self.shapes, bytes).expect("writing to memory");
@@ -86,6 +96,7 @@ impl Record<'_> {
         }
         let names = &mut self.writer.shapes[self.shape];
         match names.get(self.written) {
+            Some(&known) if std::ptr::eq(known, name) => {}
             Some(&known) => assert_eq!(known, name, "two stored types named {} begin alike", self.name),
             None => names.push(name),
         }
