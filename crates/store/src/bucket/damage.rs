@@ -199,7 +199,7 @@ impl Bucket {
                 if matches!(answer.payload, GetResultPayload::File(..)) {
                     return answer.bytes().await;
                 }
-                let mut all = Vec::with_capacity(bytes as usize);
+                let mut all = Vec::with_capacity((answer.range.end - answer.range.start) as usize);
                 let mut chunks = answer.into_stream();
                 while let Some(chunk) = chunks.try_next().await? {
                     attempt.progressed();
