@@ -34,7 +34,8 @@ pub fn is_current(listed: &str) -> bool {
 }
 
 /// For tests of upgrades: has this thread act as a later release, with these further `revisions`. One of the part `lowering`
-/// stands for a release that numbers and keys views' arrangements differently.
+/// stands for a release that numbers and keys views' arrangements differently. Nothing else may call it, as it
+/// would rebuild or pin views for no reason. See `journal/stored-plans.md`.
 pub fn pretend(revisions: Revisions) {
     PRETENDED.set(revisions);
 }
