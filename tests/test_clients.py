@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, churn, known_issue, refused
+from harness import PATIENCE_S, churn, refused
 from harness.postgres import program
 from shop import ORDERS, WITNESSES
 
@@ -76,11 +76,21 @@ def test_a_parameter_of_type_character_is_refused_if_it_has_padding(cluster, ora
             assert with_character(connection, delete, value, oid) == with_character(oracle.postgres, delete, value, oid)
 
 
-@known_issue("A varchar's trailing spaces count when it is compared with a parameter of type character.")
-def test_a_parameter_of_type_character_finds_a_varchar_with_trailing_spaces(cluster):
-    cluster.sql("CREATE TABLE t (v varchar(4))", "INSERT INTO t VALUES ('LA  ')")
+def test_a_parameter_of_type_character_is_refused_where_a_varchars_trailing_spaces_would_decide(cluster, oracle):
+    oracle.run("CREATE TABLE t (v varchar(4), bare varchar(4), s text)", "INSERT INTO t VALUES ('LA  ', 'LA', 'LA  '), ('NY', 'NY', 'NY')")
+    tests = ["v = $1", "$1 < v", "v IN ($1, 'x')", "v IN (SELECT $1)", "v = coalesce($1, v)", "$1 = 'LA '"]
+    tests += ["nullif(v, $1) IS NULL", "CASE v WHEN $1 THEN true END", "(v, 1) = ($1, 1)", "v IS DISTINCT FROM $1"]
+    cases = [(test, b"%s", 1042) for test in tests] + [(test, b"{x,%s}", 1014) for test in ["v = ANY ($1)", "v <> ALL ($1)"]]
     with cluster.connect() as connection:
-        assert with_character(connection, "SELECT v FROM t WHERE v = $1", b"LA") == [b"LA  "]
+        for test, form, oid in cases:
+            query = f"SELECT v FROM t WHERE {test}"
+            assert with_character(connection, query, form % b"LA", oid) == b"0A000", test
+            assert with_character(connection, query, form % b"NY", oid) == with_character(oracle.postgres, query, form % b"NY", oid), test
+        assert with_character(connection, "SELECT v FROM t WHERE bare = coalesce($1, v)", None) == b"0A000"
+        for statement in ["DELETE FROM t WHERE v <> $1", "SELECT v FROM t WHERE $1 = ANY (ARRAY[v] || v)"]:
+            assert with_character(connection, statement, b"LA") == b"0A000"
+        for query in ["SELECT v FROM t WHERE s <> $1", "SELECT v FROM t WHERE bare = $1"]:
+            assert with_character(connection, query, b"LA") == with_character(oracle.postgres, query, b"LA")
 
 
 def test_a_prepared_statement_reads_the_latest_epoch_and_outlives_an_error(cluster):

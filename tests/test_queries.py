@@ -3,6 +3,8 @@
 crates/sql/tests/postgres/cases has many more forms of each, with recorded answers.
 """
 
+import random
+
 import pytest
 
 from harness import known_issue, outcome, refused
@@ -315,24 +317,43 @@ NO_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = -o.id)"
 ONE_ROW = "(SELECT 12 / i.id FROM items i WHERE i.id = o.id)"
 
 
-UNGUARDED = known_issue("A subquery that CASE or COALESCE keeps from every row can still raise its error, beside random() or after some twenty others.")
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > 9 THEN b.id > {FAILING} END",
+        f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > b.id + 9 THEN b.id > {FAILING} END",
+        f"SELECT coalesce({', '.join([NO_ROW] * 4)}, {ONE_ROW}, {FAILING}) FROM items o",
+        f"SELECT coalesce({', '.join([NO_ROW] * 3)}, {ONE_ROW[:-1]} LIMIT 1), {FAILING}) FROM items o",
+        "SELECT CASE WHEN id > 9 THEN day > now() - interval '9999999 days' END FROM items",
+    ],
+    ids=["across an outer join", "on both sides of one", "after five that guard each other", "after four with a LIMIT", "the time in a view"],
+)
+def test_a_guard_holds_wherever_it_stands(items, query):
+    items.same_as_read_and_view(query, may_refuse=True)
 
 
 @pytest.mark.parametrize(
     "query",
     [
-        pytest.param(f"SELECT CASE WHEN random() > 2 THEN {FAILING} END FROM items", marks=UNGUARDED),
-        f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > 9 THEN b.id > {FAILING} END",
-        f"SELECT a.id FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > b.id + 9 THEN b.id > {FAILING} END",
-        f"SELECT coalesce({', '.join([NO_ROW] * 4)}, {ONE_ROW}, {FAILING}) FROM items o",
-        f"SELECT coalesce({', '.join([NO_ROW] * 3)}, {ONE_ROW[:-1]} LIMIT 1), {FAILING}) FROM items o",
-        pytest.param(f"SELECT coalesce({', '.join([NO_ROW] * 24)}, {ONE_ROW}, {FAILING}) FROM items o", marks=UNGUARDED),
-        "SELECT CASE WHEN id > 9 THEN day > now() - interval '9999999 days' END FROM items",
+        "SELECT CASE WHEN random() > 2 THEN (SELECT max({}::int) FROM items) END FROM items",
+        "SELECT CASE WHEN id > 9 THEN (SELECT max({}::int) FROM items WHERE random() < 2) END FROM items",
+        "SELECT CASE WHEN id > 9 THEN (SELECT max({}::int) FROM items) END FROM items WHERE random() < 2",
+        "SELECT 1 FROM items a LEFT JOIN items b ON a.id = b.id AND CASE WHEN a.id > 9 + random() THEN b.id > (SELECT max({}::int) FROM items) END",
     ],
-    ids=["beside random()", "across an outer join", "on both sides of one", "after five that guard each other", "after four with a LIMIT", "after 25", "the time in a view"],
+    ids=["in the guard", "in the subquery", "in the outer query", "in an outer join"],
 )
-def test_a_guard_holds_wherever_it_stands(items, query):
-    items.same_as_read_and_view(query, may_refuse=True)
+def test_a_guard_beside_random_is_refused_only_if_its_subquery_fails(items, query):
+    items.run(query.format("price"))
+    with refused("0A000", "perhaps for a row that doesn't reach it"):
+        items.cluster.sql(query.format("code"))
+
+
+def test_a_guard_after_25_others_is_refused_only_if_its_subquery_fails(items):
+    query = f"SELECT coalesce({', '.join([NO_ROW] * 24)}, {ONE_ROW}, {FAILING}) FROM items o"
+    items.same_as_read_and_view(query.replace("code", "price"))
+    for statements in [query], [f"CREATE MATERIALIZED VIEW tried AS {query}", "SELECT * FROM tried"]:
+        with refused("0A000", "perhaps for a row that doesn't reach it"):
+            items.cluster.sql(*statements)
 
 
 @pytest.mark.parametrize("join", ["LEFT", "RIGHT", "FULL"])
@@ -377,10 +398,24 @@ def test_a_subquery_of_an_outer_join_guards_another(items, join):
         items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a {join} JOIN items b ON {on}")
 
 
-@known_issue("In an outer join's condition, a long chain of subqueries that guard each other can still raise an error that no pair reaches.")
 def test_a_long_chain_of_guards_holds_across_an_outer_join(items):
     chain = [ONE_ROW.replace("o.id", "a.id")] + [f"(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = {side}.id)" for side in "babab"]
     items.same_as_read_and_view(f"SELECT a.id, b.id FROM items a LEFT JOIN items b ON a.id = b.id AND coalesce({', '.join(chain)}) > 4")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_random_chain_of_guards_in_an_outer_join_raises_a_false_error(items, seed):
+    """Each gives PostgreSQL's rows, or is refused. `ONE_ROW` keeps all rows from the subqueries after it."""
+    draw, risky = random.Random(seed), "(SELECT 6 / (i.id - 1) FROM items i WHERE i.id = o.id)"
+    for _ in range(8):
+        chain = [*[NO_ROW] * draw.randint(0, 1), ONE_ROW, *draw.choices([risky, FAILING, f"{ONE_ROW[:-1]} LIMIT 1)"], [1, 3, 1], k=draw.randint(4, 5))]
+        chain = ", ".join(subquery.replace("o.id", draw.choice(["a.id", "b.id"])) for subquery in chain)
+        query = f"SELECT a.id AS a, b.id FROM items a {draw.choice(['LEFT', 'FULL'])} JOIN items b ON a.id = b.id AND coalesce({chain}) > 4"
+        statements = [f"{query} ORDER BY 1, 2", f"CREATE MATERIALIZED VIEW v AS {query}", "SELECT * FROM v ORDER BY 1, 2", "DROP MATERIALIZED VIEW v"]
+        with items.cluster.connect() as connection:
+            read, creation, view, _ = (outcome(connection, statement) for statement in statements)
+        for ours in read, creation if creation.sqlstate else view:
+            assert ours.sqlstate in ("0A000", "54001") or ours == outcome(items.postgres, statements[0]), query
 
 
 def test_each_of_a_long_chain_of_subqueries_is_reached_by_its_own_rows(items):

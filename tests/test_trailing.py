@@ -236,8 +236,9 @@ RECENT = "at > now() - interval '1 day'"
         "SELECT q.* FROM days, LATERAL (SELECT name, row_number() OVER (ORDER BY g) AS place FROM t WHERE date_trunc('day', at) = day) q",
         f"SELECT name, {RECENT} AS recent, row_number() OVER (ORDER BY {RECENT}) AS place FROM t",
         "SELECT name, {0} AS late, row_number() OVER (ORDER BY {0}) AS place FROM t".format("a + 9 > extract(year FROM now())"),
+        "SELECT name, {0} AS late, row_number() OVER (ORDER BY {0}) AS place FROM t".format("at > (SELECT max(day) FROM days)"),
     ],
-    ids=["a_branch_on_the_time", "correlated_by_an_expression", "a_comparison_twice", "one_that_can_fail"],
+    ids=["a_branch_on_the_time", "correlated_by_an_expression", "a_comparison_twice", "one_that_can_fail", "one_with_a_subquery"],
 )
 def test_a_view_and_its_query_break_ties_by_the_same_columns(cluster, query):
     cluster.sql("CREATE TABLE t (at timestamptz, a int, name text, g int)", "CREATE TABLE days (day timestamptz)")

@@ -11,10 +11,11 @@ use seamline_core::binding::Binding;
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};
 use crate::read::{Field, Query};
+use crate::scalar::Scalar;
 use crate::statement::Statement;
 use crate::statement::explain::Explain;
 use crate::statistics::Statistics;
-use crate::value::Type;
+use crate::value::{CHARACTER_OID, CHARACTERS_OID, Type};
 
 /// The most bytes of a statement that `pg_stat_activity` shows, as in PostgreSQL.
 const MAX_PUBLIC_BYTES: usize = 1024;
@@ -26,7 +27,13 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let head = &text[..text.floor_char_boundary(MAX_PUBLIC_BYTES)];
     let has_secrets = statements.iter().any(|(_, syntax)| may_have_secrets(syntax));
     let public_bytes = head.find(['\'', '$', '=']).filter(|_| has_secrets).unwrap_or(head.len());
-    let parsed = |(tag, syntax)| Parsed { text: shared.clone(), public_bytes, tag, syntax: Arc::new(syntax) };
+    let parsed = |(tag, syntax)| Parsed {
+        text: shared.clone(),
+        public_bytes,
+        tag,
+        syntax: Arc::new(syntax),
+        characters: Vec::new(),
+    };
     Ok(statements.into_iter().map(parsed).collect())
 }
 
@@ -55,6 +62,8 @@ pub struct Parsed {
     public_bytes: usize,
     tag: &'static str,
     syntax: Arc<Syntax>,
+    /// The indices of the parameters that are declared as `character`, or as an array of it.
+    characters: Vec<usize>,
 }
 
 /// What a statement takes and gives.
@@ -67,6 +76,12 @@ pub struct Description {
 }
 
 impl Parsed {
+    /// The same statement, whose client has declared its parameters with these OIDs.
+    pub fn with_declared(self, oids: impl Iterator<Item = u32>) -> Self {
+        let characters = oids.enumerate().filter(|(_, oid)| [CHARACTER_OID, CHARACTERS_OID].contains(oid));
+        Self { characters: characters.map(|(index, _)| index).collect(), ..self }
+    }
+
     /// What it asks of the session, if that is all. Then it is neither described nor planned.
     pub fn control(&self) -> Option<&Control> {
         match &*self.syntax {
@@ -141,6 +156,8 @@ impl Parsed {
             let given = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
             let mut binder = Binder::new(context, &self.text, given.collect(), false);
             binder.statistics = statistics;
+            let characters = self.characters.iter().map(|&index| &parameters[index]);
+            binder.characters = characters.map(|(ty, value)| Scalar::of_value(*ty, value)).collect();
             binder
         };
         let mut binder = fresh();

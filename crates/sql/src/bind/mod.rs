@@ -9,6 +9,7 @@ mod columns;
 mod expr;
 mod followed;
 mod names;
+mod padding;
 mod query;
 mod statement;
 
@@ -121,6 +122,8 @@ pub struct Binder<'a> {
     context: &'a Context<'a>,
     text: &'a str,
     parameters: Vec<Parameter>,
+    /// The values of those that the client has declared as `character`, or as an array of it.
+    pub characters: Vec<Scalar>,
     /// Whether parameters have no values yet, and more of them may turn up.
     describing: bool,
     /// Whether the query is a view's, and so must give the same rows whenever it runs.
@@ -207,6 +210,7 @@ impl<'a> Binder<'a> {
             context,
             text,
             parameters,
+            characters: Vec::new(),
             describing,
             in_view: false,
             rebound: None,

@@ -3,6 +3,9 @@
 //! A subquery is joined to its outer query before the expression around it is evaluated. But it may raise an error only
 //! for a row whose evaluation reaches it. The *guard* is the test for that. A correlated subquery is computed for the
 //! domain of the rows that pass the guard, and an uncorrelated one only while some row does.
+//!
+//! A guard that can't read one of its conditions lets more rows through than reach the subquery. An error may then be one that
+//! PostgreSQL wouldn't raise, so it is reported as `NOT_SUPPORTED`.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +22,8 @@ pub struct Reach<'a> {
     pub columns: &'a BTreeSet<Id>,
     /// The columns that a guard can't read. A condition on them is taken to go either way.
     pub unknown: &'a BTreeSet<Id>,
+    /// Whether it may read `random()`. A guard that is run may not, as it would draw other numbers than the query.
+    pub reads_volatile: bool,
 }
 
 fn either(a: Scalar, b: Scalar) -> Scalar {
@@ -35,6 +40,12 @@ impl Reach<'_> {
     /// A test that never fails, and is true of each row for which any of `scalars` reads the columns.
     pub fn guard(&self, scalars: &[&Scalar]) -> Scalar {
         scalars.iter().map(|scalar| self.of(scalar)).fold(Scalar::boolean(false), either).or_null()
+    }
+
+    /// Whether the guard may be true of a row that doesn't read the columns, as it has had to leave out a condition.
+    pub fn is_loose(&self, scalars: &[&Scalar]) -> bool {
+        let exact = Reach { columns: self.columns, unknown: &BTreeSet::new(), reads_volatile: true };
+        self.guard(scalars) != exact.guard(scalars)
     }
 
     #[recursive]
@@ -63,8 +74,8 @@ impl Reach<'_> {
     /// The guard of a choice, given those of its two outcomes.
     fn branch(&self, when: Scalar, then: Scalar, otherwise: Scalar) -> Scalar {
         let read = when.columns();
-        if then == otherwise || when.is_volatile() || !read.is_disjoint(self.unknown) || !read.is_disjoint(self.columns)
-        {
+        let is_unknown = when.is_volatile() && !self.reads_volatile || !read.is_disjoint(self.unknown);
+        if then == otherwise || is_unknown || !read.is_disjoint(self.columns) {
             either(self.of(&when), either(then, otherwise))
         } else {
             when.choose(then, otherwise)
@@ -79,11 +90,11 @@ impl Scalar {
         test.choose(self, null)
     }
 
-    /// Makes it NULL where it would fail. It stays fit to be the key of a join.
-    pub fn ignore_errors(&mut self) {
+    /// Wraps it in a `handler` of its errors. It stays fit to be the key of a join.
+    pub fn handle_errors(&mut self, handler: fn(Self) -> Self) {
         match &mut self.node {
-            Node::Call(Function::Compare(_), sides) => sides.iter_mut().for_each(Self::ignore_errors),
-            _ => *self = self.clone().or_null(),
+            Node::Call(Function::Compare(_), sides) => sides.iter_mut().for_each(|side| side.handle_errors(handler)),
+            _ => *self = handler(self.clone()),
         }
     }
 
@@ -118,24 +129,23 @@ impl Rel {
         is_own || self.inputs().into_iter().any(Self::is_costly)
     }
 
-    /// Makes it a query that never fails, and has the same rows wherever it didn't. It keeps its ids, and so breaks
-    /// [ties](super::ties) as any other copy does.
+    /// Wraps each expression in a `handler` of its errors. It keeps its ids, and so breaks [ties](super::ties) as any other
+    /// copy does.
     #[recursive]
-    pub fn ignore_errors(&mut self) {
-        self.inputs_mut().into_iter().for_each(Self::ignore_errors);
+    pub fn handle_errors(&mut self, handler: fn(Scalar) -> Scalar) {
+        self.inputs_mut().into_iter().for_each(|input| input.handle_errors(handler));
+        let wrap = |scalar: &mut Scalar| scalar.handle_errors(handler);
         match self {
-            Self::Filter(_, tests) | Self::Join { tests, .. } => tests.iter_mut().for_each(Scalar::ignore_errors),
+            Self::Filter(_, tests) | Self::Join { tests, .. } => tests.iter_mut().for_each(wrap),
             Self::Project(_, columns) | Self::Unnest(_, _, columns) => {
-                columns.iter_mut().for_each(|column| column.1.ignore_errors())
+                columns.iter_mut().for_each(|column| wrap(&mut column.1))
             }
             Self::Aggregate { keys, aggregates, .. } => {
                 let operands = aggregates.iter_mut().flat_map(|(_, call)| call.operands());
-                keys.iter_mut().map(|key| &mut key.1).chain(operands).for_each(Scalar::ignore_errors);
+                keys.iter_mut().map(|key| &mut key.1).chain(operands).for_each(wrap);
             }
-            Self::Window(_, windows) => {
-                windows.iter_mut().flat_map(|(_, call)| call.operands()).for_each(Scalar::ignore_errors)
-            }
-            Self::Sort { order, .. } => order.iter_mut().for_each(|sort| sort.key.ignore_errors()),
+            Self::Window(_, windows) => windows.iter_mut().flat_map(|(_, call)| call.operands()).for_each(wrap),
+            Self::Sort { order, .. } => order.iter_mut().for_each(|sort| wrap(&mut sort.key)),
             Self::Values(..) | Self::Scan(..) | Self::Union(..) => {}
         }
     }

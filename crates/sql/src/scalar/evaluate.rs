@@ -171,6 +171,10 @@ impl Scalar {
                 numerics_to_terms(arguments[0].numerics(columns, rows)?)
             }
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
+            Function::UnsupportedOnError => arguments[0].run(columns, rows).map_err(|error| {
+                let reason = arguments[1].as_literal().flatten().filter(|_| error.state.as_str().starts_with('2'));
+                reason.map(|it| SqlState::NOT_SUPPORTED.error(format!("{}: {it}", error.message))).unwrap_or(error)
+            }),
             Function::Random(_) => unreachable!("`evaluate` made it a column"),
             _ => {
                 let (mut values, mut bytes) = (Vec::with_capacity(arguments.len()), 0);
@@ -280,6 +284,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         | Function::Coalesce
         | Function::In
         | Function::Random(_)
+        | Function::UnsupportedOnError
         | Function::OrNull => {
             unreachable!("{function:?} evaluates its own arguments")
         }

@@ -133,6 +133,8 @@ pub enum Function {
     Local(Local),
     /// True if its argument is; otherwise it fails with `CONFLICT`. For a row that a write meets, and its read didn't.
     Foreseen,
+    /// Its first argument. An error that a row causes in that becomes `NOT_SUPPORTED`, with the second argument as the reason.
+    UnsupportedOnError,
 }
 
 impl Function {
@@ -293,6 +295,15 @@ impl Scalar {
     pub fn or_null(self) -> Self {
         let ty = self.ty;
         if self.can_fail() { Self::call(Function::OrNull, vec![self], ty) } else { self }
+    }
+
+    /// The same, but where it would fail, the query is refused for this `reason`.
+    pub fn unsupported_on_error(self, reason: &str) -> Self {
+        let ty = self.ty;
+        match self.can_fail() {
+            true => Self::call(Function::UnsupportedOnError, vec![self, Self::literal(Type::Text, reason)], ty),
+            false => self,
+        }
     }
 
     /// A literal's value, in a form that the binder doesn't take for a constant. What is computed from such values alone is

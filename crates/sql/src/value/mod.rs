@@ -124,8 +124,8 @@ pub enum Type {
 }
 
 /// `character`, and an array of it. Their values are taken as `text`.
-const CHARACTER_OID: u32 = 1042;
-const CHARACTERS_OID: u32 = 1014;
+pub const CHARACTER_OID: u32 = 1042;
+pub const CHARACTERS_OID: u32 = 1014;
 
 /// Whether a value that was sent with this OID has padding, which `text` would take for a part of it.
 pub fn is_padded(oid: u32, value: &dyn arrow::array::Array) -> seamline_core::Result<bool> {

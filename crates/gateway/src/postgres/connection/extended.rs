@@ -195,11 +195,12 @@ impl Connection<'_> {
 
     /// A prepared statement's syntax, unless it is empty.
     async fn syntax(&mut self, statement: &Statement) -> Result<Option<Parsed>, Failure> {
-        Ok(match &statement.text {
+        let parsed = match &statement.text {
             Text::Empty => None,
             Text::Parsed(parsed) => Some(parsed.clone()),
             Text::Large(sql) => self.parse(sql.clone()).await?.0.pop(),
-        })
+        };
+        Ok(parsed.map(|parsed| parsed.with_declared(statement.parameters.iter().map(|&(oid, _)| oid))))
     }
 
     pub(super) fn describe(&mut self, message: Describe) -> Result<(), Failure> {

@@ -182,7 +182,7 @@ impl Binder<'_> {
                 items.iter().map(|item| literal(item.as_deref()).into()).collect(),
             );
         }
-        let mut sides = self.aligned("=", [value, array.into()], [false, true])?;
+        let mut sides = self.aligned("=", self.guard_padding(value, array.into()).into(), [false, true])?;
         if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) {
             self.check_sortable(&sides)?;
             self.guard_key_orders(&mut sides);

@@ -156,6 +156,7 @@ impl Binder<'_> {
         left: Value,
         right: Value,
     ) -> Result<(Scalar, Scalar)> {
+        let (left, right) = self.guard_padding(left, right);
         let known = left.ty().or(right.ty()).filter(|ty| !matches!(ty, Type::Varchar(_)));
         let known = known.map_or(Type::Text, Type::unbounded);
         // Arrays are compared only with their own kind. The catalog's have text where PostgreSQL's have names.

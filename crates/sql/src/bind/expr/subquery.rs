@@ -23,6 +23,9 @@ const MAX_GUARD_DEPTH: usize = 4;
 /// The largest plan with stand-ins. One that would be larger does without, and computes such a subquery for more rows.
 const MAX_OPERATORS_WITH_STAND_INS: usize = MAX_OPERATORS / 2;
 
+const LOOSE_GUARD: &str = "a subquery failed, perhaps for a row that doesn't reach it. Guarding a subquery beside random(), or \
+    by so long a chain of others, is not supported; guard the expression inside the subquery";
+
 #[derive(Clone)]
 pub struct Subquery {
     pub rel: Rel,
@@ -58,9 +61,18 @@ impl Subquery {
     /// a row that reaches a failure fails the query whatever later guards say.
     fn stand_in(&self) -> Self {
         let mut copy = Self { is_paired: None, ..self.clone() };
-        copy.rel.ignore_errors();
-        copy.tests.iter_mut().for_each(Scalar::ignore_errors);
+        copy.handle_errors(Scalar::or_null);
         copy
+    }
+
+    /// For one that may be computed for rows that don't reach it, where its errors would be wrong answers.
+    fn refuse_errors(&mut self) {
+        self.handle_errors(|scalar| scalar.unsupported_on_error(LOOSE_GUARD));
+    }
+
+    fn handle_errors(&mut self, handler: fn(Scalar) -> Scalar) {
+        self.rel.handle_errors(handler);
+        self.tests.iter_mut().for_each(|test| test.handle_errors(handler));
     }
 
     /// With this `rel` in place of its own, which these tests match to the outer rows.
@@ -107,17 +119,8 @@ struct Uses<'a> {
 impl Uses<'_> {
     /// The guard of `subqueries[index]`, if that can fail and some rows may not reach it. It reads no `unknown` column.
     fn guard(&self, subqueries: &[Subquery], index: usize, unknown: &BTreeSet<Id>) -> Option<Scalar> {
-        let own = &subqueries[index];
-        if !own.rel.can_fail() && !own.tests.iter().any(Scalar::can_fail) {
-            return None;
-        }
-        let mut columns = own.ids();
-        for later in &subqueries[index + 1..] {
-            if !later.reads().is_disjoint(&columns) {
-                columns.extend(later.ids());
-            }
-        }
-        let reach = Reach { columns: &columns, unknown: &(unknown | &self.unknown) };
+        let (own, columns) = (&subqueries[index], &fallible_columns(subqueries, index)?);
+        let reach = Reach { columns, unknown: &(unknown | &self.unknown), reads_volatile: false };
         let guard = match self.conjunction.as_ref().filter(|_| !own.rel.free().is_empty()) {
             Some(test) => reach.guard(&[test]),
             None => reach.guard(self.scalars),
@@ -125,6 +128,26 @@ impl Uses<'_> {
         let guard = own.is_paired.clone().unwrap_or(guard);
         (guard != Scalar::boolean(true)).then_some(guard)
     }
+
+    /// Whether that guard leaves out a condition.
+    fn is_loose(&self, subqueries: &[Subquery], index: usize, unknown: &BTreeSet<Id>) -> bool {
+        fallible_columns(subqueries, index).is_some_and(|columns| {
+            Reach { columns: &columns, unknown: &(unknown | &self.unknown), reads_volatile: false }
+                .is_loose(self.scalars)
+        })
+    }
+}
+
+/// If `subqueries[index]` can fail: its columns, and those of the later ones that read them.
+fn fallible_columns(subqueries: &[Subquery], index: usize) -> Option<BTreeSet<Id>> {
+    let own = &subqueries[index];
+    let mut columns = (own.rel.can_fail() || own.tests.iter().any(Scalar::can_fail)).then(|| own.ids())?;
+    for later in &subqueries[index + 1..] {
+        if !later.reads().is_disjoint(&columns) {
+            columns.extend(later.ids());
+        }
+    }
+    Some(columns)
 }
 
 fn count_of<const N: usize>(values: [Scalar; N]) -> Aggregate {
@@ -430,6 +453,7 @@ impl Binder<'_> {
             let next = (0..pending.len()).find(is_due).unwrap_or(0);
             unknown.extend(earlier.iter().filter(|it| it.depth >= MAX_GUARD_DEPTH).flat_map(|it| it.subquery.ids()));
             let guard = uses.guard(&pending, next, &unknown);
+            let is_loose = pending[next].is_paired.is_none() && uses.is_loose(&pending, next, &unknown);
             // A costly stand-in is kept from the rows that plainly don't reach it.
             unknown.extend(earlier.iter().filter(|it| it.is_guarded_stand_in).flat_map(|it| it.subquery.ids()));
             let loose_guard = pending[next].rel.is_costly().then(|| uses.guard(&pending, next, &unknown)).flatten();
@@ -443,6 +467,9 @@ impl Binder<'_> {
             let (outer, depth) = with_those_read(&rel, &earlier, reads.collect());
             let needs_stand_in = guard.is_some() && depth + 1 >= MAX_GUARD_DEPTH && gets_stand_in(&subquery.rel);
             let stand_in = needs_stand_in.then(|| subquery.stand_in());
+            if is_loose || guard.is_some() && (outer.is_volatile() || subquery.rel.is_volatile()) {
+                subquery.refuse_errors();
+            }
             let own = match guard {
                 Some(guard) => self.decorrelate_guarded(&mut subquery, &outer, guard)?,
                 None => self.decorrelate(std::mem::replace(&mut subquery.rel, Rel::unit()), &outer)?,
@@ -587,7 +614,7 @@ impl Binder<'_> {
         let tests = tests.iter().cloned().flat_map(Scalar::conjuncts);
         let is_plain = |test: &Scalar| test.columns().is_disjoint(of_subqueries) && !test.is_volatile();
         let (mut plain, rest): (Vec<_>, Vec<_>) = tests.partition(is_plain);
-        plain.iter_mut().for_each(Scalar::ignore_errors);
+        plain.iter_mut().for_each(|test| test.handle_errors(Scalar::or_null));
         // Without the join's key, this would form all pairs.
         let has_key = plain.iter().any(|test| test.may_be_key() && reads(test, own) && reads(test, other));
         if !has_key && rest.iter().any(Scalar::may_be_key) || own.is_volatile() || other.is_volatile() {
@@ -605,6 +632,9 @@ impl Binder<'_> {
                 marks.push((guard.clone(), Scalar::call(Function::Coalesce, vec![mark], Type::Boolean)));
             }
             subqueries[index].is_paired = marks.iter().find(|(known, _)| *known == guard).map(|it| it.1.clone());
+            if uses.is_loose(subqueries, index, &BTreeSet::new()) {
+                subqueries[index].refuse_errors();
+            }
         }
         self.attach(own.clone(), marks.iter().map(|it| &it.1))
     }
@@ -631,7 +661,8 @@ impl Binder<'_> {
         let is_small = |[left, right]: &[Rel; 2]| left.extent().0 + right.extent().0 <= MAX_OPERATORS_WITH_STAND_INS;
         let depths = (1..MAX_GUARD_DEPTH).rev().filter(|depth| *depth < of_side[0].len() + of_side[1].len());
         let guarded = depths.filter_map(|depth| attach(depth).ok()).find(is_small);
-        let [left, right] = guarded.map_or_else(|| attach(0), Ok)?;
+        // Fewer rounds don't always make a smaller plan.
+        let [left, right] = guarded.map_or_else(|| attach(0).or_else(|_| attach(MAX_GUARD_DEPTH - 1)), Ok)?;
         Ok(self.settled(left.join(kind, right, tests)))
     }
 
