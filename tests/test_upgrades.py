@@ -116,6 +116,18 @@ def replay(reference, statements):
         reference.execute(statement)
 
 
+#: Listings that the first release got wrong. Its statement for this view would take in a column that was added later.
+CORRECTED_LISTINGS = {
+    "SHOW CREATE MATERIALIZED VIEW on_renamed": [
+        [
+            "CREATE MATERIALIZED VIEW on_renamed (id, x) AS\n"
+            "WITH first_name_1 AS (SELECT id, x FROM public.second_name)\n"
+            "SELECT * FROM first_name_1 AS first_name"
+        ]
+    ]
+}
+
+
 def check_rows(cluster, stored, reference):
     """Compares all relations as they were stored, after changes to their old rows, and after a crash."""
 
@@ -127,7 +139,7 @@ def check_rows(cluster, stored, reference):
     replay(reference, stored.before_subscribing + stored.after_subscribing)
     compare(cluster, reference, stored.tables)
     for query, rows in stored.listings.items():
-        assert sorted(map(list, patiently(cluster.sql, query))) == rows, query
+        assert sorted(map(list, patiently(cluster.sql, query))) == CORRECTED_LISTINGS.get(query, rows), query
     change("DELETE FROM flooded WHERE id > 100")
     compare(cluster, reference, stored.views, stored.may_rebuild)
 
