@@ -153,6 +153,13 @@ def test_a_truncation_and_an_update_in_one_string_share_a_commit(launch):
         assert cluster.value("SELECT (SELECT count(*) FROM log) + (SELECT max(n) FROM t)") == 1
 
 
+def test_a_statement_before_a_flush_is_not_held_to_a_transactions_size(launch):
+    cluster = launch(memory="256MiB")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 400000)")
+    cluster.sql("DELETE FROM t; FLUSH")
+    assert rows(cluster) == []
+
+
 # Blocks
 
 
@@ -316,9 +323,10 @@ def test_a_serializable_string_misses_no_row_that_came_before_its_commit(cluster
     assert rows(cluster) == [(1, 1), (2, 1), (3, 1)] or not came_first
 
 
-def test_a_slow_update_before_a_flush_is_not_starved_by_deletions(cluster):
+def test_a_slow_update_before_a_read_of_its_view_is_not_starved_by_deletions(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT generate_series(1, 100000), 0")
-    update = in_background(cluster.sql, "UPDATE t SET n = 1; FLUSH")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    update = in_background(cluster.sql, "UPDATE t SET n = 1; SELECT * FROM v")
     with cluster.connect(1) as connection:
         for key in itertools.takewhile(lambda _: not update.done(), itertools.count()):
             connection.execute("DELETE FROM t WHERE id = %s", [key])

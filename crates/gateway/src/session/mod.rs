@@ -112,7 +112,7 @@ pub struct Session {
     cursors: Cursors,
     /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
     recent: Option<Arc<dyn Snapshot>>,
-    /// Whether the request is known to end with the statement that is running.
+    /// Whether the running statement is known to be the last before a `FLUSH` or the end of its request.
     is_last: bool,
 }
 

@@ -216,9 +216,10 @@ impl<'a> Connection<'a> {
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
         }
-        let count = statements.len();
-        for (place, statement) in statements.into_iter().enumerate() {
-            let call = Call { statement, parameters: Vec::new(), described: None, is_last: place + 1 == count };
+        let mut statements = statements.into_iter().peekable();
+        while let Some(statement) = statements.next() {
+            let is_last = statements.peek().is_none_or(|next| next.tag() == "FLUSH");
+            let call = Call { statement, parameters: Vec::new(), described: None, is_last };
             self.run(call, usize::MAX, &self.interrupt()).await?;
         }
         self.commit_request().await

@@ -30,7 +30,7 @@ pub struct Call {
     pub parameters: Vec<Parameter>,
     /// In the extended protocol, the columns that have been described to the client, and the format of each.
     pub described: Option<(Vec<Field>, Vec<Format>)>,
-    /// Whether its request is known to end with it.
+    /// Whether it is known to be the last before a `FLUSH` or the end of its request.
     pub is_last: bool,
 }
 
