@@ -7,6 +7,7 @@ Each seed follows 16 tables. For 100 fresh seeds: `CDC_FUZZ=100 pytest tests/tes
 import contextlib
 import os
 import re
+import time
 from collections import Counter
 from random import Random
 
@@ -209,3 +210,35 @@ def test_a_followed_table_gives_postgresqls_answer_or_an_error(launch, seed):
         run.play()
     print(run.tally, run.copies.total(), "copies")
     assert run.tally["equal"] > TABLES and run.tally["queries"] > TABLES
+
+
+#: Ways in which the row 200 comes to be in `t` and leaves it again, without the log showing both.
+VISITS = {
+    "attached": ("ALTER TABLE t ATTACH PARTITION spare DEFAULT", "ALTER TABLE t DETACH PARTITION spare"),
+    "inherited": ("ALTER TABLE spare INHERIT t", "ALTER TABLE spare NO INHERIT t"),
+    "unlogged": ("ALTER TABLE low SET UNLOGGED; INSERT INTO t VALUES (200); ALTER TABLE low SET LOGGED", "TRUNCATE t"),
+}
+
+
+@pytest.mark.parametrize("visit", VISITS)
+def test_no_epoch_lacks_rows_that_come_and_go_at_random_moments(launch, visit):
+    """Upstream, `t` has a row just when `marker` has one. Most visits fall between two checks."""
+    cluster, random, (come, go) = launch(workers=2), Random(visit), VISITS[visit]
+    with Upstream() as upstream, upstream.connect() as writer:
+        writer.execute(f"CREATE TABLE t (id int PRIMARY KEY) {'PARTITION BY RANGE (id)' * (visit != 'inherited')}")
+        writer.execute("CREATE TABLE low PARTITION OF t DEFAULT" if visit == "unlogged" else "SELECT")
+        writer.execute("CREATE TABLE spare (id int PRIMARY KEY); INSERT INTO spare VALUES (200); CREATE TABLE marker (id int PRIMARY KEY)")
+        cluster.sql(*(f"CREATE TABLE {name} {upstream.source(name)}" for name in ["t", "marker"]))
+        reads = 0
+        for _ in range(40):
+            writer.execute(f"SET synchronous_commit = {random.choice(['on', 'off'])}")
+            for _ in range(random.randint(1, 4)):
+                for transaction in f"{come}; INSERT INTO marker VALUES (1)", f"{go}; DELETE FROM marker":
+                    time.sleep(random.expovariate(500))
+                    writer.execute(transaction)
+            with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+                [(rows, markers)] = patiently(cluster.sql, "FLUSH", "SELECT (SELECT count(*) FROM t) AS a, (SELECT count(*) FROM marker) AS b")
+                assert rows == markers
+                reads += 1
+            catch_up(cluster, upstream)
+        assert reads
