@@ -31,7 +31,6 @@ use super::validate::Validator;
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 
-const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A new slot waits for the transactions that are open.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -274,7 +273,8 @@ impl<'a> Session<'a> {
         let (followed, mut is_tidy) = (self.tables.iter().map(|table| table.link.shape.oid).collect(), false);
         loop {
             is_tidy = is_tidy || within(CHECK_TIMEOUT, validator.lock().await.keeper().publish_only(&followed)).await?;
-            sleep(CHECK_EVERY).await;
+            let pause = validator.lock().await.poll_pause();
+            sleep(pause).await;
             let misfits = validator.lock().await.poll().await?;
             if !misfits.is_empty() {
                 return Ok(misfits);

@@ -30,6 +30,11 @@ use crate::vault::plain;
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause before asking again whether a transaction is visible. Its commit reaches the log a moment before it is.
 const VISIBILITY_POLL: Duration = Duration::from_millis(2);
+/// The pause between two polls.
+const POLL_PAUSE: Duration = Duration::from_secs(1);
+/// The same where they leave boundaries. The log between two must fit in an epoch, or else it is staged and its views trail: at
+/// 16 MiB, this allows for 160 MB/s.
+const BOUNDARY_PAUSE: Duration = Duration::from_millis(100);
 /// How long DDL may be at work without writing to the log, before it is taken not to have been committing.
 const COMMIT_TIME: Duration = Duration::from_secs(2);
 
@@ -115,9 +120,18 @@ impl<'a> Validator<'a> {
         Ok(BTreeMap::from_iter(misread).into_iter().map(|(table, reason)| Misfit::recopy(table, reason)).collect())
     }
 
+    fn keeps_boundaries(&self) -> bool {
+        self.links.values().any(|link| link.shape.may_have_children)
+    }
+
+    /// How long to wait before the next [`Self::poll`].
+    pub fn poll_pause(&self) -> Duration {
+        if self.keeps_boundaries() { BOUNDARY_PAUSE } else { POLL_PAUSE }
+    }
+
     /// A check between batches. It leaves a boundary, so that a reader that is behind needn't take all of its backlog at once.
     pub async fn poll(&mut self) -> Result<Vec<Misfit>> {
-        match self.links.values().any(|link| link.shape.may_have_children) {
+        match self.keeps_boundaries() {
             true => self.add_boundary().await,
             false => self.check(&Evidence::default()).await,
         }
