@@ -14,11 +14,18 @@
 //! This takes no lock and waits for none, so it neither disturbs maintenance upstream nor stalls behind it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use seamline_core::Result;
+use tokio::time::Instant;
 
 use super::connection::Connection;
 use super::wire::{self, Lsn, violation};
+
+/// The bytes of log that should lie between two boundaries. More than fits in an epoch would be staged, and make views trail.
+const SPACING_BYTES: f64 = (2 << 20) as f64;
+/// The shortest and the longest pause between two boundaries, in seconds.
+const PAUSE_SECONDS: (f64, f64) = (0.01, 0.1);
 
 /// A digest of the partitions and children of the relations `$1`; and each transaction that has a DDL lock, with the relation.
 pub const PREPARE: &str = "PREPARE children(oid[]) AS
@@ -54,5 +61,22 @@ impl Boundary {
     /// The transactions that may have changed these relations unseen, and so must not be in a batch that ends here.
     pub fn unseen_ddl(&self, members: &BTreeSet<u32>) -> BTreeSet<u32> {
         self.ddl_locks.iter().filter(|(_, relation)| members.contains(relation)).map(|&(id, _)| id).collect()
+    }
+}
+
+/// When to take the next boundary, going by how fast the log grows.
+#[derive(Default)]
+pub struct Pace {
+    last: Option<(Instant, Lsn)>,
+    pub pause: Duration,
+}
+
+impl Pace {
+    /// Notes that the log now ends at `place`.
+    pub fn note(&mut self, place: Lsn) {
+        if let Some((then, before)) = self.last.replace((Instant::now(), place)) {
+            let seconds = then.elapsed().as_secs_f64() * SPACING_BYTES / place.saturating_sub(before).max(1) as f64;
+            self.pause = Duration::from_secs_f64(seconds.clamp(PAUSE_SECONDS.0, PAUSE_SECONDS.1));
+        }
     }
 }

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use seamline_core::{RelationId, Result};
 use tokio::time::{Instant, sleep};
 
-use super::boundary::{self, Boundary};
+use super::boundary::{self, Boundary, Pace};
 use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
@@ -32,9 +32,6 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const VISIBILITY_POLL: Duration = Duration::from_millis(2);
 /// The pause between two polls.
 const POLL_PAUSE: Duration = Duration::from_secs(1);
-/// The same where they leave boundaries. The log between two must fit in an epoch, or else it is staged and its views trail: at
-/// 16 MiB, this allows for 160 MB/s.
-const BOUNDARY_PAUSE: Duration = Duration::from_millis(100);
 /// How long DDL may be at work without writing to the log, before it is taken not to have been committing.
 const COMMIT_TIME: Duration = Duration::from_secs(2);
 
@@ -70,6 +67,7 @@ pub struct Validator<'a> {
     valid_digest: Option<String>,
     /// The boundaries that the log has yet to pass, each with its [unseen DDL](Boundary::unseen_ddl).
     boundaries: BTreeMap<Lsn, BTreeSet<u32>>,
+    pace: Pace,
 }
 
 /// The catalog, as a check has read it after a change.
@@ -89,7 +87,7 @@ impl<'a> Validator<'a> {
     ) -> Result<Self> {
         let prepare = format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}; {}", boundary::PREPARE);
         within(TIMEOUT, keeper.connection().query(&prepare)).await?;
-        Ok(Self { job, keeper, slot, links, valid_digest: None, boundaries: BTreeMap::new() })
+        Ok(Self { job, keeper, slot, links, valid_digest: None, boundaries: BTreeMap::new(), pace: Pace::default() })
     }
 
     pub fn keeper(&mut self) -> &mut Keeper {
@@ -126,15 +124,17 @@ impl<'a> Validator<'a> {
 
     /// How long to wait before the next [`Self::poll`].
     pub fn poll_pause(&self) -> Duration {
-        if self.keeps_boundaries() { BOUNDARY_PAUSE } else { POLL_PAUSE }
+        if self.keeps_boundaries() { self.pace.pause } else { POLL_PAUSE }
     }
 
     /// A check between batches. It leaves a boundary, so that a reader that is behind needn't take all of its backlog at once.
     pub async fn poll(&mut self) -> Result<Vec<Misfit>> {
-        match self.keeps_boundaries() {
-            true => self.add_boundary().await,
-            false => self.check(&Evidence::default()).await,
+        if !self.keeps_boundaries() {
+            return self.check(&Evidence::default()).await;
         }
+        let misfits = self.add_boundary().await?;
+        self.boundaries.keys().next_back().into_iter().for_each(|&latest| self.pace.note(latest));
+        Ok(misfits)
     }
 
     /// The first place at which a batch may end, once its transactions up to `position` have been checked; or else misfits.
