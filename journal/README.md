@@ -77,6 +77,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
+| [partition-boundaries](partition-boundaries.md) | Partitions upstream that come and go between two checks, without statistics or locks |
 | [upstream-schemas](upstream-schemas.md) | PostgreSQL's answer or an error: types that we lack, values that we can't hold, and DDL that isn't logged |
 | [schema-evolution](schema-evolution.md) | `ALTER TABLE`, `TRUNCATE` and replacing a view under its readers, without rewriting rows |
 | [bindings](bindings.md) | how a statement takes effect only on what it was bound to; every command and write, gone through; the size of the catalog |

@@ -99,7 +99,8 @@ Some releases [send NULL for a stored default](bugs/default-logged-as-null.md). 
 | copy again at each such NULL | a busy table would never be readable |
 | refuse those releases, or such tables | most such columns have no NULL, and then the log is unambiguous |
 
-Chosen: the connector knows whether the column has a NULL, from a scan when its session starts and from the log since. If not, a NULL is the default; if so, the table is copied again (`postgres/defaults.rs`).
+Chosen at first: the connector knows whether the column has a NULL, from a scan when its session starts and from the log since. If not, a NULL is the default; if so, the table is copied again.
+That missed triggers that came and went, and copied some busy tables without end. So such columns are now refused on those releases.
 
 ## Libraries
 

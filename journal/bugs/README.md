@@ -240,6 +240,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
+- [Seamline confirmed upstream's commits in place of its standby](synchronous-standby.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
 - [A regular expression's range went by Unicode, whatever upstream's encoding](ranges-in-another-encoding.md)

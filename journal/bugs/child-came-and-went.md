@@ -7,4 +7,5 @@
   So neither a pending detachment nor a table's first child depends on statistics.
 - **Also checked.** `ANALYZE`, which clears the flag again; a table that had a child before it was followed.
 - **Cost.** After any DDL that changes a plain table's row in `pg_class`, the log that is still unread is applied like one transaction. Without a backlog that is next to nothing. A link's stored JSON always has `departures`.
+- **Later.** [Boundaries](../partition-boundaries.md) replaced the statistics.
 - **Tests.** `test_no_epoch_of_a_backlog_lacks_the_rows_of_a_partition_whose_detachment_is_pending`, `test_no_epoch_of_a_backlog_lacks_the_rows_of_a_child_that_came_and_went`.
