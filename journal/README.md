@@ -75,6 +75,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
+| [debezium](debezium.md) | Reading Debezium's messages without guessing |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
 | [partition-boundaries](partition-boundaries.md) | Partitions upstream that come and go between two checks, without statistics or locks |

@@ -59,7 +59,7 @@ def test_upserts_and_change_events(cluster, mock):
     puts = [({"id": "a"}, {"v": 1}), (b"b", {"v": 2}), ("c", {"id": "c", "v": 3}), (None, {"id": "d", "v": 4})]
     mock.send("u", [*puts, ("a", None), ({"id": "b"}, {"v": 5}), ("never", None), (None, None)])
 
-    source = mock.source("d", format="debezium-json", on_error="skip")
+    source = mock.source("d", format="debezium-json", on_error="skip", time_unit="us", binary_mode="base64")
     cluster.sql(f"CREATE TABLE d (id int PRIMARY KEY, at timestamp, b bytea) {source}")
     events = [
         {"op": "r", "before": None, "after": {"id": 1}},
@@ -147,11 +147,11 @@ def test_a_field_in_another_case_does_not_displace_the_one_with_the_columns_name
 
 
 def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
-    """Without a schema, as in the last message, they are microseconds."""
+    """Without a schema, as in the last message, `time_unit` decides."""
     columns = (
         "id int PRIMARY KEY, ms timestamp, us timestamp, ns timestamp, list timestamp[], span interval, day timestamp"
     )
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json', time_unit='us')}")
     named = lambda name: {"type": "int64", "name": f"io.debezium.time.{name}"}  # noqa: E731
     types = {"ms": named("Timestamp"), "us": named("MicroTimestamp"), "ns": named("NanoTimestamp")}
     types |= {"list": {"type": "array", "items": named("Timestamp")}, "span": named("MicroDuration")}
@@ -174,35 +174,6 @@ def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
         == [(at, at, at, [at], datetime.timedelta(microseconds=span))] * 2
     )
     assert cluster.value("SELECT day FROM t WHERE id = 1") == datetime.datetime(2023, 11, 14)
-
-
-def test_a_decimal_in_base_64_is_rejected_though_it_looks_like_a_number(cluster, mock):
-    source = mock.source("t", format="debezium-json", on_error="skip")
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n numeric) {source}")
-    schema = {
-        "fields": [{"field": "after", "fields": [{"field": "n", "name": "org.apache.kafka.connect.data.Decimal"}]}]
-    }
-    mock.send(
-        "t",
-        [
-            {"schema": schema, "payload": {"op": "c", "after": {"id": id, "n": n}}}
-            for id, n in enumerate(["1234", 12.5])
-        ],
-    )
-    await_offsets(cluster, {"t/0": 1})
-    assert cluster.sql("SELECT * FROM t") == [(1, Decimal("12.5"))]
-    assert "base 64" in cluster.value("SELECT reason FROM t_rejected")
-
-
-def test_bytes_in_hex_are_rejected_though_they_look_like_base_64(cluster, mock):
-    source = mock.source("t", format="debezium-json", on_error="skip")
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {source}")
-    for id, (type, b) in enumerate([("string", "deadbeef"), ("bytes", "deadbeef"), ("string", "AP8="), ("string", "")]):
-        schema = {"fields": [{"field": "after", "fields": [{"field": "b", "type": type}]}]}
-        mock.send("t", [{"schema": schema, "payload": {"op": "c", "after": {"id": id, "b": b}}}])
-    await_offsets(cluster, {"t/0": 3})
-    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, bytes.fromhex("75e69d6de79f")), (2, b"\0\xff"), (3, b"")]
-    assert "binary.handling.mode" in cluster.value("SELECT reason FROM t_rejected")
 
 
 def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):

@@ -11,6 +11,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness import in_background, known_issue, outcome, patiently, refused, until
+from harness.debezium import Debezium
 from harness.kafka import Front, Tansu, await_offsets, await_state, offsets
 from harness.keys import Keys
 from harness.relay import Relay
@@ -71,15 +72,6 @@ def test_every_kind_of_compression(cluster, mock):
 UNAVAILABLE = "__debezium_unavailable_value"
 
 
-@known_issue("bytes that Debezium sends in hex and without a schema are read as base 64")
-def test_bytes_in_hex_without_a_schema_are_not_stored_as_others(cluster, mock):
-    """By default, Debezium sends the very same message for six other bytes."""
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, b bytea) {mock.source('t', format='debezium-json')}")
-    mock.send("t", [{"op": "c", "after": {"id": 1, "b": "deadbeef"}}])
-    await_offsets(cluster, {"t/0": 0})
-    assert cluster.sql("SELECT b FROM t") in ([], [(bytes.fromhex("deadbeef"),)])
-
-
 def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
     """librdkafka goes on parsing within the batch, where the padding reads as a message of no length."""
     with Relay() as relay, Tansu(tmp_path, relay) as broker:
@@ -112,23 +104,19 @@ def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
         assert cluster.sql("SELECT n FROM t WHERE n = 3")
 
 
-@known_issue("a placeholder that Debezium was configured to spell otherwise is stored as a value")
-def test_a_placeholder_of_another_spelling_is_not_stored(cluster, mock):
-    """An update that really sets the column to that text is the very same message."""
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text) {mock.source('t', format='debezium-json')}")
-    mock.send("t", [{"op": "c", "after": {"id": 1, "note": "long"}}, {"op": "u", "after": {"id": 1, "note": "omitted"}}])
-    await_offsets(cluster, {"t/0": 1})
-    assert cluster.value("SELECT note FROM t") == "long"
-
-
-@known_issue("Debezium sends null for a large array of some types that an update left alone, and that is stored")
-def test_a_large_array_that_an_update_omits_without_a_placeholder_keeps_its_value(cluster, mock):
-    """As Debezium 3.6.3 sends it. An update that really sets the column to NULL is the very same message."""
+@known_issue("without Debezium's headers, a large array turns NULL if a restart parts the halves of its change of key")
+def test_a_large_array_survives_a_restart_within_a_change_of_key_without_headers(cluster, mock):
+    """The new key's message is then just that of an insertion with NULL."""
+    topic = Debezium(schemas=False)
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, embedding float8[]) {mock.source('t', format='debezium-json')}")
-    created = {"op": "c", "after": {"id": 1, "embedding": [n / 7 for n in range(1536)]}}
-    mock.send("t", [created, {"op": "u", "before": None, "after": {"id": 1, "embedding": None}}])
-    await_offsets(cluster, {"t/0": 1})
-    assert cluster.value("SELECT cardinality(embedding) FROM t") == 1536
+    mock.send("t", [topic.at(1).insert(id=1, embedding=[n / 7 for n in range(1536)])])
+    mock.send("t", [topic.at(2).insert(id=2, embedding=None)], partition=1)
+    await_offsets(cluster, {"t/0": 0, "t/1": 0})
+    cluster.kill()
+    mock.send("t", topic.delete(id=1, embedding=None))
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2, "t/1": 0})
+    assert cluster.sql("SELECT * FROM t_rejected") or cluster.value("SELECT cardinality(embedding) FROM t") == 1536
 
 
 @pytest.mark.parametrize("memory, fewest", [("512MiB", 32), ("9GiB", 520)])

@@ -7,3 +7,4 @@
 - **Cost.** The mode `base64` also calls it a `string`, so the few of its values that look like hex are rejected too: one in 256 of three random bytes, one in 65,536 of six. The default mode sends the same text, and loses none.
 - **Open.** Without a schema no reader of the messages can do better: `"deadbeef"` is also what the default mode sends for those six bytes.
 - **Tests.** `test_bytes_in_hex_are_rejected_though_they_look_like_base_64`; `test_bytes_in_hex_without_a_schema_are_not_stored_as_others` is expected to fail.
+- **Since then.** Without a schema that says `bytes`, `binary_mode` must now be declared, and the test for hex digits is gone. See [the design](../debezium.md); its tests are in `test_debezium_events.py`.

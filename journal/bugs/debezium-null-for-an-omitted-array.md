@@ -10,3 +10,4 @@
 - **What was done.** `CREATE TABLE` with `debezium-json` and an array asks in a notice for `REPLICA IDENTITY FULL`, with which Debezium sends the value.
 - **Cost.** None here. That identity makes upstream's log larger.
 - **Tests.** `test_a_debezium_table_with_an_array_asks_for_the_full_identity`; `test_a_large_array_that_an_update_omits_without_a_placeholder_keeps_its_value` is expected to fail.
+- **Since then.** Such an update is now rejected, which blocks reads, and the notice is gone. See [the design](../debezium.md); its tests are in `test_debezium_events.py`.

@@ -8,3 +8,4 @@
   A message without a schema, after one with. It says nothing of its timestamps' units, so `time_unit` still decides there. Debezium itself was not run.
 - **Cost.** A schema is compared with the last message's, and parsed if it differs. A decimal in base 64 is rejected for a `text` column too.
 - **Tests.** `test_debeziums_times_are_read_in_the_units_that_it_names`, `test_a_decimal_in_base_64_is_rejected_though_it_looks_like_a_number`.
+- **Since then.** There is no default unit any more, and decimals in base 64 are decoded. See [the design](../debezium.md); its tests are in `test_debezium_events.py`.

@@ -13,3 +13,4 @@
   headers; only times, transaction ids and places in the log differed. The word occurs nowhere but in the value. Only an option that names the spelling could tell it, and there is none.
 - **Tests.** `test_a_debezium_update_is_applied_or_rejected`,
   `test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed`.
+- **Since then.** `unavailable_value` names another placeholder, and a change of key keeps omitted values. See [the design](../debezium.md); its tests are in `test_debezium_events.py`.

@@ -7,7 +7,8 @@ use seamline_core::{Catalog, RelationId, Result};
 use seamline_sql::Type;
 
 use super::brokers::{Bounds, Brokers, Offsets};
-use super::settings::{Format, Settings};
+use super::format::{Declarations, Format};
+use super::settings::Settings;
 use super::{share, thread};
 use crate::options::{Altered, Defined, Options, invalid};
 use crate::vault::Vault;
@@ -16,7 +17,7 @@ pub const CONNECTOR: &str = "kafka";
 
 /// For any array, as its elements may have another type upstream than here.
 const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debezium may send null, which can't be told from \
-    a real NULL and is stored; give the table upstream REPLICA IDENTITY FULL";
+    a real NULL; give the table upstream REPLICA IDENTITY FULL, and this one replica_identity = 'full'";
 
 /// The options that decide what the table's offsets mean, and which worker has each.
 const FIXED: [&str; 2] = ["topic", "key_partitioning"];
@@ -47,9 +48,11 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
         check_untrimmed(&settings, "add the option history = 'partial'")?;
     }
     source.settings = vault.seal(&settings, has_secrets)?;
-    table.source = Some(source);
     let has_array = table.columns.iter().any(|column| Type::of(column).element().is_some());
-    notices.extend((settings.format == Format::Debezium && has_array).then(|| ARRAY_ADVICE.into()));
+    if settings.format == Format::Debezium && has_array && source.option("replica_identity").is_none() {
+        notices.push(ARRAY_ADVICE.into());
+    }
+    table.source = Some(source);
     Ok(Defined { relation: table, slot: None, notices })
 }
 
@@ -87,6 +90,15 @@ pub async fn alter(
             check_untrimmed(&settings, "also set history = 'partial'; another format has the topic read again")?;
         }
         read_again(&mut new, "its format has changed");
+    } else if new.option("truncated_at").is_some_and(|at| Some(at) != old.option("truncated_at")) {
+        settings.starts = starts(bounds)?;
+        if !accepts_loss {
+            check_untrimmed(
+                &settings,
+                "also set history = 'partial'; none is missed that is older than the truncation",
+            )?;
+        }
+        read_again(&mut new, "it was truncated upstream");
     } else {
         if accepts_loss {
             (settings.starts, settings.loss_accepted_at_ms) = (starts(bounds)?, chrono::Utc::now().timestamp_millis());
@@ -137,7 +149,7 @@ fn check(table: &Relation, settings: &Settings) -> Result<()> {
             return Err(invalid("on_error = 'block' needs a PRIMARY KEY"));
         }
     }
-    Ok(())
+    Declarations::of(table).map(drop)
 }
 
 fn check_untrimmed(settings: &Settings, remedy: &str) -> Result<()> {

@@ -17,6 +17,7 @@ use seamline_core::source_writer::Offset;
 use seamline_core::{Error, SqlState};
 use serde::{Deserialize, Serialize};
 
+use super::format::History;
 use super::message::Message;
 use super::packed::{Packed, Unpacked};
 
@@ -41,6 +42,9 @@ pub struct LastRead {
     pub revision: u64,
     /// See [`Rejects::followed_through`](super::rejects::Rejects::followed_through).
     pub followed_through: i64,
+    /// That of the change events which its reader had taken by then, from any partition.
+    #[serde(skip_serializing_if = "History::is_empty")]
+    pub events: History,
 }
 
 impl LastRead {

@@ -1,6 +1,11 @@
 //! A message as it is taken from a partition.
 
+use std::ffi::CStr;
+
 use rdkafka::Timestamp;
+
+/// The header with which Debezium marks the insertion that is the second half of a change of key.
+pub const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
 
 pub struct Message<'a> {
     pub partition: i32,
@@ -8,13 +13,15 @@ pub struct Message<'a> {
     pub digest: u32,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
+    /// Whether it has the [`OLD_KEY_HEADER`].
+    pub has_old_key: bool,
 }
 
 impl<'a> Message<'a> {
     pub fn of(fetched: &'a impl rdkafka::Message) -> Self {
         let (key, value) = (fetched.key(), fetched.payload());
         let digest = digest(fetched.timestamp(), key, value);
-        Self { partition: fetched.partition(), offset: fetched.offset() as u64, digest, key, value }
+        Self { partition: fetched.partition(), offset: fetched.offset() as u64, digest, key, value, has_old_key: false }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Where librdkafka's Rust interface isn't enough. The binary's `build.rs` has the linker call each `__wrap_` function here in
 //! place of librdkafka's own, which is then known as `__real_`.
 
-use std::ffi::{CString, c_int, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::time::Duration;
 use std::{ptr, slice};
 
@@ -11,6 +11,7 @@ use rdkafka::ClientContext;
 use rdkafka::bindings::*;
 use rdkafka::client::Client;
 use rdkafka::error::RDKafkaErrorCode as Code;
+use rdkafka::message::BorrowedMessage;
 
 use super::packed::{Codec, stand_in};
 
@@ -176,5 +177,16 @@ unsafe fn id_in(answer: *mut rd_kafka_event_t) -> Result<u128, Code> {
         }
         let (high, low) = (rd_kafka_Uuid_most_significant_bits(id), rd_kafka_Uuid_least_significant_bits(id));
         Ok(u128::from(high as u64) << 64 | u128::from(low as u64))
+    }
+}
+
+/// Whether a message has a header of this name. The Rust interface panics if any header's name is not UTF-8.
+pub fn has_header(message: &BorrowedMessage, name: &CStr) -> bool {
+    let (mut headers, mut value, mut size) = (ptr::null_mut(), ptr::null(), 0);
+    // SAFETY: the message owns its headers, and outlives both calls. The second is made only if the first has found any.
+    unsafe {
+        Code::from(rd_kafka_message_headers(message.ptr(), &raw mut headers)) == Code::NoError
+            && Code::from(rd_kafka_header_get_last(headers, name.as_ptr(), &raw mut value, &raw mut size))
+                == Code::NoError
     }
 }

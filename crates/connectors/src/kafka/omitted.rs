@@ -1,75 +1,151 @@
 //! Updates that omit a large value, as Debezium's do when PostgreSQL's log has.
 //!
-//! Such a row takes the value from the one that it replaces. If there is none, because the topic lacks its insertion or
-//! that was rejected, it isn't written. This finds those rows beforehand, so that they are listed among the rejects.
+//! Such a row takes the value from the one that it replaces, and is rejected if there is none. For most types of arrays Debezium
+//! has no placeholder, and sends null. That is taken for NULL only if the replaced row's array can't have been large.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::row::{RowConverter, Rows, SortField};
+use arrow::array::{Array, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::take;
+use arrow::row::Rows;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
-use seamline_core::write::Put;
+use seamline_core::write::Replay;
+use seamline_sql::Type;
 
-use super::reject::Reject;
+use super::format::{NullArrays, Reason, null_array, omission};
+use super::reject::{Reject, RowKey, row_keys};
 
-/// The keys that are looked up at once.
 const CONCURRENT_READS: usize = 32;
+/// The keys of one read, if they have one column. With more, a read would look up every combination of their values.
+const KEYS_PER_READ: usize = 256;
+/// PostgreSQL moves values out of a row (TOASTs them), the largest first, until the row has about this many bytes.
+const TOAST_THRESHOLD_BYTES: usize = 2000;
+/// What a value takes upstream besides its content, at most: its length and its alignment.
+const VALUE_HEADER_BYTES: usize = 8;
 
-/// The rows of a batch's first write that omit a value, each with its reject in case it replaces no row.
-pub type Incomplete = BTreeMap<usize, Reject>;
-
-/// Those that replace no row. `key` has the indices of the table's key, and `snapshot` has all earlier batches.
-pub async fn find_unwritten(
-    snapshot: &dyn Snapshot,
-    key: &[usize],
-    put: &Put,
-    incomplete: &Incomplete,
-) -> Result<Vec<usize>> {
-    let columns = Vec::from_iter(key.iter().map(|&column| put.rows.column(column).clone()));
-    let converter = RowConverter::new(columns.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
-    let keys: Rows = converter.convert_columns(&columns)?;
-
-    // Each such row follows the deletion of the one that it replaces. Only a key's first write meets what is stored.
-    let mut seen = HashSet::new();
-    let firsts = (0..keys.num_rows()).filter(|&row| seen.insert(keys.row(row)) && incomplete.contains_key(&(row + 1)));
-    let reads = Vec::from_iter(firsts.map(|row| is_stored(snapshot, put, key, &converter, row)));
-    let stored: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
-    let mut present = HashSet::<_>::from_iter(stored.into_iter().flatten().map(|row| keys.row(row)));
-
-    let (mut unwritten, mut has_removed) = (Vec::new(), false);
-    for row in 0..keys.num_rows() {
-        let is_unwritten = incomplete.contains_key(&row) && !has_removed;
-        unwritten.extend(is_unwritten.then_some(row));
-        has_removed = present.remove(&keys.row(row));
-        if !put.deletes[row] && !is_unwritten {
-            present.insert(keys.row(row));
-        }
-    }
-    Ok(unwritten)
+/// A row that can't be judged without the one that it replaces. The row before it is the deletion of that one.
+pub struct Dependent {
+    /// In case it is rejected. It has no reason yet.
+    pub reject: Reject,
+    /// The columns whose values it omits.
+    pub omitted: Vec<usize>,
+    pub null_arrays: NullArrays,
+    /// Whether the deletion is a message of its own, which stands even if this one is rejected.
+    pub has_separate_deletion: bool,
 }
 
-/// Returns `row` if the table has its key.
-async fn is_stored(
-    snapshot: &dyn Snapshot,
-    put: &Put,
-    key: &[usize],
-    converter: &RowConverter,
-    row: usize,
-) -> Result<Option<usize>> {
-    let values: Vec<ArrayRef> = key.iter().map(|&column| put.rows.column(column).slice(row, 1)).collect();
-    let pins = key.iter().zip(&values).map(|(&column, value)| Pin { column, values: batch_of(vec![value.clone()], 1) });
-    let selection = Selection { pins: pins.collect(), ..Selection::default() };
-    let streams = snapshot.read_unchecked(Read { relation: put.table, selection, columns: key.to_vec() }).await?;
-    let batches: Vec<RecordBatch> = stream::iter(streams).flatten().try_collect().await?;
-    let wanted = converter.convert_columns(&values)?;
-    for batch in batches {
-        if converter.convert_columns(batch.columns())?.iter().any(|found| found == wanted.row(0)) {
-            return Ok(Some(row));
+/// A batch's dependent rows, by their indices.
+pub type Incomplete = BTreeMap<usize, Dependent>;
+
+/// For each column of a row, about how many bytes its value takes upstream. NULL takes none.
+type Sizes = Vec<usize>;
+
+/// The rows that a batch's dependent ones replace, as they are at each point of that batch.
+pub struct Replaced<'a> {
+    table: &'a Relation,
+    types: Vec<Type>,
+    replay: &'a Replay,
+    keys: &'a Rows,
+    /// None for a key that has no row.
+    rows: HashMap<RowKey, Option<Sizes>>,
+}
+
+impl<'a> Replaced<'a> {
+    /// `keys` are those of the replay's rows.
+    pub fn new(table: &'a Relation, replay: &'a Replay, keys: &'a Rows) -> Self {
+        Self { table, types: table.columns.iter().map(Type::of).collect(), replay, keys, rows: HashMap::new() }
+    }
+
+    /// Looks the rows up in a snapshot that has all earlier batches.
+    pub async fn load(&mut self, snapshot: &dyn Snapshot, incomplete: &Incomplete) -> Result<()> {
+        let deletions = incomplete.keys().map(|row| row - 1);
+        let wanted = deletions.filter(|&row| self.rows.insert(self.keys.row(row).data().into(), None).is_none());
+        let wanted = Vec::from_iter(wanted.map(|row| row as u32));
+        let chunks = wanted.chunks(if self.table.key().len() == 1 { KEYS_PER_READ } else { 1 });
+        let reads = Vec::from_iter(chunks.map(|rows| self.read(snapshot, rows.to_vec().into())));
+        let stored: Vec<_> = stream::iter(reads).buffer_unordered(CONCURRENT_READS).try_concat().await?;
+        self.rows.extend(stored.into_iter().map(|(key, sizes)| (key, Some(sizes))));
+        Ok(())
+    }
+
+    /// The stored rows that have the keys of these rows of the batch.
+    async fn read(&self, snapshot: &dyn Snapshot, rows: UInt32Array) -> Result<Vec<(RowKey, Sizes)>> {
+        let (put, key) = (&self.replay.put, self.table.key());
+        let pin = |&column: &usize| {
+            Ok(Pin { column, values: batch_of(vec![take(put.rows.column(column), &rows, None)?], rows.len()) })
+        };
+        let selection = Selection { pins: key.iter().map(pin).collect::<Result<_>>()?, ..Selection::default() };
+        let read = Read { relation: put.table, selection, columns: (0..self.types.len()).collect() };
+        let (mut batches, mut found) = (stream::iter(snapshot.read_unchecked(read).await?).flatten(), Vec::new());
+        while let Some(batch) = batches.try_next().await? {
+            let keys = row_keys(batch.columns(), key)?;
+            let wanted = keys.iter().enumerate().filter(|(_, key)| self.rows.contains_key(key.data()));
+            found.extend(wanted.map(|(row, key)| (key.data().into(), sizes(&self.types, &batch, row))));
+        }
+        Ok(found)
+    }
+
+    /// Takes note of a whole row or a deletion in the batch.
+    pub fn write(&mut self, row: usize) {
+        if let Some(current) = self.rows.get_mut(self.keys.row(row).data()) {
+            *current = (!self.replay.put.deletes[row]).then(|| sizes(&self.types, &self.replay.put.rows, row));
         }
     }
-    Ok(None)
+
+    /// Why a dependent row is rejected if the one that it replaces can't be had.
+    pub fn unknown(&self, dependent: &Dependent) -> Reason {
+        match dependent.omitted.first() {
+            Some(&column) => omission(&self.table.columns[column].name),
+            None => null_array(&self.table.columns[dependent.null_arrays.columns[0]].name),
+        }
+    }
+
+    /// Takes note of a dependent row and the deletion before it, unless the row must be rejected.
+    pub fn replace(&mut self, row: usize, dependent: &Dependent) -> Result<(), Reason> {
+        let (old, name) = (&self.rows[self.keys.row(row - 1).data()], |column: usize| &self.table.columns[column].name);
+        let mut new = sizes(&self.types, &self.replay.put.rows, row);
+        for &column in &dependent.omitted {
+            new[column] = old.as_ref().ok_or_else(|| omission(name(column)))?[column];
+        }
+        let NullArrays { columns, unmatched_bytes, .. } = &dependent.null_arrays;
+        let is_doubtful =
+            |&&column: &&usize| old.as_ref().is_some_and(|old| may_be_toasted(old, column, *unmatched_bytes));
+        if let Some(&column) = columns.iter().find(is_doubtful) {
+            return Err(null_array(name(column)));
+        }
+        self.write(row - 1);
+        self.rows.insert(self.keys.row(row).data().into(), Some(new));
+        Ok(())
+    }
+}
+
+/// Whether upstream may have moved a value out of its row. Larger values go first, so no other counts for more than this one.
+/// It counts twice itself, as it stays outside when a neighbour shrinks.
+fn may_be_toasted(row: &Sizes, column: usize, unmatched_bytes: usize) -> bool {
+    let own = row[column];
+    own > 0 && own + row.iter().map(|&bytes| bytes.min(own)).sum::<usize>() + unmatched_bytes > TOAST_THRESHOLD_BYTES
+}
+
+fn sizes(types: &[Type], rows: &RecordBatch, row: usize) -> Sizes {
+    let size = |ty, array: &dyn Array| if array.is_null(row) { 0 } else { VALUE_HEADER_BYTES + size(ty, array, row) };
+    types.iter().zip(rows.columns()).map(|(&ty, array)| size(ty, array)).collect()
+}
+
+fn size(ty: Type, array: &dyn Array, row: usize) -> usize {
+    let Some(text) = array.as_string_opt::<i32>().map(|strings| strings.value(row)) else {
+        let width = array.data_type().primitive_width().unwrap_or(1);
+        return array.as_binary_opt::<i32>().map_or(width, |binaries| binaries.value(row).len());
+    };
+    // An array is stored as its text.
+    let elements = || text.split(',').count();
+    match ty.element().map(|element| usize::try_from(element.size())) {
+        Some(Ok(width)) => elements() * width,
+        Some(Err(_)) => elements() * VALUE_HEADER_BYTES + text.len(),
+        None => text.len(),
+    }
 }

@@ -4,21 +4,25 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
-use rdkafka::Offset;
 use rdkafka::consumer::{CommitMode, Consumer as _};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
+use rdkafka::{Message as _, Offset};
 use seamline_core::Result;
 
 use super::brokers::Brokers;
 use super::decode::{Decoded, Decoder};
 use super::feed::{Feed, Fetched, Halt, Queue};
+use super::format::Format;
 use super::history_token::LastReads;
 use super::merge::Merge;
-use super::message::Message;
+use super::message::{Message, OLD_KEY_HEADER};
+use super::native::has_header;
 use super::progress::{Ends, Progress};
 use super::share::Share;
 
 const BATCH_TIME: Duration = Duration::from_millis(50);
+/// How much longer a batch stays open behind a deletion, which may be the first half of a change of key.
+const NEW_KEY_WAIT: Duration = Duration::from_millis(300);
 /// How many lines of librdkafka's log a merging reader serves after each batch. One of them may tell of a lost connection.
 const LOG_LINES_PER_BATCH: usize = 256;
 
@@ -88,7 +92,8 @@ impl Reader<'_> {
             } else if let Err(Halt::Kafka(KafkaError::MessageConsumption(Code::AutoOffsetReset))) = filled {
                 assigned.iter().try_for_each(|&partition| self.progress.check_range(partition))?;
             }
-            let moved = self.progress.take_moved();
+            let mut moved = self.progress.take_moved();
+            moved.values_mut().for_each(|read| read.events = self.decoder.history().clone());
             if !moved.is_empty() {
                 let _ = self.batches.send((self.decoder.finish()?, moved));
             }
@@ -107,9 +112,13 @@ impl Reader<'_> {
     /// Gives the decoder a batch of messages: from the `merge` if there is one, and else from the `shared` queue.
     fn fill(&mut self, shared: &mut Feed, mut merge: Option<&mut Merge>) -> Result<(), Halt> {
         let (deadline, batch_bytes) = (Instant::now() + BATCH_TIME, self.share.batch_bytes());
-        while self.decoder.bytes() < batch_bytes
-            && let Some(left) = deadline.checked_duration_since(Instant::now())
-        {
+        loop {
+            let (deadline, batch_bytes) = match self.decoder.awaits_new_key() {
+                true => (deadline + NEW_KEY_WAIT, 2 * batch_bytes),
+                false => (deadline, batch_bytes),
+            };
+            let left = deadline.checked_duration_since(Instant::now());
+            let Some(left) = left.filter(|_| self.decoder.bytes() < batch_bytes) else { break };
             let fetched = match &mut merge {
                 Some(merge) => merge.next(&mut self.progress)?,
                 None => shared.next(left.max(Duration::from_millis(1)), &mut self.progress)?,
@@ -132,8 +141,13 @@ impl Reader<'_> {
 
     fn take(&mut self, fetched: &Fetched) -> Result<()> {
         let message = match *fetched {
-            Fetched::Whole(ref message) => Message::of(message),
-            Fetched::Unpacked(ref message) => Message::of(message),
+            Fetched::Whole(ref message) => {
+                let has_old_key = self.brokers.settings.format != Format::Json && has_header(message, OLD_KEY_HEADER);
+                Message { has_old_key, ..Message::of(message) }
+            }
+            Fetched::Unpacked(ref message) => {
+                Message { has_old_key: message.headers().is_some(), ..Message::of(message) }
+            }
             Fetched::TooLarge { partition, offset, bytes } => {
                 let reason = self.share.reason_to_reject(bytes)?;
                 return self

@@ -13,24 +13,25 @@ use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
 use arrow::row::Rows;
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
 use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
-use super::omitted::{self, Incomplete};
+use super::omitted::{Incomplete, Replaced};
 use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
 use super::share;
 use crate::job::Job;
 
 /// About what a reject takes in the index, besides its key.
 const BYTES_PER_REJECT: usize = 96;
-const STALE: &str = "it omits a value that an earlier message of its key may have changed, and that one was rejected";
+const STALE: &str = "it omits a value that an earlier message of its key may have changed, and that one was rejected. \
+    See that one's reason; or give the table upstream REPLICA IDENTITY FULL, and update the row there";
 
 /// The writer of the rejects of one worker's partitions.
 pub struct Rejects<'a> {
     pub table: RejectsTable<'a>,
-    /// The columns of the followed table's key.
-    key: Vec<usize>,
+    followed: &'a Relation,
     /// The rejects of each key. A user may have deleted some of them since.
     index: HashMap<RowKey, Vec<Place>>,
     index_bytes: usize,
@@ -47,8 +48,15 @@ struct Changes {
 }
 
 impl<'a> Rejects<'a> {
-    pub fn new(table: RejectsTable<'a>, key: Vec<usize>, followed_through: i64) -> Self {
-        Self { table, key, index: HashMap::new(), index_bytes: 0, last_rejected_at: followed_through, followed_through }
+    pub fn new(table: RejectsTable<'a>, followed: &'a Relation, followed_through: i64) -> Self {
+        Self {
+            table,
+            followed,
+            index: HashMap::new(),
+            index_bytes: 0,
+            last_rejected_at: followed_through,
+            followed_through,
+        }
     }
 
     /// Takes note of a reject that is in the list.
@@ -77,17 +85,19 @@ impl<'a> Rejects<'a> {
         if replay.truncates {
             (self.index, self.index_bytes) = Default::default();
         }
-        if self.key.is_empty() {
+        if self.followed.key().is_empty() {
             rejects.into_iter().for_each(|reject| self.add(reject, &mut changes));
         } else if !(self.index.is_empty() && rejects.is_empty() && incomplete.is_empty()) {
-            let (keys, mut unwritten) = (row_keys(replay.put.rows.columns(), &self.key)?, BTreeSet::new());
+            let keys = row_keys(replay.put.rows.columns(), self.followed.key())?;
+            let mut replaced = Replaced::new(self.followed, &replay, &keys);
             if !incomplete.is_empty() {
                 // Earlier batches may have inserted or deleted their rows.
                 let snapshot = job.settled().await?;
-                unwritten.extend(omitted::find_unwritten(&*snapshot, &self.key, &replay.put, &incomplete).await?);
-                self.forget_deleted(&*snapshot, incomplete.keys().map(|&row| keys.row(row).data()).collect()).await?;
+                replaced.load(&*snapshot, &incomplete).await?;
+                self.forget_deleted(&*snapshot, incomplete.keys().map(|&row| keys.row(row - 1).data()).collect())
+                    .await?;
             }
-            let is_kept = self.file(&keys, rejects, incomplete, &unwritten, &mut changes);
+            let is_kept = self.file(&keys, rejects, incomplete, replaced, &mut changes);
             replay = filtered(replay, is_kept)?;
         } else if replay.put.rows.num_rows() > 0 {
             self.followed_through = self.last_rejected_at;
@@ -107,7 +117,7 @@ impl<'a> Rejects<'a> {
         keys: &Rows,
         rejects: Vec<Reject>,
         mut incomplete: Incomplete,
-        unwritten: &BTreeSet<usize>,
+        mut replaced: Replaced,
         changes: &mut Changes,
     ) -> Vec<bool> {
         let (mut rejects, mut is_kept) = (rejects.into_iter().peekable(), Vec::new());
@@ -117,29 +127,48 @@ impl<'a> Rejects<'a> {
                 self.add(reject, changes);
             }
             // An update that omits a value is two rows: the deletion of the one that has the value, and the new one.
-            let Some(mut reject) = incomplete.remove(&(row + 1)) else {
-                let superseded = self.remove(keys.row(row).data()).into_iter();
-                changes.removed.extend(superseded.filter(|place| changes.added.remove(place).is_none()));
+            let Some(dependent) = incomplete.remove(&(row + 1)) else {
+                self.supersede(keys.row(row).data(), changes);
+                replaced.write(row);
                 is_kept.push(true);
                 self.followed_through = self.last_rejected_at;
                 continue;
             };
             let [old, new] = [row, row + 1].map(|row| keys.row(row).data());
-            let is_stale = self.index.contains_key(old) || self.index.contains_key(new);
-            let is_rejected = is_stale || unwritten.contains(&(row + 1));
-            if is_stale {
-                reject.reason = STALE.into();
-            }
-            if is_rejected {
-                // A later message for the new key wouldn't remove the old one's row.
-                self.add(Reject { row_key: (old == new).then(|| new.into()), ..reject }, changes);
-            } else {
+            let verdict = match self.index.contains_key(old) {
+                false => replaced.replace(row + 1, &dependent),
+                // The stored row is out of date, but the event has the true one, in which those arrays are null too.
+                // So the loop goes on with these two as with any other rows.
+                true if dependent.omitted.is_empty() && dependent.null_arrays.has_before => continue,
+                true if dependent.has_separate_deletion => Err(replaced.unknown(&dependent)),
+                true => Err(STALE.into()),
+            };
+            let deletes = verdict.is_ok() || dependent.has_separate_deletion;
+            is_kept.extend([deletes, verdict.is_ok()]);
+            if deletes {
                 self.followed_through = self.last_rejected_at;
             }
-            is_kept.extend([!is_rejected; 2]);
+            match verdict {
+                Ok(()) => [old, new].into_iter().for_each(|key| self.supersede(key, changes)),
+                Err(reason) => {
+                    if deletes {
+                        self.supersede(old, changes);
+                        replaced.write(row);
+                    }
+                    // A later message for the new key wouldn't remove a row that the old one still has.
+                    let row_key = (deletes || old == new).then(|| new.into());
+                    self.add(Reject { row_key, reason, ..dependent.reject }, changes);
+                }
+            }
         }
         rejects.for_each(|reject| self.add(reject, changes));
         is_kept
+    }
+
+    /// Removes a key's rejects from the list.
+    fn supersede(&mut self, key: &[u8], changes: &mut Changes) {
+        let superseded = self.remove(key).into_iter();
+        changes.removed.extend(superseded.filter(|place| changes.added.remove(place).is_none()));
     }
 
     fn add(&mut self, mut reject: Reject, changes: &mut Changes) {

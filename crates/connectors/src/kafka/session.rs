@@ -23,6 +23,7 @@ use tokio::time::sleep;
 use super::brokers::{Brokers, Offsets};
 use super::consumer::{Consumer, ConsumerEvent};
 use super::decode::{Decoded, Decoder};
+use super::format::{History, NULL_ARRAY};
 use super::history_token::{LastRead, LastReads};
 use super::message::Message;
 use super::reject::{Reject, RejectsTable};
@@ -97,7 +98,7 @@ impl Session<'_> {
         let ((sender, mut events), (tell_group, committed)) = (mpsc::channel(1), channel());
         let (reports_ends, share) =
             (own(0) && !self.relation.is_ready(), Share::take(job.source_writer.largest_workers()));
-        let decoder = self.decoder();
+        let decoder = self.decoder(&offsets)?;
         let consumer =
             Consumer { own, merges, reports_ends, offsets: offsets.clone(), decoder, share, events: sender, committed };
         let settings = self.settings.clone();
@@ -189,16 +190,19 @@ impl Session<'_> {
         Batch { writes, offsets: offsets.iter().map(offset).collect() }
     }
 
-    fn decoder(&self) -> Decoder {
+    /// A decoder for what follows these offsets.
+    fn decoder(&self, offsets: &LastReads) -> Result<Decoder> {
+        let history = History::merged(offsets.values().map(|read| &read.events));
         let target = Target::new(self.table, self.relation.clone());
-        Decoder::new(target, self.settings.clone(), self.job.source_writer.row_sizes())
+        Decoder::new(target, &self.settings, history, self.job.source_writer.row_sizes())
     }
 
     async fn with_decoder<T: Send + 'static>(
         &self,
+        offsets: &LastReads,
         work: impl FnOnce(&mut Decoder) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let decoder = self.decoder();
+        let decoder = self.decoder(offsets)?;
         thread::spawn(|| Ok(decoder), work)?.await
     }
 
@@ -208,7 +212,7 @@ impl Session<'_> {
         let is_history = snapshot.catalog().get(id).is_some_and(|rejects| rejects.key().is_empty());
         let table = RejectsTable { id, settings: &self.settings, is_history };
         let followed_through = offsets.values().map(|read| read.followed_through).max().unwrap_or(0);
-        let mut rejects = Rejects::new(table, self.relation.key().to_vec(), followed_through);
+        let mut rejects = Rejects::new(table, self.relation, followed_through);
         let is_outdated = offsets.values().any(|read| read.revision != self.settings.revision);
         let mut to_retry = Vec::new();
         if !is_history && (is_outdated || !self.relation.key().is_empty() && !offsets.is_empty()) {
@@ -221,7 +225,8 @@ impl Session<'_> {
                 }
                 // Not before a retry, whose rows may be older than the rejects that stay, and must not clear them.
                 if !is_outdated {
-                    batch = self.with_decoder(|decoder| decoder.find_row_keys(&mut batch).map(|()| batch)).await?;
+                    batch =
+                        self.with_decoder(offsets, |decoder| decoder.find_row_keys(&mut batch).map(|()| batch)).await?;
                 }
                 batch.iter().for_each(|reject| rejects.remember(reject));
             }
@@ -236,7 +241,7 @@ impl Session<'_> {
                 bytes += more;
             }
             let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
-            let decoded = self.with_decoder(|decoder| decode_again(decoder, batch)).await?;
+            let decoded = self.with_decoder(offsets, |decoder| decode_again(decoder, batch)).await?;
             let writes = rejects.writes(self.job, decoded, places.into_iter().collect()).await?;
             drop(self.job.admit(self.batch(writes, &LastReads::new(), &rejects)).await?);
         }
@@ -299,11 +304,21 @@ fn bytes_of(reject: &Reject) -> usize {
 /// Those that are rejected again keep their place in the order.
 fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decoded> {
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
-    for &Reject { place: (partition, offset), ref key, ref message, .. } in &rejects {
-        decoder.take(Message { partition, offset, digest: 0, key: key.as_deref(), value: message.as_deref() });
+    for &Reject { place: (partition, offset), ref key, ref message, ref reason, .. } in &rejects {
+        // A reject has no headers, and comes without the other half of its change of key.
+        let has_old_key = reason.starts_with(NULL_ARRAY);
+        decoder.take(Message {
+            partition,
+            offset,
+            digest: 0,
+            key: key.as_deref(),
+            value: message.as_deref(),
+            has_old_key,
+        });
     }
     let (mut decoded, times) =
         (decoder.finish()?, BTreeMap::from_iter(rejects.iter().map(|it| (it.place, it.rejected_at))));
-    decoded.rejects.iter_mut().chain(decoded.incomplete.values_mut()).for_each(|it| it.rejected_at = times[&it.place]);
+    let possible = decoded.incomplete.values_mut().map(|it| &mut it.reject);
+    decoded.rejects.iter_mut().chain(possible).for_each(|it| it.rejected_at = times[&it.place]);
     Ok(decoded)
 }

@@ -7,6 +7,7 @@ use seamline_core::Result;
 use seamline_core::catalog::Relation;
 use serde::{Deserialize, Serialize};
 
+use super::format::{Declarations, Format};
 use crate::options::{Options, invalid};
 
 /// The options that are never shown, each with its name in librdkafka.
@@ -20,22 +21,12 @@ const SECRETS: [(&str, &str); 4] = [
 const QUEUED_FETCHES: usize = 4;
 const MIN_PARTITION_QUEUE_BYTES: usize = 16 << 10;
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Format {
-    /// Each message is a row.
-    Json,
-    /// The same, but the message's key is the row's, and a message without a value deletes it.
-    Upsert,
-    /// Each message is one of Debezium's change events.
-    Debezium,
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Settings {
     pub topic: String,
     pub format: Format,
-    /// What a number means as a timestamp.
-    pub micros_per_tick: Option<i64>,
+    /// Unused, but part of the stored form. The unit of timestamps is among the [`Declarations`].
+    micros_per_tick: Option<i64>,
     /// Where each partition began when the table was created or refreshed, or a loss was accepted, if that was known. What was
     /// deleted before is not missed.
     pub starts: BTreeMap<i32, u64>,
@@ -71,14 +62,7 @@ impl Settings {
             Some("debezium-json") => Format::Debezium,
             _ => Format::Json,
         };
-        // `time_unit` lets a number stand for a timestamp; the gain was not measured. Off, but for Debezium, because a
-        // number doesn't tell its unit, so such a message is rejected. Give it if producers send times as numbers. No
-        // journal entry covers it; see docs/streams.md.
-        let micros_per_tick = match options.choice("time_unit", &["s", "ms", "us"])? {
-            Some("s") => Some(1_000_000),
-            Some("ms") => Some(1000),
-            unit => (unit.is_some() || format == Format::Debezium).then_some(1),
-        };
+        Declarations::accept(options);
         let group = options.text("group_id").unwrap_or_else(|| format!("seamline-{table}"));
         // `security_protocol`, with the `sasl_` and `ssl_` options, turns on TLS, a login, or both; neither gain nor
         // cost was measured. Off because they take what only the user has: a listener for them, and credentials. Turn
@@ -115,7 +99,7 @@ impl Settings {
         Ok(Self {
             topic,
             format,
-            micros_per_tick,
+            micros_per_tick: None,
             starts: BTreeMap::new(),
             is_partial,
             loss_accepted_at_ms: 0,

@@ -1,19 +1,29 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use seamline_core::source::Secret;
 use serde::de::IgnoredAny;
 
 use super::decode::Decoder;
-use super::json;
+use super::format::json;
 use super::message::Message;
 use super::settings::Settings;
 use crate::options::Options;
 use crate::tests::{mutants, table};
 
+fn decoder(columns: &str, options: &[(&str, &str)]) -> Decoder {
+    let options = [("brokers", "b"), ("topic", "t")].iter().chain(options);
+    let mut options = Options::new(options.map(|&(name, it)| (name.into(), Secret(it.into()))).collect()).unwrap();
+    let (settings, mut target) = (Settings::new("t", &mut options).unwrap(), table(columns));
+    let source = options.into_source("kafka", Secret(String::new()), None, String::new());
+    Arc::make_mut(&mut target.relation).source = Some(source);
+    Decoder::new(target, &settings, Default::default(), Default::default()).unwrap()
+}
+
 fn samples() -> Vec<Vec<u8>> {
     let row =
         r#"{"id": -1, "n" :1.5e3,"s":"a\"\u00e9,", "at":1700000000, "d":"2024-01-01", "l":[1,null], "j":{"a":[{}]}}"#;
-    let event = format!(r#"{{"payload": {{"op":"u", "before":null, "after":{row}}}}}"#);
+    let event = format!(r#"{{"schema": null, "payload": {{"op":"u", "before":null, "after":{row}}}}}"#);
     [row, &event, r#"{"op":"d","before":{"id":2}}"#, r#" {"id":"3", "b":"AP8=", "i":"1 day", "f":true} "#]
         .map(Vec::from)
         .into()
@@ -33,11 +43,9 @@ fn an_object_is_taken_apart_exactly_if_it_is_valid() {
 
 #[test]
 fn a_number_counts_for_the_digits_that_it_stands_for() {
-    let options = [("brokers", "b"), ("topic", "t")].map(|(name, value)| (name.into(), Secret(value.into())));
-    let settings = Settings::new("t", &mut Options::new(options.into()).unwrap()).unwrap();
-    let mut decoder = Decoder::new(table("n numeric, l numeric[]"), settings, Default::default());
+    let mut decoder = decoder("n numeric, l numeric[]", &[]);
     let value = br#"{"n": 1e100000, "l": ["1E+50000", 1e-9000]}"#;
-    decoder.take(Message { partition: 0, offset: 0, digest: 0, key: None, value: Some(value) });
+    decoder.take(Message { partition: 0, offset: 0, digest: 0, key: None, value: Some(value), has_old_key: false });
     assert!(decoder.bytes() >= 159_000);
 }
 
@@ -45,15 +53,8 @@ fn a_number_counts_for_the_digits_that_it_stands_for() {
 fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
     let columns = "id int PRIMARY KEY, n numeric(9, 2), s varchar(6), at timestamp, d date, l int[], j jsonb, b bytea, \
         i interval, f boolean";
-    let mut decoders = ["json", "upsert-json", "debezium-json"].map(|format| {
-        let options = [("brokers", "b"), ("topic", "t"), ("format", format), ("time_unit", "s")];
-        let options = options.map(|(name, value)| (name.into(), Secret(value.into()))).into();
-        Decoder::new(
-            table(columns),
-            Settings::new("t", &mut Options::new(options).unwrap()).unwrap(),
-            Default::default(),
-        )
-    });
+    let mut decoders = ["json", "upsert-json", "debezium-json"]
+        .map(|format| decoder(columns, &[("format", format), ("time_unit", "s")]));
     let samples = samples();
     let (mut messages, mut totals) = (mutants(&samples).peekable(), [0, 0]);
     while messages.peek().is_some() {
@@ -61,7 +62,14 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
         for decoder in &mut decoders {
             for (offset, value) in values.iter().enumerate() {
                 let key = (offset % 3 == 1).then(|| &values[offset - 1][..]);
-                decoder.take(Message { partition: 0, offset: offset as u64, digest: 0, key, value: Some(value) });
+                decoder.take(Message {
+                    partition: 0,
+                    offset: offset as u64,
+                    digest: 0,
+                    key,
+                    value: Some(value),
+                    has_old_key: false,
+                });
             }
             let decoded = decoder.finish().unwrap();
             let rows = [decoded.replay.put.rows.num_rows(), decoded.rejects.len()];
@@ -70,4 +78,42 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
         }
     }
     assert!(totals[0] * 10 > totals[1], "too few were decoded to show anything: {totals:?}");
+}
+
+#[test]
+fn damaged_events_with_schemas_leave_each_dependent_row_behind_a_deletion() {
+    let fields = r#"{"field":"n","type":"bytes","name":"Decimal","parameters":{"scale":"2"},"optional":true,"default":"AA=="},
+        {"field":"at","name":"NanoTimestamp"},{"field":"z","name":"ZonedTimestamp"},{"field":"t","name":"Time"},
+        {"field":"b","name":"Bits","parameters":{"length":"9"}},{"field":"l","items":{"type":"double"}}"#;
+    let event = |op: &str, part: &str, row: &str, lsn: u64| {
+        let payload = format!(r#"{{"op":"{op}","{part}":{{{row}}},"source":{{"ts_ms":1,"lsn":{lsn}}}}}"#);
+        format!(r#"{{"schema":{{"fields":[{{"field":"after","fields":[{fields}]}}]}},"payload":{payload}}}"#)
+            .into_bytes()
+    };
+    let whole =
+        r#""id":1,"n":"B88=","at":-9,"z":"-0043-01-01T00:00:00Z","t":1,"b":"Bg==","v":{"scale":-1,"value":"8Q=="}"#;
+    let omitting = r#""id":1,"t":"__debezium_unavailable_value","l":null"#;
+    let samples = [
+        event("r", "after", whole, 5),
+        event("u", "after", omitting, 5),
+        event("d", "before", r#""id":1"#, 5),
+        event("c", "after", omitting, 5),
+        event("t", "after", "", 1),
+    ];
+    let columns =
+        "id int PRIMARY KEY, n numeric(9, 2), at timestamp, z timestamptz, t text, b text, l float8[], v numeric";
+    let (mut values, mut dependents) = (mutants(&samples).peekable(), 0);
+    while values.peek().is_some() {
+        let mut decoder = decoder(columns, &[("format", "debezium-json")]);
+        for (offset, value) in (0..50).zip(values.by_ref()) {
+            let (key, value) =
+                ((offset % 2 == 0).then_some(&br#"{"id":1}"#[..]), (offset % 8 > 0).then_some(&value[..]));
+            decoder.take(Message { partition: 0, offset, digest: 0, key, value, has_old_key: offset % 3 == 0 });
+        }
+        let decoded = decoder.finish().unwrap();
+        assert!(decoded.replay.unchanged.iter().all(|(row, _)| decoded.incomplete.contains_key(row)));
+        assert!(decoded.incomplete.keys().all(|&row| decoded.replay.put.deletes[row - 1..=row] == [true, false]));
+        dependents += decoded.incomplete.len();
+    }
+    assert!(dependents > 0);
 }

@@ -12,7 +12,19 @@ use crate::{RelationId, semantics};
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings)];
+
+/// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
+fn declare_debezium_encodings(table: &mut Relation) {
+    let Some(source) = &mut table.source else { return };
+    if source.option("format").is_some_and(|format| format.eq_ignore_ascii_case("debezium-json")) {
+        for (name, value) in [("time_unit", "us"), ("decimal_mode", "string"), ("binary_mode", "base64")] {
+            if source.option(name).is_none() {
+                source.options.push((name.into(), value.into()));
+            }
+        }
+    }
+}
 
 /// The first format that has views' physical plans.
 const HAS_PHYSICAL_PLANS: u32 = 25;

@@ -5,8 +5,7 @@ use std::borrow::Cow;
 use serde::de::IgnoredAny;
 use serde_json::Deserializer;
 
-/// Why something can't be decoded.
-pub type Reason = String;
+use super::record::Reason;
 
 /// Calls `each` with the name and the text of every member of an object.
 pub fn members<'a>(object: &'a str, mut each: impl FnMut(&str, &'a str) -> Result<(), Reason>) -> Result<(), Reason> {
@@ -34,13 +33,29 @@ pub fn pick<'a, const N: usize>(object: &'a str, names: [&str; N]) -> Result<[Op
     Ok(picked)
 }
 
-/// Whether a text is one number, and nothing else.
-pub fn is_number(mut text: &str) -> bool {
-    text.starts_with(|c: char| c == '-' || c.is_ascii_digit()) && value(&mut text).is_some() && text.is_empty()
+/// Whether a text is an object with this member.
+pub fn has_member(object: &str, wanted: &str) -> bool {
+    let mut is_found = false;
+    let members = members(object, |name, _| {
+        is_found |= name == wanted;
+        Ok(())
+    });
+    members.is_ok() && is_found
+}
+
+/// Whether a message's key is meant as JSON, and not as plain text.
+pub fn is_key(text: &str) -> bool {
+    is_scalar(text) || begins_as_object(text)
+}
+
+/// Whether a text begins as a string does, or is one number and nothing else.
+pub fn is_scalar(mut text: &str) -> bool {
+    text.starts_with('"')
+        || text.starts_with(|c: char| c == '-' || c.is_ascii_digit()) && value(&mut text).is_some() && text.is_empty()
 }
 
 /// Whether a text is an object, or may be a damaged one: its brace is followed by a name, by the closing brace alone, or by nothing.
-pub fn begins_as_object(text: &str) -> bool {
+fn begins_as_object(text: &str) -> bool {
     let inside = text.trim_matches(is_space).strip_prefix('{').map(|rest| rest.trim_start_matches(is_space));
     inside.is_some_and(|rest| rest.starts_with('"') || matches!(rest, "}" | ""))
 }

@@ -1,0 +1,64 @@
+//! A table's columns, and which of a message's fields goes to each.
+
+use std::collections::BTreeMap;
+
+use seamline_sql::{Target, Type};
+
+use super::options::Declared;
+
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub declared: Declared,
+}
+
+pub struct Columns {
+    pub all: Vec<Column>,
+    /// The indices of the primary key's columns.
+    pub key: Vec<usize>,
+    /// Indices by the names and aliases, and by those in lower case.
+    by_name: BTreeMap<String, usize>,
+}
+
+impl Columns {
+    pub fn new(target: &Target, declared: Vec<Declared>) -> Self {
+        let all = target.relation.columns.iter().zip(target.types()).zip(declared);
+        let all =
+            Vec::from_iter(all.map(|((column, ty), declared)| Column { name: column.name.clone(), ty, declared }));
+        let aliases =
+            all.iter().zip(0..).flat_map(|(it, at)| it.declared.aliases.iter().map(move |it| (it.clone(), at)));
+        let exact = aliases.chain(all.iter().map(|column| column.name.clone()).zip(0..));
+        let by_name = exact.clone().map(|(name, at)| (name.to_lowercase(), at)).chain(exact).collect();
+        Self { all, key: target.key().to_vec(), by_name }
+    }
+
+    pub fn matcher<T: Clone>(&self) -> Matcher<'_, T> {
+        Matcher { columns: self, values: vec![None; self.all.len()], has_exact: vec![false; self.all.len()], next: 0 }
+    }
+}
+
+/// Sorts the fields of one record by column. One that has a column's very name goes before an alias, or one in another case.
+pub struct Matcher<'a, T> {
+    columns: &'a Columns,
+    /// By column.
+    pub values: Vec<Option<T>>,
+    has_exact: Vec<bool>,
+    /// The column after the last one matched, as fields mostly come in the columns' order.
+    next: usize,
+}
+
+impl<T> Matcher<'_, T> {
+    /// Returns whether a column goes by this name.
+    pub fn offer(&mut self, name: &str, value: T) -> bool {
+        let Columns { all, by_name, .. } = self.columns;
+        let is_exact = |column: usize| all.get(column).is_some_and(|column| column.name == name);
+        let found = match is_exact(self.next) {
+            true => Some(self.next),
+            false => by_name.get(name).or_else(|| by_name.get(&name.to_lowercase())).copied(),
+        };
+        if let Some(column) = found.filter(|&column| is_exact(column) || !self.has_exact[column]) {
+            (self.values[column], self.has_exact[column], self.next) = (Some(value), is_exact(column), column + 1);
+        }
+        found.is_some()
+    }
+}

@@ -1,0 +1,121 @@
+//! Kafka Connect's JSON envelope, `{"schema": ..., "payload": ...}`, and what its schema says of each column.
+
+use super::columns::Columns;
+use super::json;
+use super::logical::Logical;
+use super::record::Reason;
+
+/// A message or its key, without any envelope. A part that is null is `None`.
+#[derive(Clone, Copy, Default)]
+pub struct Unwrapped<'a> {
+    pub schema: Option<&'a str>,
+    pub payload: Option<&'a str>,
+}
+
+impl<'a> Unwrapped<'a> {
+    /// A text that has no envelope.
+    pub fn bare(text: &'a str) -> Self {
+        Self { schema: None, payload: Some(text) }
+    }
+
+    /// An envelope is an object with just those two members, as Connect itself demands.
+    pub fn new(text: &'a str) -> Self {
+        let (mut schema, mut payload) = (None, None);
+        let members = json::members(text, |name, value| {
+            match name {
+                "schema" if value.starts_with(['{', 'n']) => schema = Some(value),
+                "payload" => payload = Some(value),
+                _ => return Err(Reason::new()),
+            }
+            Ok(())
+        });
+        match members.is_ok() && schema.is_some() && payload.is_some() {
+            true => Self { schema: schema.filter(|it| *it != "null"), payload: payload.filter(|it| *it != "null") },
+            false => Self::bare(text),
+        }
+    }
+}
+
+/// What a schema says of one column's field.
+#[derive(Default)]
+pub struct Field {
+    /// For an array, that of its elements.
+    pub logical: Logical,
+    /// If it may be NULL and has a default, the JSON text of that.
+    pub default_for_null: Option<String>,
+    /// Whether it is an array of a type for which Debezium has no placeholder.
+    pub lacks_placeholder: bool,
+}
+
+/// The schema of the last message. Each message repeats it, so it is parsed only when it changes.
+#[derive(Default)]
+pub struct Schema {
+    text: Option<String>,
+    /// By column; or none, if there is no schema.
+    pub fields: Vec<Field>,
+    /// Whether it is named as Debezium names a row, which shows that the messages are flattened events.
+    pub is_flattened: bool,
+}
+
+impl Schema {
+    /// Takes the schema of a row or of a key; or, if it `is_event`, that of a change event, which has rows as fields.
+    pub fn update(&mut self, text: Option<&str>, is_event: bool, columns: &Columns) -> Result<(), Reason> {
+        if text != self.text.as_deref() {
+            let fields = text.map(|text| parse(text, is_event, columns)).transpose();
+            let fields = fields.map_err(|reason| format!("in its schema: {reason}"))?.unwrap_or_default();
+            let [name] = json::pick(text.unwrap_or("{}"), ["name"])?;
+            let is_flattened = name.is_some_and(|name| name.ends_with(".Value\""));
+            *self = Self { text: text.map(String::from), fields, is_flattened };
+        }
+        Ok(())
+    }
+}
+
+fn parse(schema: &str, is_event: bool, columns: &Columns) -> Result<Vec<Field>, Reason> {
+    let mut matcher = columns.matcher();
+    let mut offer = |name: &str, field| {
+        matcher.offer(name, field);
+        Ok(())
+    };
+    match is_event {
+        true => each_field(schema, |name, row| match name {
+            "before" | "after" => each_field(row, &mut offer),
+            _ => Ok(()),
+        }),
+        false => each_field(schema, offer),
+    }?;
+    if let (&[column], [None]) = (&columns.key[..], json::pick(schema, ["fields"])?) {
+        // A key that is a single value.
+        matcher.values[column] = Some(schema).filter(|_| !is_event);
+    }
+    matcher.values.into_iter().map(|schema| schema.map_or(Ok(Field::default()), field)).collect()
+}
+
+fn each_field<'a>(schema: &'a str, mut each: impl FnMut(&str, &'a str) -> Result<(), Reason>) -> Result<(), Reason> {
+    let [fields] = json::pick(schema, ["fields"])?;
+    json::elements(fields.unwrap_or("[]"), |field| {
+        let [name] = json::pick(field, ["field"])?;
+        each(&json::string(name.ok_or("a field has no name")?)?, field)
+    })
+}
+
+fn field(schema: &str) -> Result<Field, Reason> {
+    let [items, optional, default] = json::pick(schema, ["items", "optional", "default"])?;
+    let [name, plain_type, parameters] = json::pick(items.unwrap_or(schema), ["name", "type", "parameters"])?;
+    let parameter = |name: &str| json::pick(parameters?, [name]).ok()?[0]?.trim_matches('"').parse().ok();
+    let plain = match plain_type {
+        Some(r#""bytes""#) => Logical::Bytes,
+        Some(_) => Logical::Plain,
+        None => Logical::Unknown,
+    };
+    let logical = name.and_then(|name| Logical::named(name.trim_matches('"'), parameter)).unwrap_or(plain);
+    let kind = name.or(plain_type).and_then(|it| it.trim_matches('"').rsplit('.').next());
+    Ok(Field {
+        logical,
+        lacks_placeholder: !matches!(
+            kind,
+            None | Some("int32" | "int64" | "string" | "bytes" | "Date" | "Uuid" | "Json")
+        ),
+        default_for_null: default.filter(|_| optional == Some("true")).map(String::from),
+    })
+}

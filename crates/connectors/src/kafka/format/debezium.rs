@@ -1,0 +1,262 @@
+//! What Debezium's change events do to a table. Nothing here depends on how they are serialized.
+
+use std::collections::BTreeMap;
+
+use super::history::{History, Position};
+use super::record::{Presence, Reason, Record, set_option};
+use super::upsert::{NullArrays, check_whole, null_array, omission, stored_null_array, upsert};
+use crate::rows::{Rows, shortened};
+
+/// How many insertions and deletions are remembered, in case the other half of a change of key follows in another partition.
+const MAX_HALVES: usize = 16 << 10;
+
+const OTHER_KEY: &str = "the message's key is not the table's PRIMARY KEY. Create the table with the key that it has \
+    upstream. Or give that table REPLICA IDENTITY FULL, name this key in Debezium's message.key.columns, take a new \
+    snapshot, and delete these rejects";
+
+/// A change event, with its message's key.
+pub struct Event<'a, R> {
+    /// `c`, `r`, `u`, `d` or `t`.
+    pub op: &'a str,
+    /// None if the message has none, or one in another format.
+    pub key: Option<R>,
+    pub before: Option<R>,
+    pub after: Option<R>,
+    /// None if it has no `source`, and so wasn't made by Debezium itself.
+    pub position: Option<Position>,
+    /// Whether it is known to be the second half of a change of key.
+    pub has_old_key: bool,
+}
+
+/// What a message does to its table.
+pub enum Effect {
+    /// It has added rows, or none. The arrays are those of the last.
+    Rows(NullArrays),
+    /// It has added a deletion, and shows that a row which was written earlier may be wrong.
+    Doubt(Reason),
+    Truncation,
+}
+
+impl<R: Record> Event<'_, R> {
+    /// Fails unless the message's key is that of `row`. The values are compared too, as a key may be one without a name.
+    pub fn check_key_of(&self, row: &R) -> Result<(), Reason> {
+        let Some(key) = &self.key else { return Ok(()) };
+        check_key(key)?;
+        let differs = |&column: &usize| matches!((key.text(column), row.text(column)), (Ok(a), Ok(b)) if a != b);
+        let is_other = row.columns().key.iter().any(differs) && key.has_key() && row.has_key();
+        if is_other { Err(OTHER_KEY.into()) } else { Ok(()) }
+    }
+}
+
+/// A deletion that may be the first half of a change of key. Debezium sends that as a deletion and an insertion, which have the
+/// same place in the log.
+struct Deletion {
+    position: Position,
+    /// Its row's index in the batch.
+    row: usize,
+    /// The columns that its `before` has a value for.
+    logged: Vec<usize>,
+}
+
+/// An event that may be half of a change of key.
+enum Half {
+    Deletion,
+    /// With its key, as text.
+    Insertion(String),
+}
+
+/// The events of one table, in the order in which they are read.
+pub struct Events {
+    pub history: History,
+    /// Whether they come from all of the topic's partitions.
+    has_all_partitions: bool,
+    /// The batch's last event, if that is a deletion.
+    last_deletion: Option<Deletion>,
+    /// The latest insertions and deletions that have null arrays.
+    halves: BTreeMap<Position, Half>,
+}
+
+impl Events {
+    pub fn new(history: History, has_all_partitions: bool) -> Self {
+        Self { history, has_all_partitions, last_deletion: None, halves: BTreeMap::new() }
+    }
+
+    pub fn awaits_new_key(&self) -> bool {
+        self.last_deletion.is_some()
+    }
+
+    pub fn end_batch(&mut self) {
+        self.last_deletion = None;
+    }
+
+    /// Adds an event's rows.
+    pub fn apply<R: Record>(&mut self, event: &Event<R>, rows: &mut Rows) -> Result<Effect, Reason> {
+        let (deletion, position) = (self.last_deletion.take(), event.position.unwrap_or_default());
+        if self.history.is_truncated(position) {
+            return Ok(Effect::Rows(NullArrays::default()));
+        }
+        self.history.record(position);
+        let null_arrays = match (event.op, &event.before, &event.after) {
+            ("c" | "r" | "u", before, Some(after)) => {
+                self.check_columns(after, event.position)?;
+                event.check_key_of(after)?;
+                match (event.op, deletion) {
+                    ("u", _) => update(before.as_ref(), after, rows)?,
+                    ("c", Some(deletion)) if deletion.position == position && deletion.is_last_of(rows) => {
+                        upsert(after, rows, |rows| copy_key(None, after, rows))?;
+                        NullArrays::of(after, |column| deletion.logged.contains(&column))
+                    }
+                    _ => {
+                        insert(after, event.has_old_key, rows)?;
+                        let key = Vec::from_iter(key_of(rows, rows.len() - 1).into_iter().flatten()).join(", ");
+                        if let Some((column, Half::Deletion)) =
+                            self.other_half(after, position, Half::Insertion(shortened(&key)))
+                        {
+                            return Err(null_array(column));
+                        }
+                        NullArrays::default()
+                    }
+                }
+            }
+            ("d", Some(before), _) => {
+                event.check_key_of(before)?;
+                let deletion = Deletion { position, row: rows.len(), logged: before.with(Presence::Value).collect() };
+                rows.push(true);
+                before.copy_key(rows)?;
+                if let Some((column, Half::Insertion(key))) = self.other_half(before, position, Half::Deletion) {
+                    return Ok(Effect::Doubt(stored_null_array(column, &key)));
+                }
+                self.last_deletion = position.is_exact().then_some(deletion);
+                NullArrays::default()
+            }
+            ("t", ..) => return self.truncate(position),
+            _ => return Err(r#"expected an "op" of c, r or u with an "after", of d with a "before", or of t"#.into()),
+        };
+        Ok(Effect::Rows(null_arrays))
+    }
+
+    /// If `row` has a null array, the name of that, and any earlier event at its position that had one. When the halves of a change
+    /// of key come apart like this, the old row can't say whether the new one's array was omitted.
+    fn other_half<'a>(&mut self, row: &'a impl Record, at: Position, half: Half) -> Option<(&'a str, Half)> {
+        let column = row.with(Presence::NullOrOmitted).next().filter(|_| at.is_exact())?;
+        if self.halves.len() == MAX_HALVES {
+            self.halves.pop_first();
+        }
+        Some((&row.columns().all[column].name, self.halves.insert(at, half)?))
+    }
+
+    /// A truncation is in only one partition. Earlier events that follow it in others are skipped, but later ones that have come
+    /// first would be lost.
+    fn truncate(&mut self, at: Position) -> Result<Effect, Reason> {
+        if !at.is_exact() {
+            return Err(
+                "the table was truncated upstream, and the event has no lsn to say when. Send a tombstone for each \
+                        row that is gone, and delete this reject"
+                    .into(),
+            );
+        } else if !self.has_all_partitions || self.history.has_event_after(at) {
+            return Err(format!(
+                "the table was truncated upstream, and later events may have been read from other partitions. {} reads \
+                 the topic again from then on",
+                set_option(&format!("truncated_at = '{at}'"))
+            ));
+        }
+        self.history.record_truncation(at);
+        Ok(Effect::Truncation)
+    }
+
+    /// Deletes a key. A tombstone follows a deletion's event, but compaction may have removed that.
+    pub fn tombstone(&mut self, key: &impl Record, rows: &mut Rows) -> Result<(), Reason> {
+        check_key(key)?;
+        let row = rows.len();
+        rows.push(true);
+        key.copy_key(rows)?;
+        if row > 0 && rows.is_deletion(row - 1) && key_of(rows, row - 1) == key_of(rows, row) {
+            rows.truncate(row);
+        }
+        Ok(())
+    }
+
+    /// Fails if `after` lacks a column that an earlier event had. Other producers may leave out fields that are NULL, so for
+    /// them only a field of another name makes that suspect.
+    fn check_columns(&mut self, after: &impl Record, position: Option<Position>) -> Result<(), Reason> {
+        let columns = &after.columns().all;
+        let has_columns = (0..columns.len()).map(|column| after.presence(column) != Presence::Missing);
+        let lost = self.history.record_columns(position.unwrap_or_default(), has_columns);
+        match lost.into_iter().map(|column| &columns[column]).find(|column| !column.declared.is_ignored) {
+            Some(column) if position.is_some() || after.unmatched_bytes() > 0 => Err(format!(
+                "column \"{}\": earlier events had it, and this one doesn't. If it was renamed upstream, {}; if it \
+                 was dropped, {}",
+                column.name,
+                set_option(&format!("field_aliases = '{}=new_name'", column.name)),
+                set_option(&format!("ignored_columns = '{}'", column.name)),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Deletion {
+    /// Whether it is the last of `rows`, and won't be rejected.
+    fn is_last_of(&self, rows: &Rows) -> bool {
+        let is_valid = |&column: &usize| {
+            rows.get(self.row, column).is_some_and(|value| rows.types()[column].parse([Some(value)]).is_ok())
+        };
+        rows.len() == self.row + 1 && rows.target().key().iter().all(is_valid)
+    }
+}
+
+fn key_of(rows: &Rows, row: usize) -> Vec<Option<&str>> {
+    rows.target().key().iter().map(|&column| rows.get(row, column)).collect()
+}
+
+/// Fails unless a message's key has just the columns of the primary key. For any other column, a deletion's `before` may have a
+/// made-up value, and a change of it isn't sent as a change of key.
+pub fn check_key(key: &impl Record) -> Result<(), Reason> {
+    let columns = key.columns();
+    let agrees = |column| columns.key.contains(&column) == (key.presence(column) != Presence::Missing);
+    if key.unmatched_bytes() == 0 && (0..columns.all.len()).all(agrees) {
+        return Ok(());
+    }
+    Err(OTHER_KEY.into())
+}
+
+fn insert(after: &impl Record, has_old_key: bool, rows: &mut Rows) -> Result<(), Reason> {
+    if has_old_key || after.first_omitted().is_some() {
+        check_whole(after)?;
+    }
+    upsert(after, rows, |rows| after.copy_key(rows))
+}
+
+pub fn has_moved<R: Record>(before: &R, after: &R) -> bool {
+    let differs =
+        |&column: &usize| after.presence(column) == Presence::Value && before.text(column) != after.text(column);
+    before.has_key() && after.columns().key.iter().any(differs)
+}
+
+/// Puts `after` in the place of `before`, which may have another key.
+fn update<R: Record>(before: Option<&R>, after: &R, rows: &mut Rows) -> Result<NullArrays, Reason> {
+    let before = before.filter(|before| before.has_key());
+    let old = |column| before.map_or(Presence::Missing, |before| before.presence(column));
+    let mut null_arrays = NullArrays::of(after, |column| old(column) == Presence::Value);
+    null_arrays.has_before = null_arrays.columns.iter().all(|&column| old(column) != Presence::Missing);
+    if before.is_some_and(|before| has_moved(before, after))
+        || after.first_omitted().is_some()
+        || !null_arrays.columns.is_empty()
+    {
+        rows.push(true);
+        before.unwrap_or(after).copy_key(rows)?;
+    }
+    upsert(after, rows, |rows| copy_key(before, after, rows)).map(|()| null_arrays)
+}
+
+/// Gives the last row the key of `after`. Only here is an omitted value taken from `before`: outside the key, a `NOT NULL` column
+/// that the log lacks has a made-up value there.
+fn copy_key<R: Record>(before: Option<&R>, after: &R, rows: &mut Rows) -> Result<(), Reason> {
+    for &column in &after.columns().key {
+        if after.copy(column, rows)? == Presence::Omitted {
+            before.ok_or_else(|| omission(&after.columns().all[column].name))?.copy(column, rows)?;
+        }
+    }
+    Ok(())
+}

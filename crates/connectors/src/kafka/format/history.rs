@@ -1,0 +1,107 @@
+//! What a table remembers of the change events that it has read, to judge later ones by.
+//!
+//! Events don't always arrive in upstream's order: partitions have none between them, and Debezium repeats events after a restart.
+//! So "earlier" goes by each event's own [`Position`].
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Where an event lies in upstream's history, according to its `source`. What that doesn't say is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// When its transaction committed, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// Its place in PostgreSQL's log.
+    pub lsn: u64,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.time_ms, self.lsn)
+    }
+}
+
+impl Position {
+    /// Reads it as it is displayed.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (time_ms, lsn) = text.split_once('/')?;
+        Some(Self { time_ms: time_ms.parse().ok()?, lsn: lsn.parse().ok()? })
+    }
+
+    /// Whether it tells apart the changes of one millisecond.
+    pub fn is_exact(self) -> bool {
+        self.lsn != 0
+    }
+
+    /// Both parts must agree, as a clock can be set back, and a database that is moved to a new server begins a new log.
+    fn is_before(self, other: Self) -> bool {
+        self != other && self.time_ms <= other.time_ms && self.lsn <= other.lsn
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct History {
+    /// For each column, the earliest event that had it.
+    first_seen: Vec<Option<Position>>,
+    /// The latest event.
+    latest: Position,
+    /// The latest truncation.
+    truncated_at: Position,
+}
+
+impl History {
+    /// All that several histories know.
+    pub fn merged<'a>(histories: impl Iterator<Item = &'a Self>) -> Self {
+        let mut all = Self::default();
+        for history in histories {
+            all.record(history.latest);
+            all.record_truncation(history.truncated_at);
+            all.first_seen.resize(all.first_seen.len().max(history.first_seen.len()), None);
+            for (first, other) in all.first_seen.iter_mut().zip(&history.first_seen) {
+                *first = other.filter(|other| first.is_none_or(|first| other.is_before(first))).or(*first);
+            }
+        }
+        all
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn record(&mut self, at: Position) {
+        if at.is_exact() && !at.is_before(self.latest) {
+            self.latest = at;
+        }
+    }
+
+    pub fn has_event_after(&self, at: Position) -> bool {
+        at.is_before(self.latest)
+    }
+
+    pub fn record_truncation(&mut self, at: Position) {
+        if !at.is_before(self.truncated_at) {
+            self.truncated_at = at;
+        }
+    }
+
+    /// Whether a truncation has already removed whatever the event at this position did.
+    pub fn is_truncated(&self, at: Position) -> bool {
+        at.is_exact() && (at == self.truncated_at || at.is_before(self.truncated_at))
+    }
+
+    /// Takes note of which columns an event has. Returns those that it lacks although it isn't older than they are.
+    pub fn record_columns(&mut self, at: Position, has_columns: impl ExactSizeIterator<Item = bool>) -> Vec<usize> {
+        self.first_seen.resize(has_columns.len(), None);
+        let mut lost = Vec::new();
+        for (column, (has_column, first_seen)) in has_columns.zip(&mut self.first_seen).enumerate() {
+            match (has_column, first_seen.is_none_or(|first| at.is_before(first))) {
+                (true, true) => *first_seen = Some(at),
+                (false, false) => lost.push(column),
+                _ => {}
+            }
+        }
+        lost
+    }
+}

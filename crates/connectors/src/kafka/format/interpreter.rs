@@ -1,0 +1,239 @@
+//! Takes a JSON message apart as its table's format says, and turns it into rows.
+
+use seamline_sql::Target;
+use serde::{Deserialize, Serialize};
+
+use super::columns::Columns;
+use super::connect::{Schema, Unwrapped};
+use super::debezium::{Effect, Event, Events, check_key, has_moved};
+use super::history::{History, Position};
+use super::json;
+use super::object::{Object, Reader};
+use super::options::Declarations;
+use super::placeholder::Placeholder;
+use super::record::{Presence, Reason, Record, set_option};
+use super::upsert::{NullArrays, check_whole, upsert};
+use crate::kafka::message::Message;
+use crate::rows::Rows;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Format {
+    /// Each message is a row.
+    Json,
+    /// The same, but the message's key is the row's, and a message without a value deletes it.
+    Upsert,
+    /// Each message is one of Debezium's change events.
+    Debezium,
+}
+
+/// Gives one table's messages their meaning.
+pub struct Interpreter {
+    parser: Parser,
+    events: Events,
+}
+
+impl Interpreter {
+    /// Fails if the options of the table's source don't fit its columns.
+    pub fn new(
+        target: &Target,
+        format: Format,
+        mut history: History,
+        has_all_partitions: bool,
+    ) -> seamline_core::Result<Self> {
+        let Declarations { columns, placeholder, replaces_nulls, has_full_identity, truncated_at } =
+            Declarations::of(&target.relation)?;
+        history.record_truncation(truncated_at.unwrap_or_default());
+        let reader = Reader {
+            columns: Columns::new(target, columns),
+            is_debezium: format == Format::Debezium,
+            placeholder: (!target.key().is_empty()).then(|| Placeholder::new(placeholder)),
+            replaces_nulls,
+            has_full_identity,
+        };
+        let parser = Parser { format, reader, key_schema: Schema::default(), value_schema: Schema::default() };
+        Ok(Self { parser, events: Events::new(history, has_all_partitions) })
+    }
+
+    pub fn history(&self) -> &History {
+        &self.events.history
+    }
+
+    /// Whether the last event may be the first half of a change of key.
+    pub fn awaits_new_key(&self) -> bool {
+        self.events.awaits_new_key()
+    }
+
+    /// Takes note that the rows which it has added are gone.
+    pub fn end_batch(&mut self) {
+        self.events.end_batch();
+    }
+
+    /// Adds a message's rows. If it fails, the caller must remove those that it has added.
+    pub fn interpret(&mut self, rows: &mut Rows, message: &Message) -> Result<Effect, Reason> {
+        match self.parser.parse(message.key, message.value)? {
+            Parsed::Event(event) => self.events.apply(&Event { has_old_key: message.has_old_key, ..event }, rows),
+            Parsed::Tombstone(key) => {
+                key.map_or(Ok(()), |key| self.events.tombstone(&key, rows))?;
+                Ok(Effect::Rows(NullArrays::default()))
+            }
+            Parsed::Row(row) => {
+                row.value.iter().filter(|_| message.has_old_key).try_for_each(check_whole)?;
+                row.apply(rows).map(Effect::Rows)
+            }
+        }
+    }
+
+    /// Adds the deletion of the key that a rejected message is about. Returns whether it is about just one that can be told.
+    pub fn identify(&mut self, rows: &mut Rows, key: Option<&[u8]>, value: Option<&[u8]>) -> bool {
+        rows.push(true);
+        let mut attempt = |value| self.parser.parse(key, value).map(|parsed| parsed.copy_key(rows).is_ok());
+        attempt(value).or_else(|_| attempt(None)).unwrap_or(false)
+    }
+}
+
+/// A message, taken apart.
+enum Parsed<'a> {
+    Row(Row<'a>),
+    Event(Event<'a, Object<'a>>),
+    /// One of Debezium's messages without a value, with its key if that is in JSON.
+    Tombstone(Option<Object<'a>>),
+}
+
+impl Parsed<'_> {
+    fn copy_key(&self, rows: &mut Rows) -> Result<(), Reason> {
+        match self {
+            Self::Row(row) => row.copy_key(rows),
+            Self::Event(Event { before: Some(before), after: Some(after), .. }) if has_moved(before, after) => {
+                Err("it has two keys".into())
+            }
+            Self::Event(event @ (Event { after: Some(row), .. } | Event { before: Some(row), .. }))
+                if row.has_key() =>
+            {
+                event.check_key_of(row).and_then(|()| row.copy_key(rows))
+            }
+            Self::Tombstone(Some(key)) | Self::Event(Event { key: Some(key), .. }) => {
+                check_key(key).and_then(|()| key.copy_key(rows))
+            }
+            Self::Event(_) | Self::Tombstone(None) => Ok(()),
+        }
+    }
+}
+
+/// A message of the formats `json` and `upsert-json`.
+struct Row<'a> {
+    key: Option<Key<'a>>,
+    /// None for a deletion.
+    value: Option<Object<'a>>,
+}
+
+enum Key<'a> {
+    Json(Object<'a>),
+    /// The value of the key's only column, without quotes.
+    Bare(usize, &'a str),
+}
+
+impl Row<'_> {
+    fn apply(&self, rows: &mut Rows) -> Result<NullArrays, Reason> {
+        let null_arrays = self.value.as_ref().map(|value| NullArrays::of(value, |_| false)).unwrap_or_default();
+        if self.value.as_ref().is_none_or(|value| value.first_omitted().is_some()) || !null_arrays.columns.is_empty() {
+            rows.push(true);
+            self.copy_key(rows)?;
+        }
+        let Some(value) = &self.value else { return Ok(null_arrays) };
+        let Columns { all, key, .. } = value.columns();
+        let has_none = || (0..all.len()).all(|column| value.presence(column) == Presence::Missing);
+        if value.unmatched_bytes() > 0 && all.len() > key.len() && has_none() {
+            return Err(format!(
+                "none of its fields has the name of a column. Check the table's format; or, if the names differ, {}",
+                set_option("field_aliases = 'column=field, ...'")
+            ));
+        }
+        upsert(value, rows, |rows| self.copy_key(rows)).map(|()| null_arrays)
+    }
+
+    /// The message's key comes last, as it is all that a tombstone for this row will have.
+    fn copy_key(&self, rows: &mut Rows) -> Result<(), Reason> {
+        self.value.iter().try_for_each(|value| value.copy_key(rows))?;
+        match &self.key {
+            Some(Key::Json(key)) => key.copy_key(rows).map_err(|reason| format!("in its key: {reason}"))?,
+            Some(Key::Bare(column, text)) => rows.set(*column, text),
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+struct Parser {
+    format: Format,
+    reader: Reader,
+    key_schema: Schema,
+    value_schema: Schema,
+}
+
+impl Parser {
+    fn parse<'a>(&'a mut self, key: Option<&'a [u8]>, value: Option<&'a [u8]>) -> Result<Parsed<'a>, Reason> {
+        let text = |bytes| str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"));
+        let value = value.map(text).transpose()?.map(|value| self.unwrap_value(value)).unwrap_or_default();
+        let key = match self.format {
+            Format::Json => None,
+            Format::Upsert => key.map(text).transpose()?,
+            // Debezium may write keys with another converter than values. Each event has its row's key too.
+            Format::Debezium => key.and_then(|key| text(key).ok()).filter(|key| json::is_key(key)),
+        };
+        let key = key.map(Unwrapped::new).unwrap_or_default();
+
+        let Self { format, reader, key_schema, value_schema } = self;
+        if key.payload.is_some() {
+            key_schema.update(key.schema, false, &reader.columns)?;
+        }
+        if value.payload.is_some() {
+            value_schema.update(value.schema, *format == Format::Debezium, &reader.columns)?;
+        }
+        let (reader, key_schema, value_schema) = (&*reader, &*key_schema, &*value_schema);
+        // Debezium's keys have the same encodings as its rows.
+        let key_schema = if *format == Format::Debezium && key.schema.is_none() { value_schema } else { key_schema };
+        let object = |text: Option<&'a str>| text.map(|text| reader.object(text, value_schema)).transpose();
+        let json_key = || key.payload.map(|key| reader.key(key, key_schema)).transpose();
+        Ok(match (*format, value.payload) {
+            (Format::Json, None) => return Err("it has no value; to delete by tombstones, use upsert-json".into()),
+            (Format::Debezium, None) => Parsed::Tombstone(json_key()?),
+            (Format::Debezium, Some(event)) => {
+                let [op, before, after, source] = json::pick(event, ["op", "before", "after", "source"])?;
+                let (op, position) = (op.unwrap_or_default().trim_matches('"'), source.map(position));
+                Parsed::Event(Event {
+                    op,
+                    key: json_key()?,
+                    before: object(before)?,
+                    after: object(after)?,
+                    position,
+                    has_old_key: false,
+                })
+            }
+            (Format::Json | Format::Upsert, value) => {
+                let key = match (key.payload, &reader.columns.key[..]) {
+                    (Some(text), &[column]) if !json::is_key(text) => Some(Key::Bare(column, text)),
+                    _ => json_key()?.map(Key::Json),
+                };
+                Parsed::Row(Row { key, value: object(value)? })
+            }
+        })
+    }
+
+    /// A table with a column `payload` stores an envelope's as it is, unless the row inside has such a field.
+    fn unwrap_value<'a>(&self, value: &'a str) -> Unwrapped<'a> {
+        let unwrapped = Unwrapped::new(value);
+        let is_stored_whole = self.format != Format::Debezium
+            && unwrapped.payload.is_some_and(|inside| {
+                inside.len() < value.len()
+                    && self.reader.columns.all.iter().any(|column| column.name == "payload")
+                    && !json::has_member(inside, "payload")
+            });
+        if is_stored_whole { Unwrapped::bare(value) } else { unwrapped }
+    }
+}
+
+fn position(source: &str) -> Position {
+    let members = json::pick(source, ["ts_ms", "lsn"]).unwrap_or_default();
+    let [time_ms, lsn] = members.map(|number| number.and_then(|it| it.parse().ok()).unwrap_or_default());
+    Position { time_ms, lsn }
+}

@@ -1,0 +1,25 @@
+//! What a message means: the rows that it writes or deletes, or the reason to reject it.
+//!
+//! [`debezium`], [`upsert`] and [`logical`] have the rules that hold for any serialization, and see a message only as
+//! [`Record`](record::Record)s. [`connect`], [`object`] and [`value`] make those from JSON.
+
+mod columns;
+mod connect;
+mod debezium;
+mod history;
+mod interpreter;
+pub mod json;
+mod logical;
+mod object;
+mod options;
+mod placeholder;
+mod record;
+mod upsert;
+mod value;
+
+pub use self::debezium::Effect;
+pub use self::history::History;
+pub use self::interpreter::{Format, Interpreter};
+pub use self::options::Declarations;
+pub use self::record::Reason;
+pub use self::upsert::{NULL_ARRAY, NullArrays, null_array, omission};

@@ -1,0 +1,114 @@
+//! A JSON object as a [`Record`].
+
+use std::borrow::Cow;
+
+use seamline_sql::Type;
+
+use super::columns::Columns;
+use super::connect::Schema;
+use super::json;
+use super::logical::Logical;
+use super::placeholder::Placeholder;
+use super::record::{Presence, Reason, Record, set_option};
+use super::value::Conversion;
+
+/// What Debezium adds to a key when it routes several tables, such as the partitions of one, to one topic.
+const ROUTING_FIELD: &str = "__dbz__physicalTableIdentifier";
+
+/// How one table reads objects.
+pub struct Reader {
+    pub columns: Columns,
+    pub is_debezium: bool,
+    /// None in a table without a key, where no row has an earlier value.
+    pub placeholder: Option<Placeholder>,
+    /// Whether a field's default may stand for NULL.
+    pub replaces_nulls: bool,
+    /// Whether a null array is always NULL.
+    pub has_full_identity: bool,
+}
+
+impl Reader {
+    pub fn object<'a>(&'a self, text: &'a str, schema: &'a Schema) -> Result<Object<'a>, Reason> {
+        let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
+        json::members(text, |name, value| {
+            if !matcher.offer(name, value) && name != ROUTING_FIELD {
+                unmatched_bytes += value.len();
+            }
+            Ok(())
+        })?;
+        let values = matcher.values.into_iter().enumerate();
+        let values = values.map(|(column, value)| (self.presence(column, value, schema), value.unwrap_or_default()));
+        Ok(Object { reader: self, schema, values: values.collect(), unmatched_bytes })
+    }
+
+    fn presence(&self, column: usize, value: Option<&str>, schema: &Schema) -> Presence {
+        match value.filter(|_| !self.columns.all[column].declared.is_ignored) {
+            None => Presence::Missing,
+            Some("null") if self.omits_as_null(column, schema) => Presence::NullOrOmitted,
+            Some("null") => Presence::Null,
+            Some(value) if self.placeholder.as_ref().is_some_and(|it| it.matches(value)) => Presence::Omitted,
+            Some(_) => Presence::Value,
+        }
+    }
+
+    /// Whether Debezium would send null for this column's value if it had to omit it.
+    fn omits_as_null(&self, column: usize, schema: &Schema) -> bool {
+        use Type::*;
+        let Some(element) = self.columns.all[column].ty.element() else { return false };
+        let field = schema.fields.get(column);
+        let has_placeholder = matches!(element, Int | BigInt | Text | Varchar(_) | Uuid | Json | Jsonb)
+            || field.is_some_and(|it| matches!(it.logical, Logical::Bytes | Logical::Date));
+        let may_omit =
+            (self.is_debezium || schema.is_flattened) && self.placeholder.is_some() && !self.has_full_identity;
+        may_omit && (!has_placeholder || field.is_some_and(|it| it.lacks_placeholder))
+    }
+
+    /// A message's key: an object, or the value of the key's only column.
+    pub fn key<'a>(&'a self, text: &'a str, schema: &'a Schema) -> Result<Object<'a>, Reason> {
+        match self.columns.key[..] {
+            [column] if json::is_scalar(text) => {
+                let mut key = self.object("{}", schema)?;
+                key.values[column] = (Presence::Value, text);
+                Ok(key)
+            }
+            _ => self.object(text, schema).map_err(|reason| format!("in its key: {reason}")),
+        }
+    }
+}
+
+pub struct Object<'a> {
+    reader: &'a Reader,
+    schema: &'a Schema,
+    /// The text of each column's member.
+    values: Vec<(Presence, &'a str)>,
+    unmatched_bytes: usize,
+}
+
+impl Record for Object<'_> {
+    fn columns(&self) -> &Columns {
+        &self.reader.columns
+    }
+
+    fn presence(&self, column: usize) -> Presence {
+        self.values[column].0
+    }
+
+    fn text(&self, column: usize) -> Result<Cow<'_, str>, Reason> {
+        let (value, field) = (self.values[column].1, self.schema.fields.get(column));
+        let may_be_null =
+            self.reader.replaces_nulls && field.and_then(|it| it.default_for_null.as_deref()) == Some(value);
+        if may_be_null {
+            return Err(format!(
+                "it has its default, which Kafka Connect also sends for NULL. Set \
+                 value.converter.replace.null.with.default=false, have the rejected rows sent again, and then {}",
+                set_option("replace_null_with_default = 'false'")
+            ));
+        }
+        let (column, logical) = (&self.columns().all[column], field.map(|it| it.logical).unwrap_or_default());
+        Conversion { column, logical, is_debezium: self.reader.is_debezium }.text(column.ty, value)
+    }
+
+    fn unmatched_bytes(&self) -> usize {
+        self.unmatched_bytes
+    }
+}

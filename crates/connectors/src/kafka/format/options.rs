@@ -1,0 +1,181 @@
+//! The options that declare what a topic's messages don't say about themselves.
+//!
+//! None has a default: a value that could be read in two ways is rejected until an option decides. See journal/debezium.md.
+
+use seamline_core::Result;
+use seamline_core::catalog::Relation;
+
+use super::history::Position;
+use crate::options::{Options, invalid};
+
+/// The names of these options.
+const NAMES: [&str; 9] = [
+    "time_unit",
+    "decimal_mode",
+    "binary_mode",
+    "unavailable_value",
+    "replace_null_with_default",
+    "field_aliases",
+    "ignored_columns",
+    "replica_identity",
+    "truncated_at",
+];
+
+/// How a string stands for a number.
+#[derive(Clone, Copy)]
+pub enum DecimalMode {
+    /// It has the number's digits.
+    Digits,
+    /// It has the unscaled number in base 64. Without a scale here, the column's applies.
+    Unscaled(Option<i32>),
+}
+
+/// How a string stands for bytes.
+#[derive(Clone, Copy)]
+pub enum BinaryMode {
+    Base64,
+    Base64UrlSafe,
+    Hex,
+}
+
+/// What is declared of one column.
+pub struct Declared {
+    /// The unit of a number that stands for a timestamp, in nanoseconds.
+    pub timestamp_unit: Option<i64>,
+    /// The same for an interval. Only a unit that names the column applies.
+    pub interval_unit: Option<i64>,
+    pub decimal_mode: Option<DecimalMode>,
+    pub binary_mode: Option<BinaryMode>,
+    /// The other names that its field has had.
+    pub aliases: Vec<String>,
+    /// Whether it is NULL, whatever the messages say.
+    pub is_ignored: bool,
+}
+
+/// What is declared of a table.
+pub struct Declarations {
+    pub columns: Vec<Declared>,
+    /// Debezium's `unavailable.value.placeholder`.
+    pub placeholder: Vec<u8>,
+    /// Whether the producer may send a field's default in place of NULL, as Kafka Connect does unless told otherwise.
+    pub replaces_nulls: bool,
+    /// Whether the table upstream has `REPLICA IDENTITY FULL`, so that a null array is NULL.
+    pub has_full_identity: bool,
+    /// The position of a truncation. No event up to it counts.
+    pub truncated_at: Option<Position>,
+}
+
+impl Declarations {
+    /// Accepts these options, so that they become part of the table's source.
+    pub fn accept(options: &mut Options) {
+        NAMES.into_iter().for_each(|name| drop(options.text(name)));
+    }
+
+    /// Reads and checks the options of a table's source.
+    pub fn of(table: &Relation) -> Result<Self> {
+        let units = List::new(table, "time_unit", "s, ms, us or ns", time_unit)?;
+        let decimals = List::new(table, "decimal_mode", "string, double, precise or precise(scale)", decimal_mode)?;
+        let binaries = List::new(table, "binary_mode", "bytes, base64, base64-url-safe or hex", binary_mode)?;
+        let aliases = List::new(table, "field_aliases", "a field", |name| Some(name.to_owned()))?;
+        if aliases.named(None).next().is_some() {
+            return Err(invalid("the option \"field_aliases\" is a list of column=field"));
+        }
+        let ignored = items(table, "ignored_columns").map(|name| column_named(table, "ignored_columns", name));
+        let ignored = ignored.collect::<Result<Vec<_>>>()?;
+        if ignored.iter().any(|&column| table.columns[column].not_null) {
+            return Err(invalid("the option \"ignored_columns\" names a column that can't be NULL"));
+        }
+        let declared = |column| Declared {
+            timestamp_unit: units.get(column),
+            interval_unit: units.named(Some(column)).last(),
+            decimal_mode: decimals.get(column),
+            binary_mode: binaries.get(column),
+            aliases: aliases.named(Some(column)).collect(),
+            is_ignored: ignored.contains(&column),
+        };
+        let placeholder = option(table, "unavailable_value").unwrap_or("__debezium_unavailable_value");
+        let placeholder = placeholder.strip_prefix("hex:").map_or(Ok(placeholder.into()), hex::decode).ok();
+        let replaces_nulls = option(table, "replace_null_with_default").unwrap_or("true").to_lowercase().parse();
+        let has_full_identity = match option(table, "replica_identity").map(str::to_lowercase).as_deref() {
+            None | Some("default") => false,
+            Some("full") => true,
+            Some(_) => return Err(invalid("the option \"replica_identity\" must be default or full")),
+        };
+        let position =
+            |text| Position::parse(text).ok_or_else(|| invalid("the option \"truncated_at\" must be ts_ms/lsn"));
+        Ok(Self {
+            has_full_identity,
+            truncated_at: option(table, "truncated_at").map(position).transpose()?,
+            columns: (0..table.columns.len()).map(declared).collect(),
+            placeholder: placeholder
+                .filter(|bytes| !bytes.is_empty())
+                .ok_or_else(|| invalid("the option \"unavailable_value\" must be some text, or hex: and its digits"))?,
+            replaces_nulls: replaces_nulls
+                .map_err(|_| invalid("the option \"replace_null_with_default\" must be true or false"))?,
+        })
+    }
+}
+
+/// An option such as `'us, created_at=ms'`: values for the columns that are named, and for all others.
+struct List<T>(Vec<(Option<usize>, T)>);
+
+impl<T: Clone> List<T> {
+    fn new(table: &Relation, name: &str, expected: &str, parse: fn(&str) -> Option<T>) -> Result<Self> {
+        let entry = |item: &str| {
+            let (column, value) = item.rsplit_once('=').map_or((None, item), |(column, value)| (Some(column), value));
+            let column = column.map(|column| column_named(table, name, column.trim())).transpose()?;
+            let unknown =
+                || invalid(format!("the option \"{name}\" must be one of {expected}, or a list of column=value"));
+            Ok((column, parse(value.trim()).ok_or_else(unknown)?))
+        };
+        items(table, name).map(entry).collect::<Result<_>>().map(Self)
+    }
+
+    fn named(&self, column: Option<usize>) -> impl Iterator<Item = T> {
+        self.0.iter().filter(move |(named, _)| *named == column).map(|(_, value)| value.clone())
+    }
+
+    fn get(&self, column: usize) -> Option<T> {
+        self.named(None).chain(self.named(Some(column))).last()
+    }
+}
+
+fn option<'a>(table: &'a Relation, name: &str) -> Option<&'a str> {
+    table.source.as_ref()?.option(name)
+}
+
+fn items<'a>(table: &'a Relation, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+    option(table, name).unwrap_or_default().split(',').map(str::trim).filter(|item| !item.is_empty())
+}
+
+fn column_named(table: &Relation, option: &str, name: &str) -> Result<usize> {
+    let column = table.columns.iter().position(|column| column.name == name);
+    column.ok_or_else(|| invalid(format!("the option \"{option}\" names \"{name}\", which is no column of the table")))
+}
+
+fn time_unit(name: &str) -> Option<i64> {
+    match &*name.to_lowercase() {
+        "s" => Some(1_000_000_000),
+        "ms" => Some(1_000_000),
+        "us" => Some(1000),
+        "ns" => Some(1),
+        _ => None,
+    }
+}
+
+fn decimal_mode(name: &str) -> Option<DecimalMode> {
+    match &*name.to_lowercase() {
+        "string" | "double" => Some(DecimalMode::Digits),
+        "precise" => Some(DecimalMode::Unscaled(None)),
+        name => Some(DecimalMode::Unscaled(Some(name.strip_prefix("precise(")?.strip_suffix(')')?.parse().ok()?))),
+    }
+}
+
+fn binary_mode(name: &str) -> Option<BinaryMode> {
+    match &*name.to_lowercase() {
+        "bytes" | "base64" => Some(BinaryMode::Base64),
+        "base64-url-safe" => Some(BinaryMode::Base64UrlSafe),
+        "hex" => Some(BinaryMode::Hex),
+        _ => None,
+    }
+}

@@ -1,0 +1,70 @@
+//! Rows that replace the one with their key, and may take large values over from it.
+
+use super::record::{Presence, Reason, Record, set_option};
+use crate::rows::Rows;
+
+/// How the reason begins for which [`null_array`] rejects a row.
+pub const NULL_ARRAY: &str = "Debezium also sends null for a large array that an update left alone";
+const SEND_WHOLE: &str =
+    "Give the table upstream REPLICA IDENTITY FULL, and update the row there, so that it is sent whole";
+
+/// The arrays of a row that are null, and may only have been omitted.
+#[derive(Default)]
+pub struct NullArrays {
+    pub columns: Vec<usize>,
+    /// See [`Record::unmatched_bytes`].
+    pub unmatched_bytes: usize,
+    /// Whether the update came with its old row, as it does under `REPLICA IDENTITY FULL`.
+    pub has_before: bool,
+}
+
+impl NullArrays {
+    /// `was_logged` tells the columns whose old values are in the log. Debezium would have repeated those.
+    pub fn of(record: &impl Record, was_logged: impl Fn(usize) -> bool) -> Self {
+        let columns = record.with(Presence::NullOrOmitted).filter(|&column| !was_logged(column)).collect();
+        Self { columns, unmatched_bytes: record.unmatched_bytes(), has_before: false }
+    }
+}
+
+/// Adds `record` as a row, with the key that `set_key` gives it. If it omits a value or has [`NullArrays`], the row before must be
+/// the deletion of the one that it replaces.
+pub fn upsert(
+    record: &impl Record,
+    rows: &mut Rows,
+    set_key: impl FnOnce(&mut Rows) -> Result<(), Reason>,
+) -> Result<(), Reason> {
+    rows.push(false);
+    set_key(rows)?;
+    for column in 0..record.columns().all.len() {
+        if !rows.identifies(column) && record.copy(column, rows)? == Presence::Omitted {
+            rows.set_unchanged(column);
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a record may have omitted a value. This is for one whose earlier row can't be found, as its key has changed.
+pub fn check_whole(record: &impl Record) -> Result<(), Reason> {
+    let name = |column: usize| &*record.columns().all[column].name;
+    let doubt = || record.with(Presence::NullOrOmitted).next().map(name).map(null_array);
+    record.first_omitted().map(name).map(omission).or_else(doubt).map_or(Ok(()), Err)
+}
+
+/// Why a row is rejected whose value for this column can't be had.
+pub fn omission(column: &str) -> Reason {
+    format!("column \"{column}\": Debezium has omitted its value, and no earlier row has it. {SEND_WHOLE}")
+}
+
+/// Why a row is rejected whose array may not be NULL.
+pub fn null_array(column: &str) -> Reason {
+    let declare = set_option("replica_identity = 'full'");
+    format!("{NULL_ARRAY}, so column \"{column}\" may not be NULL. {SEND_WHOLE}. Then {declare}")
+}
+
+/// The same for the row with this key, which has been written.
+pub fn stored_null_array(column: &str, key: &str) -> Reason {
+    format!(
+        "{NULL_ARRAY}, so column \"{column}\" may not be NULL in a row whose key has changed. {SEND_WHOLE}. Then delete \
+         this reject. The new key is ({key})"
+    )
+}

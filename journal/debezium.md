@@ -1,0 +1,53 @@
+# Reading Debezium's messages without guessing
+
+## The problem
+
+The decoder had been written from messages in Debezium's form, and the tests never ran Debezium. With the real one's defaults, each row with a `numeric` was rejected. Without schemas, a `timestamp(3)`
+of 2026 was stored as 1970, and −26588.24, which is `"1234"` in base 64, as 1234.00. Several notes in [bugs](bugs/README.md) said that no fix was possible, since two different changes give the same message.
+That shows only that no right *row* can be stored. An error was possible all along.
+
+## What Debezium 3.7.1 sends
+
+We ran it on PostgreSQL 15 with 46 columns of small values and 28 of large ones, before writing any code.
+
+| | |
+| --- | --- |
+| An omitted array has a placeholder | `text`, `varchar`, `char`, `int`, `bigint`, `uuid`, `json`, `jsonb`; `date` and `bytea` only in their default modes |
+| It is `null` | `smallint`, floats, `numeric`, `boolean`, timestamps, `inet`, enums |
+| Such an array is `NOT NULL` | Debezium itself stops with an error |
+| A change of key | a deletion, a tombstone and an insertion with placeholders. The two events have the same `lsn` |
+| NULL under `DEFAULT now()` | 1970-01-01, which the schema shows as the default |
+| An interval of 1 year, 2 months and 3 days | 429.125 days; and 0 days if the server has `intervalstyle = sql_standard` |
+
+## Decisions
+
+**Encodings.** The schema decides, then an option, and otherwise the message is rejected. Options can name columns, as one table may have both units. Telling units apart by magnitude was not built:
+21 January 1970 in microseconds is May 2026 in milliseconds. The old test for hex digits went, as it refused one in 256 values of three bytes and passed the rest by luck.
+Digits that aren't valid base 64, such as `19.99`, have one reading and need no option.
+
+**Lost columns.** Rejecting every event that lacks a column would refuse each topic that is older than its newest column. Comparing with the stored row misses insertions. Going by the order of reading
+gives false rejects when Debezium repeats events, or partitions are out of step. So the table remembers the earliest `lsn` at which it saw each column, and commits that with its offsets.
+
+**Truncation.** It is in one partition only. The same positions let older events be skipped when they come later. If a newer one has come first, the table would need a position for each row. That
+would cost every table for a setting that is off by default, so the event is rejected, and the remedy reads the topic again.
+
+**Changes of key.** The insertion takes its omitted values from the deletion just before it, if both have one `lsn`. Adjacency alone would be wrong: with several partitions, the deletion may be another row's.
+A batch stays open for up to 300 ms behind a deletion, so that the two share it. Holding the deletion back for the next batch was not built, since its offset could then be committed without it.
+
+**Null arrays.** Refusing every null, or demanding `REPLICA IDENTITY FULL` at `CREATE`, would refuse ordinary tables. So the replaced row is looked up, and the update is rejected only if its array
+may have been TOASTed. The size upstream is an estimate, which errs towards rejecting. The lookups' cost was not measured.
+
+**The envelope is apart from JSON.** `format/debezium.rs` sees only the trait `Record`, which Avro can implement too.
+
+## Wrong guesses
+
+- We took an explicit null in `before` for proof of a full identity. It isn't: a TOASTed key also brings a `before`, with nulls. But never trusting it made the remedy loop for ever, when the array really was NULL.
+  It is trusted for a key that has a reject.
+- When the insertion of a new key came first with a null array, we rejected the deletion that revealed it. Its tombstone then cleared that reject. Now the deletion is applied, beside a reject without a key.
+- Tombstones were ignored, as each follows a deletion's event. Compaction removes that event first.
+- The Rust client's list of headers panics on a name that isn't UTF-8, so the one header that matters is looked up natively.
+
+## Open
+
+Halves of a change of key that come apart are known by a header, or by their `lsn` among the last 16,384 in memory. We first relied on the header alone, and the test with three partitions stored NULLs:
+the Python package's engine drops headers. If a restart parts the halves and there is no header, or if the insertion was first rejected for another reason (a reject keeps no headers), its null array is stored.

@@ -1,0 +1,248 @@
+"""Real Debezium carries a PostgreSQL table to a topic, and the table here must come to equal it."""
+
+import json
+import random
+import re
+
+import psycopg
+import pytest
+
+from harness import Upstream, debezium, refused, until
+
+TOPIC = "db.public.t"
+
+#: Text that is too large to stay in its row, even compressed.
+LARGE = "(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 300))"
+
+
+def large_array(element):
+    return f"(SELECT array_agg({element}) FROM generate_series(1, 2000))"
+
+
+#: Values of each type that both sides have.
+TYPES = {
+    "boolean": ["true", "false"],
+    "smallint": ["-32768"],
+    "integer": ["2147483647", "0"],
+    "bigint": ["-9007199254740993"],
+    "real": ["1.1", "'NaN'", "3.4e38"],
+    "double precision": ["0.1234567890123456", "'Infinity'", "'-Infinity'", "5e-324"],
+    "numeric(10, 2)": ["19.99", "-26588.24", "0", "-0.05"],
+    "numeric(38)": ["1e37"],
+    "numeric": ["-1.5", "1e40", "0.000000000000000000000000000000000000000123"],
+    "text": ["''", r"E'é\n\"\\'", LARGE],
+    "varchar(5)": ["'1234'"],
+    "bytea": [r"'\xdeadbeef'", "''", f"{LARGE}::bytea"],
+    "date": ["'2026-05-01'", "'1500-01-01'", "'0044-03-15 BC'"],
+    "timestamp": ["'2026-05-01 12:00:00.123456'", "'1969-12-31 23:59:59.5'"],
+    "timestamp(3)": ["'2026-05-01 12:00:00.123'", "'1970-01-21'"],
+    "timestamptz": ["'2026-05-01 12:00:00.123456+02'", "'0044-03-15 BC'"],
+    "interval": ["'3 days 04:05:06.789'", "'-1 microsecond'"],
+    "uuid": ["gen_random_uuid()"],
+    "json": ["""'{"a": [1, null]}'""", """'"text"'"""],
+    "jsonb": ["""'{"a": 1.5}'""", f"to_jsonb({LARGE})"],
+    "integer[]": ["'{1,NULL}'", "'{}'", large_array("(random() * 1e9)::int")],
+    "text[]": ["""ARRAY['a"b', 'NULL', NULL]""", large_array("random()::text")],
+    "uuid[]": [large_array("gen_random_uuid()")],
+    "double precision[]": ["'{0.5,NaN}'"],
+    "numeric[]": ["'{1.5,NULL,-200}'"],
+    "timestamp(3)[]": ["'{2026-05-01}'"],
+}
+#: A value of each type that is `text` here.
+AS_TEXT = {
+    "time": "'23:59:59.000001'",
+    "time(3)": "'01:02:03.4'",
+    "inet": "'10.0.0.0/8'",
+    "mood": "'calm'",
+    "bit(10)": "'0100000110'",
+    "point": "'(1,-2.5)'",
+    "int4range": "'[1,3)'",
+}
+
+
+@pytest.fixture
+def upstream(stack):
+    return stack.enter_context(Upstream())
+
+
+@pytest.fixture
+def start(upstream, tansu, cluster, stack, tmp_path):
+    """Starts Debezium with these settings, and creates the table `t` on its topic, with the view `v` of its rows."""
+
+    def start(columns, settings=None, partitions=1, format="debezium-json", **options):
+        tansu.create(TOPIC, partitions)
+        cluster.sql(f"CREATE TABLE t ({columns}) {tansu.source(TOPIC, format=format, **options)}")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+        stack.enter_context(debezium.running(upstream, tansu, tmp_path, **settings or {}))
+
+    return start
+
+
+def await_equal(cluster, upstream, columns="*"):
+    """Waits until the table and its view have upstream's rows."""
+    expected, last = upstream.sql(f"SELECT {columns} FROM t ORDER BY id"), None
+
+    def are_equal():
+        nonlocal last
+        try:
+            last = [cluster.sql(f"SELECT {columns} FROM {name} ORDER BY id") for name in "tv"]
+        except psycopg.Error as error:
+            last = error
+        return last == [expected, expected]
+
+    try:
+        until(are_equal, "the table equals upstream")
+    finally:
+        assert cluster.sql("SELECT reason FROM t_rejected") == []
+        assert last == [expected, expected]
+
+
+WITHOUT_SCHEMAS = {"converter.schemas.enable": "false"}
+FLATTENED = {"transforms": "flat", "transforms.flat.type": "io.debezium.transforms.ExtractNewRecordState"}
+STRINGS = {"decimal.handling.mode": "string", "interval.handling.mode": "string", "time.precision.mode": "isostring"}
+DECLARED = {"time_unit": "us, timestamp(3)=ms, timestamp(3)[]=ms", "decimal_mode": "precise", "binary_mode": "bytes"}
+
+
+@pytest.mark.parametrize(
+    "settings, options, as_text",
+    [
+        ({}, {}, AS_TEXT),
+        (FLATTENED, {"format": "upsert-json"}, AS_TEXT),
+        (WITHOUT_SCHEMAS, DECLARED, {}),
+        (STRINGS | {"binary.handling.mode": "hex"}, {"binary_mode": "hex"}, {}),
+    ],
+    ids=["defaults", "flattened", "without-schemas", "strings"],
+)
+def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, settings, options, as_text):
+    """Each column is named after its type. The rows 3 and 13 have the large values, and 4 and 14 have only NULLs."""
+    samples = TYPES | {type: [value] for type, value in as_text.items()}
+
+    def columns(type_of):
+        return "id int PRIMARY KEY, n int, " + ", ".join(f'"{type}" {type_of(type)}' for type in samples)
+
+    def insert(first):
+        for row in range(3):
+            values = ", ".join(values[row % len(values)] for values in samples.values())
+            upstream.sql(f"INSERT INTO t VALUES ({first + row}, 0, {values})")
+        upstream.sql(f"INSERT INTO t (id) VALUES ({first + 3})")
+
+    # As a number of microseconds, an interval has no days.
+    printed = [f'"{type}"::text' for type in samples if type != "interval"]
+    compared = ", ".join(["id", "n", '"interval"', *printed])
+
+    upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({columns(str)})")
+    insert(1)
+    start(columns(lambda type: "text" if type in as_text else type.replace("(3)", "")), settings, **options)
+    await_equal(cluster, upstream, compared)
+
+    insert(11)
+    upstream.sql("UPDATE t SET n = 1", "DELETE FROM t WHERE id = 2")
+    upstream.sql('UPDATE t SET "text" = NULL, "integer[]" = NULL, "numeric[]" = NULL WHERE id = 13')
+    await_equal(cluster, upstream, compared)
+
+    if settings == FLATTENED:
+        # Nothing ties a flattened row to the deletion of its old key.
+        upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
+        cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
+    upstream.sql("UPDATE t SET id = id + 100", "UPDATE t SET n = 2")
+    await_equal(cluster, upstream, compared)
+
+
+def test_random_changes_reach_a_table_through_several_partitions_and_a_crash(upstream, start, cluster):
+    columns = "id int PRIMARY KEY, price numeric(10, 2), note text, embedding float8[]"
+    upstream.sql(f"CREATE TABLE t ({columns})", "ALTER TABLE t REPLICA IDENTITY FULL")
+    start(columns, partitions=3, replica_identity="full")
+    choices = random.Random(1)
+    for step in range(200):
+        row = f"id = (SELECT min(id) FROM t WHERE id >= {choices.randrange(step + 1)})"
+        changes = [
+            f"INSERT INTO t VALUES ({step}, 1, {LARGE}, {large_array('random()')})",
+            f"INSERT INTO t VALUES ({step}, -1)",
+            f"UPDATE t SET price = price * 1.5 WHERE {row}",
+            f"UPDATE t SET embedding = NULL WHERE {row}",
+            f"UPDATE t SET id = {step} WHERE {row}",
+            f"DELETE FROM t WHERE {row}",
+        ]
+        upstream.sql(choices.choice(changes))
+        if step == 100:
+            cluster.kill()
+            cluster.start()
+    await_equal(cluster, upstream)
+
+
+def await_error(cluster, saying):
+    until(lambda: cluster.sql("SELECT 1 FROM t_rejected"), "a message is rejected")
+    with refused("22000", saying):
+        cluster.sql("SELECT * FROM v")
+
+
+@pytest.mark.parametrize(
+    "change, settings",
+    [("n = 1", {}), ("id = 2", {}), ("id = 2", FLATTENED), ("n = 1", FLATTENED)],
+)
+def test_a_large_array_that_arrives_as_null_names_the_setting(upstream, start, cluster, change, settings):
+    columns = "id int PRIMARY KEY, n int, embedding float8[]"
+    upstream.sql(f"CREATE TABLE t ({columns})", f"INSERT INTO t VALUES (1, 0, {large_array('random()')})")
+    start(columns, settings, format="upsert-json" if settings else "debezium-json")
+    upstream.sql(f"UPDATE t SET {change}")
+    await_error(cluster, "REPLICA IDENTITY FULL")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET id = id")
+    await_equal(cluster, upstream)
+    cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
+    upstream.sql("UPDATE t SET embedding = NULL", "UPDATE t SET id = 3")
+    await_equal(cluster, upstream)
+
+
+@pytest.mark.parametrize("headers", [True, False])
+def test_a_large_value_whose_key_moves_to_another_partition_is_not_lost(upstream, start, cluster, headers):
+    columns = "id int PRIMARY KEY, note text, embedding float8[]"
+    rows = [f"generate_series(1, 20), {LARGE}, '{{}}'", f"generate_series(21, 40), '', {large_array('random()')}"]
+    upstream.sql(f"CREATE TABLE t ({columns})", *(f"INSERT INTO t SELECT {row}" for row in rows))
+    start(columns, {"headers": headers}, partitions=3)
+
+    def await_messages(count):
+        read = "SELECT sum(last_offset + 1) FROM seamline.source_offsets"
+        until(lambda: cluster.value(read) == count, f"{count} messages have been read")
+
+    upstream.sql("UPDATE t SET id = -id")
+    await_messages(4 * 40)
+    await_error(cluster, "REPLICA IDENTITY FULL")
+    rejected = [
+        json.loads(key)["payload"]["id"] if key else int(re.search(r"key is \((.*)\)", reason)[1])
+        for key, reason in cluster.sql("SELECT key, reason FROM t_rejected")
+    ]
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", f"UPDATE t SET id = id WHERE id = ANY(ARRAY{rejected})")
+    await_messages(4 * 40 + len(rejected))
+    cluster.sql("DELETE FROM t_rejected WHERE reason LIKE '%delete this reject%'")
+    await_equal(cluster, upstream)
+
+
+def test_a_null_that_arrives_as_its_default_names_the_setting(upstream, tansu, cluster, tmp_path):
+    upstream.sql("CREATE TABLE t (id serial PRIMARY KEY, a int NOT NULL DEFAULT 7, b int DEFAULT 7)")
+    upstream.sql("INSERT INTO t (b) VALUES (1)")
+    tansu.create(TOPIC, 1)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a int, b int) {tansu.source(TOPIC, format='debezium-json')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    with debezium.running(upstream, tansu, tmp_path):
+        await_equal(cluster, upstream)
+        upstream.sql("INSERT INTO t (b) VALUES (NULL), (7)")
+        await_error(cluster, "replace.null.with.default=false")
+    until(lambda: upstream.sql("SELECT 1 FROM pg_replication_slots WHERE NOT active"), "the slot is free")
+    # Its offsets were in memory, so it takes a new snapshot.
+    with debezium.running(upstream, tansu, tmp_path, **{"value.converter.replace.null.with.default": "false"}):
+        until(lambda: cluster.value("SELECT count(DISTINCT key) FROM t_rejected") == 1, "the NULL has come")
+        cluster.sql("ALTER TABLE t SET (replace_null_with_default = 'false')")
+        await_equal(cluster, upstream)
+
+
+def test_a_truncation_and_changes_of_columns(upstream, start, cluster):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, a int)", "INSERT INTO t VALUES (1, 1), (2, 2)")
+    start("id int PRIMARY KEY, a int, later int", {"skipped.operations": "none"})
+    await_equal(cluster, upstream, "id, a")
+    upstream.sql("INSERT INTO t VALUES (3, 3); TRUNCATE t; INSERT INTO t VALUES (2, 4)")
+    upstream.sql("ALTER TABLE t ADD later int", "INSERT INTO t VALUES (5, 5, 5)")
+    await_equal(cluster, upstream)
+    upstream.sql("ALTER TABLE t RENAME a TO b", "INSERT INTO t VALUES (6, 6, 6)")
+    await_error(cluster, "field_aliases")
+    cluster.sql("ALTER TABLE t SET (field_aliases = 'a=b')")
+    await_equal(cluster, upstream)
