@@ -50,4 +50,5 @@ may have been TOASTed. The size upstream is an estimate, which errs towards reje
 ## Open
 
 Halves of a change of key that come apart are known by a header, or by their `lsn` among the last 16,384 in memory. We first relied on the header alone, and the test with three partitions stored NULLs:
-the Python package's engine drops headers. If a restart parts the halves and there is no header, or if the insertion was first rejected for another reason (a reject keeps no headers), its null array is stored.
+the Python package's engine drops headers. A reject keeps no headers either, so its reason records that it is such a half. Without a header, the null array is still stored if a restart parts the halves,
+or if the insertion comes first and is rejected for another reason.

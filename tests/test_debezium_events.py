@@ -338,6 +338,14 @@ def test_a_large_array_that_an_update_omits_without_a_placeholder_keeps_its_valu
     assert rows(cluster) == [(1, 2, truth)]
 
 
+def test_a_change_of_key_is_not_taken_for_an_insertion_when_it_is_decoded_again(cluster, follow):
+    topic = Debezium(schemas=False)
+    changes = [topic.at(1).insert(id=1, at=0, embedding=EMBEDDING), *topic.at(2).delete(id=1)]
+    follow("id int PRIMARY KEY, at timestamp, embedding float8[]", [*changes, topic.insert(id=2, at=0, embedding=None)])
+    cluster.sql("ALTER TABLE t SET (time_unit = 'us')")
+    check_blocked(cluster, "REPLICA IDENTITY FULL")
+
+
 def test_an_array_that_cannot_have_been_omitted_may_be_set_to_null(cluster, mock, follow):
     """It is small, or was NULL already, or its type has a placeholder, or the log has its old value."""
     topic, nulls = Debezium(schemas=False), {"floats": None, "ints": None, "note": "long" * 9000}

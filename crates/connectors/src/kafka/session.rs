@@ -23,7 +23,7 @@ use tokio::time::sleep;
 use super::brokers::{Brokers, Offsets};
 use super::consumer::{Consumer, ConsumerEvent};
 use super::decode::{Decoded, Decoder};
-use super::format::{History, NULL_ARRAY};
+use super::format::{History, IN_KEY_CHANGE};
 use super::history_token::{LastRead, LastReads};
 use super::message::Message;
 use super::reject::{Reject, RejectsTable};
@@ -306,7 +306,7 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
     for &Reject { place: (partition, offset), ref key, ref message, ref reason, .. } in &rejects {
         // A reject has no headers, and comes without the other half of its change of key.
-        let has_old_key = reason.starts_with(NULL_ARRAY);
+        let has_old_key = reason.starts_with(IN_KEY_CHANGE);
         decoder.take(Message {
             partition,
             offset,

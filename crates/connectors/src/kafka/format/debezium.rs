@@ -85,6 +85,13 @@ impl Events {
         self.last_deletion.is_some()
     }
 
+    /// Whether an event is an insertion at the position of a deletion that has been read.
+    pub fn is_new_key<R>(&self, event: &Event<R>) -> bool {
+        let at = event.position.unwrap_or_default();
+        let follows = self.last_deletion.as_ref().is_some_and(|deletion| deletion.position == at);
+        event.op == "c" && (follows || matches!(self.halves.get(&at), Some(Half::Deletion)))
+    }
+
     pub fn end_batch(&mut self) {
         self.last_deletion = None;
     }

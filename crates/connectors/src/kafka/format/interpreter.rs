@@ -16,6 +16,9 @@ use super::upsert::{NullArrays, check_whole, upsert};
 use crate::kafka::message::Message;
 use crate::rows::Rows;
 
+/// How the reason begins if a message is the second half of a change of key.
+pub const IN_KEY_CHANGE: &str = "in a change of key: ";
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Format {
     /// Each message is a row.
@@ -70,17 +73,21 @@ impl Interpreter {
 
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
     pub fn interpret(&mut self, rows: &mut Rows, message: &Message) -> Result<Effect, Reason> {
-        match self.parser.parse(message.key, message.value)? {
+        let parsed = self.parser.parse(message.key, message.value)?;
+        let is_new_key =
+            message.has_old_key || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
+        let effect = match parsed {
             Parsed::Event(event) => self.events.apply(&Event { has_old_key: message.has_old_key, ..event }, rows),
             Parsed::Tombstone(key) => {
                 key.map_or(Ok(()), |key| self.events.tombstone(&key, rows))?;
                 Ok(Effect::Rows(NullArrays::default()))
             }
             Parsed::Row(row) => {
-                row.value.iter().filter(|_| message.has_old_key).try_for_each(check_whole)?;
-                row.apply(rows).map(Effect::Rows)
+                let checked = row.value.iter().filter(|_| is_new_key).try_for_each(check_whole);
+                checked.and_then(|()| row.apply(rows)).map(Effect::Rows)
             }
-        }
+        };
+        effect.map_err(|reason| if is_new_key { format!("{IN_KEY_CHANGE}{reason}") } else { reason })
     }
 
     /// Adds the deletion of the key that a rejected message is about. Returns whether it is about just one that can be told.

@@ -19,7 +19,7 @@ mod value;
 
 pub use self::debezium::Effect;
 pub use self::history::History;
-pub use self::interpreter::{Format, Interpreter};
+pub use self::interpreter::{Format, IN_KEY_CHANGE, Interpreter};
 pub use self::options::Declarations;
 pub use self::record::Reason;
-pub use self::upsert::{NULL_ARRAY, NullArrays, null_array, omission};
+pub use self::upsert::{NullArrays, null_array, omission};

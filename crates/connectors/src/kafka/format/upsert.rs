@@ -3,8 +3,7 @@
 use super::record::{Presence, Reason, Record, set_option};
 use crate::rows::Rows;
 
-/// How the reason begins for which [`null_array`] rejects a row.
-pub const NULL_ARRAY: &str = "Debezium also sends null for a large array that an update left alone";
+const NULL_ARRAY: &str = "Debezium also sends null for a large array that an update left alone";
 const SEND_WHOLE: &str =
     "Give the table upstream REPLICA IDENTITY FULL, and update the row there, so that it is sent whole";
 
