@@ -76,15 +76,6 @@ pub enum Warmth {
     AsOf(Epoch),
     /// No merge can make it cold: it could fetch all their runs anew in a second.
     Lasting,
-    /// At the present rate, it needs this much longer.
-    ColdFor(Duration),
-}
-
-impl Warmth {
-    /// Whether it has all that it was told to fetch.
-    pub fn is_warm(self) -> bool {
-        !matches!(self, Self::ColdFor(_))
-    }
 }
 
 /// A request by which a worker shows that it can use something. It is the same for all, however much each has to do.

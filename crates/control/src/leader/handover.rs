@@ -4,7 +4,7 @@
 //! > Partitions go to a worker that is warm, or else to where a failure would send them.
 //!
 //! A new owner is warm when it keeps up with the commits. But one merge can make much of its cache useless, so once all are warm
-//! merges pause, and each must be warm once more. Only a drain has a deadline. If that would be missed, it falls back on the second homes.
+//! merges pause, and each must be warm once more. Only a drain has a deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,8 +16,6 @@ use crate::{Action, LinkId};
 
 /// A draining worker leaves after twice this, whatever has happened.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// The last part of that, in which the second homes have the bucket to themselves.
-const FALLBACK: Duration = Duration::from_secs(4);
 /// The longest pause of merges: two commits of a busy cluster, and a fetch. They then run for twice as long at least.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 /// For how long warm new owners wait for a newcomer that has never been warm, before they go on without it.
@@ -38,8 +36,6 @@ pub(crate) struct Handover {
     new_owners: BTreeMap<LinkId, NewOwner>,
     merges: Merges,
     deadline: Option<Duration>,
-    /// Whether the new owners are now the second homes.
-    has_fallen_back: bool,
     is_due: bool,
 }
 
@@ -48,8 +44,6 @@ struct NewOwner {
     gain: Vec<Partition>,
     is_newcomer: bool,
     has_been_warm: bool,
-    /// When it expects to be warm, if it has said.
-    warm_at: Duration,
     /// Its last report, unless it is cold, or merges have resumed since.
     warmth: Option<Warmth>,
 }
@@ -77,33 +71,20 @@ impl Handover {
         self.successors == successors
     }
 
-    /// Tells each of the members to be what it gains. A change of plan doesn't put a drain's deadline off.
-    pub(crate) fn begin(&mut self, now: Duration, before: Shares, after: Shares, out: &mut Vec<Action>) {
+    /// Tells each worker what it gains on the way to these `successors`. A change of plan doesn't put a drain's deadline off.
+    pub(crate) fn begin(
+        &mut self,
+        now: Duration,
+        successors: &[LinkId],
+        before: Shares,
+        after: Shares,
+        out: &mut Vec<Action>,
+    ) {
         if before.0.iter().any(|member| !after.0.contains(member)) {
             self.deadline.get_or_insert(now + DRAIN_TIMEOUT);
         }
-        (self.successors, self.has_fallen_back, self.is_due) = (after.0.to_vec(), false, false);
+        (self.successors, self.is_due) = (successors.to_vec(), false);
         self.tell(now, new_owners(before, after), out);
-    }
-
-    /// Whether it is time to [fall back](Self::fall_back).
-    pub(crate) fn is_late(&self, now: Duration) -> bool {
-        let is_missed =
-            |deadline| now + FALLBACK >= deadline || self.new_owners.values().any(|it| it.warm_at > deadline);
-        !self.is_due && !self.has_fallen_back && self.deadline.is_some_and(is_missed)
-    }
-
-    /// Warms the second homes instead, who have the shares `after`.
-    pub(crate) fn fall_back(&mut self, now: Duration, before: Shares, after: Shares, out: &mut Vec<Action>) {
-        let homes = new_owners(before, after);
-        if !homes
-            .iter()
-            .map(|(link, it)| (link, &it.gain))
-            .eq(self.new_owners.iter().map(|(link, it)| (link, &it.gain)))
-        {
-            self.tell(now, homes, out);
-        }
-        self.has_fallen_back = true;
     }
 
     /// Those who are new owners no longer are told that they gain nothing, so that they stop fetching.
@@ -116,11 +97,9 @@ impl Handover {
         self.new_owners = new_owners;
     }
 
-    pub(crate) fn warmed(&mut self, now: Duration, link: LinkId, ticket: Ticket, warmth: Warmth) {
+    pub(crate) fn warmed(&mut self, link: LinkId, ticket: Ticket, warmth: Warmth) {
         if let Some(new_owner) = self.new_owners.get_mut(&link).filter(|_| ticket == self.ticket) {
-            new_owner.warm_at = if let Warmth::ColdFor(time) = warmth { now.saturating_add(time) } else { now };
-            new_owner.warmth = Some(warmth).filter(|it| it.is_warm());
-            new_owner.has_been_warm |= warmth.is_warm();
+            (new_owner.warmth, new_owner.has_been_warm) = (Some(warmth), true);
         }
     }
 
@@ -133,8 +112,7 @@ impl Handover {
         };
         self.is_due |=
             self.new_owners.values().all(stays_warm) || self.deadline.is_some_and(|deadline| now >= deadline);
-        // The second homes are warm already, but for the last few seconds.
-        let are_warm = self.has_fallen_back || self.new_owners.values().all(|new_owner| new_owner.warmth.is_some());
+        let are_warm = self.new_owners.values().all(|new_owner| new_owner.warmth.is_some());
         match self.merges {
             _ if self.is_due => return,
             Merges::Running { at_least_until } if are_warm && (now >= at_least_until || self.deadline.is_some()) => {
@@ -165,7 +143,7 @@ impl Handover {
 
     /// Those of the `candidates` who are to have even shares now, if it has come to that.
     pub(crate) fn outcome(&self, candidates: &[LinkId]) -> Option<Vec<LinkId>> {
-        Some(self.among(candidates)).filter(|it| self.is_for(it) && self.is_due && !self.has_fallen_back)
+        Some(self.among(candidates)).filter(|it| self.is_for(it) && self.is_due)
     }
 
     /// What a worker is waited for, if it is: for operators.

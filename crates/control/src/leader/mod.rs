@@ -7,11 +7,11 @@
 //! Workers hear of a generation only after the log has taken its number, and of a commit only after the log has taken
 //! that. So no two generations share a number, and nobody is told of anything that a crash could undo.
 
-mod balance;
 mod cadence;
 mod generation;
 mod handover;
 mod health;
+mod placement;
 mod reachability;
 mod roster;
 mod stall;
@@ -27,9 +27,9 @@ use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownershi
 
 use crate::builds::Builds;
 use crate::catalog::commands;
-use crate::leader::balance::{balance, fail_over, is_balanced, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
+use crate::leader::placement::{Placer, first_ownership, is_balanced, second_homes};
 use crate::leader::roster::Roster;
 use crate::leader::stall::{Awaited, Stall, late_members};
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
@@ -82,6 +82,7 @@ pub struct Leader {
     /// The nodes that have fallen silent since the last commit. They are not restarting, so nobody waits for them.
     silent: BTreeSet<String>,
     handover: Handover,
+    placer: Placer,
     /// When the running generation's shares are to be evened out, if a failover has left them uneven.
     rebalance_at: Option<Duration>,
     builds: Builds,
@@ -112,6 +113,7 @@ impl Leader {
     ) -> Self {
         Self {
             roster: Roster::new(commit.iter().flat_map(|commit| &commit.members).map(|member| member.name.clone())),
+            placer: Placer::new(settings.second_homes),
             me,
             settings,
             generation,
@@ -293,23 +295,20 @@ impl Leader {
             return live.close();
         }
         let (before, successors) = (&live.terms.ownership, self.handover.among(candidates));
-        let places_among =
-            |links: &[LinkId]| Vec::from_iter(live.links.iter().map(|member| links.iter().position(|it| it == member)));
         if !self.handover.is_for(&successors) {
             if successors == live.links && is_balanced(before, successors.len()) {
                 // Those who were warm have gone, and have left the newcomers that were passed over.
                 return self.handover.end();
             }
-            let places = places_among(&successors);
-            let owners = (0..).take(before.partition_count()).map(|partition| places[before.owner(partition)]);
-            let after = balance(owners.collect(), successors.len());
-            self.handover.begin(now, (&live.links, before), (&successors, &after), out);
-        }
-        if self.settings.second_homes && self.handover.is_late(now) {
+            // A drain goes where a failure would, as caches are warm there already. Newcomers wait for the next handover.
+            let members = Vec::from_iter(live.terms.workers.iter().map(|(name, _)| name.as_str()));
             let survivors = Vec::from_iter(live.links.iter().copied().filter(|link| candidates.contains(link)));
-            if let Some(after) = fail_over(before, &places_among(&survivors)) {
-                self.handover.fall_back(now, (&live.links, before), (&survivors, &after), out);
-            }
+            let failover = self.placer.fail_over((&members, before), &self.roster.names(&survivors));
+            let (owners, after) = match failover.filter(|_| !leaving.is_empty()) {
+                Some(after) => (&survivors, after),
+                None => (&successors, self.placer.share_evenly((&members, before), &self.roster.names(&successors))),
+            };
+            self.handover.begin(now, &successors, (&live.links, before), (owners, &after), out);
         }
         self.handover.advance(now, live.next_epoch());
         if self.handover.is_due() {
@@ -360,7 +359,7 @@ impl Leader {
             }
             ToLeader::Drain => node.draining = true,
             ToLeader::Warmed(ticket, warmth) => {
-                self.handover.warmed(now, link, ticket, warmth);
+                self.handover.warmed(link, ticket, warmth);
                 self.change_members(now, &self.roster.candidates(), out);
             }
             // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.
@@ -413,29 +412,27 @@ impl Leader {
 
     /// The members and the ownership of the next generation.
     ///
-    /// After a handover, caches are warm for an even share for each of the `candidates`. After a failure they are warm
-    /// only at the second homes, so nobody else gains partitions, and newcomers wait for a handover.
-    fn assign(&self, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
+    /// After a failure or a drain, caches are warm only at the second homes, so nobody else gains partitions. After any other
+    /// handover, they are warm for an even share for each of the `candidates`.
+    fn assign(&mut self, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
         let Some(Commit { members, ownership, .. }) = &self.commit else {
-            let ownership = balance(vec![None; self.settings.partitions], candidates.len());
+            let ownership = first_ownership(self.settings.partitions, candidates.len());
             return (candidates, ownership);
         };
-        let name = |link: &LinkId| &self.roster.nodes[link].introduction.name;
-        let places_among = |links: &[LinkId]| {
-            Vec::from_iter(members.iter().map(|member| links.binary_search_by_key(&&member.name, name).ok()))
-        };
+        let members = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
+        let before = (&members[..], ownership);
+        self.placer.remember(before);
+        let is_member = |link: &LinkId| members.contains(&&*self.roster.nodes[link].introduction.name);
+        let survivors = Vec::from_iter(candidates.iter().copied().filter(is_member));
         let successors = self.handover.outcome(&candidates);
-        if self.settings.second_homes && successors.is_none() {
-            let survivors = Vec::from_iter(places_among(&candidates).into_iter().flatten().map(|it| candidates[it]));
-            if let Some(ownership) = fail_over(ownership, &places_among(&survivors)) {
-                return (survivors, ownership);
-            }
+        if (survivors.len() < members.len() || successors.is_none())
+            && let Some(ownership) = self.placer.fail_over(before, &self.roster.names(&survivors))
+        {
+            return (survivors, ownership);
         }
-        let candidates = successors.unwrap_or(candidates);
-        let places = places_among(&candidates);
-        let owners = (0..).take(ownership.partition_count()).map(|partition| places[ownership.owner(partition)]);
-        let ownership = balance(owners.collect(), candidates.len());
-        (candidates, ownership)
+        let successors = successors.unwrap_or(candidates);
+        let ownership = self.placer.share_evenly(before, &self.roster.names(&successors));
+        (successors, ownership)
     }
 
     fn raised(&mut self, now: Duration, out: &mut Vec<Action>) {

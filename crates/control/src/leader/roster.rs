@@ -96,6 +96,10 @@ impl Roster {
         }
     }
 
+    pub(crate) fn names(&self, links: &[LinkId]) -> Vec<&str> {
+        links.iter().map(|link| self.nodes[link].introduction.name.as_str()).collect()
+    }
+
     pub(crate) fn find(&self, name: &str) -> Option<(LinkId, &Node)> {
         self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
     }

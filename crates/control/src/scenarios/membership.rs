@@ -308,24 +308,13 @@ fn a_newcomer_that_stays_cold_keeps_no_other_from_joining() {
 }
 
 #[test]
-fn a_drain_turns_to_the_second_homes_as_soon_as_a_new_owner_expects_to_miss_its_deadline() {
-    let mut story = Story::running(true);
-    story.connect("c").wait(1_000).connect("d").wait(1_000).warmed.clear();
-    story.stall(NONE_WARM_AT_ONCE).say("b", ToLeader::Drain).wait(1_000);
-    let (new_owner, even) = (story.warmed[0].0, story.warming);
-    let cold_for = |seconds| ToLeader::Warmed(even, Warmth::ColdFor(Duration::from_secs(seconds)));
-    assert_eq!(story.say(new_owner, cold_for(8)).warming, even);
-    assert!(story.say(new_owner, cold_for(10)).warming > even);
-}
-
-#[test]
-fn a_drain_that_is_late_warms_the_second_homes_and_goes_to_them() {
+fn a_drain_warms_the_second_homes_and_goes_to_them_by_its_deadline() {
     let mut story = Story::running(true);
     story.connect("c").wait(1_000).connect("d").wait(1_000).skip().warmed.clear();
-    story.stall(NONE_WARM_AT_ONCE).say("b", ToLeader::Drain).wait(5_000);
-    let even = std::mem::take(&mut story.warmed);
-    assert_eq!(starts(story.wait(4_000)), "");
-    assert!(!story.warmed.is_empty() && story.warmed != even && are_merges_paused(&mut story));
+    assert_eq!(starts(story.stall(NONE_WARM_AT_ONCE).say("b", ToLeader::Drain).wait(7_000)), "");
+    story.warmed.clone().into_iter().for_each(|(name, _)| _ = keep_up(&mut story, name));
+    assert!(!story.warmed.is_empty() && are_merges_paused(&mut story));
+    assert_eq!(starts(story.wait(2_000)), "");
 
     let mut failed = Story::running(true);
     failed.connect("c").wait(1_000).connect("d").wait(1_000).skip();
@@ -341,15 +330,31 @@ fn a_failure_neither_waits_for_a_worker_that_is_warming_nor_gives_it_partitions(
 }
 
 #[test]
-fn second_homes_keep_a_lost_workers_partitions_for_a_minute_unless_it_returns() {
+fn a_few_workers_are_even_at_once_after_a_loss_and_the_lost_one_returns_to_its_place() {
     let of_four = || {
         let mut story = Story::running(true);
-        story.connect("c").wait(1_000).connect("d").wait(1_000).skip();
+        assert_eq!(starts(story.connect("c").wait(1_000).connect("d").wait(1_000)), "aaccbb aacddb");
         story
     };
-    assert_eq!(starts(of_four().lose("a").wait(59_000)), "bccdbb");
-    assert_eq!(starts(of_four().lose("a").wait(62_000)), "bccdbb dccdbb");
-    assert_eq!(starts(of_four().lose("a").wait(10_000).connect("a").wait(120_000)), "bccdbb accdbb");
+    assert_eq!(starts(of_four().lose("a").wait(120_000)), "bccddb");
+    assert_eq!(starts(of_four().lose("a").wait(10_000).connect("a").wait(120_000)), "bccddb accdbb");
+}
+
+#[test]
+fn second_homes_keep_a_lost_workers_partitions_for_a_minute_unless_it_returns() {
+    let generations_after_a_loss = |then: fn(&mut Story)| {
+        let (mut story, names) = (Story::new(true), ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"]);
+        let settings = Settings { partitions: 480, expected_workers: names.len(), ..Settings::default() };
+        story.leader =
+            Leader::new(introduce("leader", Role::Standby), settings, Generation(0), None, Catalog::default());
+        names.into_iter().for_each(|name| _ = story.connect(name));
+        let first = story.wait(1_000).generation;
+        then(story.lose("a"));
+        story.generation.0 - first.0
+    };
+    assert_eq!(generations_after_a_loss(|story| _ = story.wait(59_000)), 1);
+    assert_eq!(generations_after_a_loss(|story| _ = story.wait(62_000)), 2);
+    assert_eq!(generations_after_a_loss(|story| _ = story.wait(10_000).connect("a").wait(120_000)), 2);
 }
 
 #[test]

@@ -77,7 +77,7 @@ impl Shared {
                 }
             };
             warmth.into_iter().for_each(|warmth| leader.post(&ToLeader::Warmed(ticket, warmth)));
-            if warmth.is_some_and(Warmth::is_warm) {
+            if warmth.is_some() {
                 sleep(PAUSE).await;
             }
         }
@@ -207,7 +207,7 @@ impl Gauge {
         if left_bytes > 0 {
             let growth = (2 * QUICK).div_duration_f64(took).min(MAX_GROWTH);
             self.next_bytes = FEW_BYTES.max((cold_bytes as f64 * growth) as u64);
-            (took > QUICK).then(|| Warmth::ColdFor(took.mul_f64(left_bytes as f64 / cold_bytes as f64)))
+            None
         } else if wanted_bytes <= self.quick_bytes {
             Some(Warmth::Lasting)
         } else {
@@ -245,7 +245,7 @@ mod tests {
     #[test]
     fn a_worker_is_warm_once_a_fetch_of_all_that_it_lacks_is_quick() {
         let (gauge, warm) = (&mut Gauge::default(), Some(Warmth::AsOf(Epoch(7))));
-        assert_eq!(read(gauge, (2, 98), 4.0), Some(Warmth::ColdFor(Duration::from_secs(196))));
+        assert_eq!(read(gauge, (2, 98), 4.0), None);
         assert_eq!(gauge.next_bytes, MIB);
         assert_eq!([read(gauge, (1, 0), 2.0), read(gauge, (1, 0), 0.5)], [None, warm]);
         assert_eq!(read(gauge, (0, 0), 3.0), warm, "a distant bucket");

@@ -1,4 +1,4 @@
-//! Who owns what, after the workers have changed.
+//! Even shares with the fewest moves.
 //!
 //! Shares differ by one partition at most, and no more partitions move than that takes. Within those rules ranges are
 //! kept long, since state is sorted by partition: a worker gives up its shortest ranges first, and so a worker that
@@ -10,7 +10,7 @@ use std::ops::Range;
 use seamline_core::{Ownership, WorkerIndex};
 
 /// Shares the partitions among `workers`. `owners[p]` is the one that has partition `p` now, if any does.
-pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> Ownership {
+pub(super) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> Ownership {
     let mut held = vec![Vec::new(); workers];
     for (owner, range) in ranges(&owners) {
         if let Some(owner) = owner {
@@ -52,38 +52,6 @@ pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> O
     Ownership::new(owners.into_iter().map(|owner| owner.or_else(|| takers.next()).expect("shares add up")).collect())
 }
 
-/// Whether no worker has two partitions more than another.
-pub(crate) fn is_balanced(ownership: &Ownership, workers: usize) -> bool {
-    let (least, most) = (ownership.partition_count() / workers, ownership.partition_count().div_ceil(workers));
-    (0..workers).all(|worker| (least..=most).contains(&ownership.partitions_of(worker).count()))
-}
-
-/// For each partition, its *second home*: the worker that keeps it cached, and takes it over if its owner fails. Workers
-/// form a ring in the order of their partitions, and each half of a worker's share goes to the neighbour on that side.
-///
-/// Most runs are too small to be fetched in parts, so each worker that follows an owner fetches most of what that
-/// writes. Two followers pay that twice, and then carry half as much again until the next rebalance.
-pub(crate) fn second_homes(ownership: &Ownership, workers: usize) -> Vec<WorkerIndex> {
-    let mut ring = Vec::from_iter((0..workers).map(|it| (Vec::from_iter(ownership.partitions_of(it)), it)));
-    ring.sort();
-    let mut homes = vec![0; ownership.partition_count()];
-    for (place, (partitions, _)) in ring.iter().enumerate() {
-        let (first, second) = partitions.split_at(partitions.len().div_ceil(2));
-        for (half, neighbour) in [(first, place + workers - 1), (second, place + 1)] {
-            half.iter().for_each(|&partition| homes[partition as usize] = ring[neighbour % workers].1);
-        }
-    }
-    homes
-}
-
-/// The ownership after a failure: each partition stays with its owner, or else goes to its second home. `survivors` has
-/// the new index of each old worker that is left. There is none if some partition has lost both.
-pub(crate) fn fail_over(before: &Ownership, survivors: &[Option<WorkerIndex>]) -> Option<Ownership> {
-    let homes = (0..).zip(second_homes(before, survivors.len()));
-    let owners = homes.map(|(partition, home)| survivors[before.owner(partition)].or(survivors[home]));
-    owners.collect::<Option<_>>().map(Ownership::new)
-}
-
 fn ranges<T: Copy + PartialEq>(owners: &[T]) -> impl Iterator<Item = (T, Range<usize>)> {
     owners.chunk_by(T::eq).scan(0, |end, chunk| {
         *end += chunk.len();
@@ -108,31 +76,6 @@ mod tests {
         assert_eq!(after("aaaabbbbcccc", "ac"), "aaaaaacccccc");
         assert_eq!(after("aaaaaacccccc", "abc"), "aaaabbbbcccc");
         assert_eq!(after("ab", "abc"), "ab");
-    }
-
-    #[test]
-    fn each_partition_has_one_second_home_and_no_worker_has_many() {
-        for workers in [2, 3, 8, 50, 120] {
-            let ownership = balance(vec![None; 1024], workers);
-            let homes = second_homes(&ownership, workers);
-            assert_eq!(homes.len(), 1024);
-            assert!((0..).zip(&homes).all(|(partition, home)| ownership.owner(partition) != *home));
-            for worker in 0..workers {
-                let count = homes.iter().filter(|home| **home == worker).count();
-                assert!(count <= 1024 / workers + 2, "{count} of 1024 among {workers}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_failure_moves_partitions_only_to_their_second_homes() {
-        let before = balance(vec![None; 8], 4);
-        let after = |survivors: [Option<usize>; 4]| {
-            fail_over(&before, &survivors).map(|after| Vec::from_iter((0..8).map(|it| after.owner(it))))
-        };
-        assert_eq!(after([Some(0), None, Some(1), Some(2)]), Some(vec![0, 0, 0, 1, 1, 1, 2, 2]));
-        assert_eq!(after([None, Some(0), None, Some(1)]), Some(vec![1, 0, 0, 0, 0, 1, 1, 1]));
-        assert_eq!(after([None, None, Some(0), Some(1)]), None);
     }
 
     #[test]

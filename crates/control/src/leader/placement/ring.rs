@@ -1,0 +1,144 @@
+//! Chained declustering: partitions form a ring, each worker owns one arc of it, and only the boundaries between arcs move.
+//!
+//! ```text
+//! owner         a a a a b b b b c c c c d d d d e e e e
+//! second home   e e b b a a c c b b d d c c e e d d a a
+//! without c     a a a a a b b b b b d d d d d e e e e e
+//! ```
+//!
+//! Each worker keeps the near halves of its two neighbours' arcs cached, as their *second home*. So the neighbours of a lost
+//! worker can take its arc, and pass some of their own outward at once.
+//!
+//! > A failover gives a partition only to its owner or to its second home.
+//!
+//! Most runs are too small to be fetched in parts, so a worker that follows an owner fetches most of what that writes. That is
+//! why each has two followers, and no more.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use seamline_core::{Ownership, Partition, WorkerIndex};
+
+/// How many workers share a lost one's partitions, if the cluster has so many. Each then has an eighth more to do. A wider spread
+/// would gain little, and every worker that gains partitions has more runs to read for a while.
+const FAILOVER_SPREAD: usize = 8;
+
+/// Gives each worker an even arc, in the order of their `anchors`, and turns the ring so that most partitions stay with their
+/// present `owners`. Workers without an anchor are spaced evenly over the unowned partitions, or else over the ring.
+pub(super) fn arrange(owners: &[Option<WorkerIndex>], anchors: &[Option<Partition>]) -> Ownership {
+    let (partitions, workers) = (owners.len(), anchors.len());
+    let has_unowned = owners.contains(&None);
+    let spots = Vec::from_iter((0..).zip(owners).filter(|(_, it)| it.is_none() == has_unowned).map(|(spot, _)| spot));
+    let newcomers = anchors.iter().filter(|it| it.is_none()).count();
+    let mut spaced = (0..newcomers).map(|nth| spots[(2 * nth + 1) * spots.len() / (2 * newcomers)]);
+    let mut order = Vec::from_iter(anchors.iter().map(|anchor| anchor.or_else(|| spaced.next())).zip(0..));
+    order.sort();
+
+    let (mut layout, mut arcs) = (Vec::with_capacity(partitions), vec![0..0; workers]);
+    for (place, &(_, worker)) in order.iter().enumerate() {
+        arcs[worker] = layout.len()..((place + 1) * partitions).div_ceil(workers);
+        layout.resize(arcs[worker].end, worker);
+    }
+
+    // A partition stays put under a range of turns. Each range is counted where it opens and closes, over two laps.
+    let mut staying = vec![0isize; 2 * partitions + 1];
+    for (partition, arc) in owners.iter().enumerate().filter_map(|(at, owner)| Some((at, &arcs[(*owner)?]))) {
+        staying[partitions + partition + 1 - arc.end] += 1;
+        staying[partitions + partition + 1 - arc.start] -= 1;
+    }
+    (1..staying.len()).for_each(|turn| staying[turn] += staying[turn - 1]);
+    let turn = (0..partitions).min_by_key(|turn| -(staying[*turn] + staying[turn + partitions]));
+    layout.rotate_right(turn.unwrap_or(0));
+    Ownership::new(layout)
+}
+
+/// Each worker's partitions, in the order of the ring from the start of its arc. Where they are scattered, as in a cluster
+/// that has run without second homes, the arc starts after their widest gap.
+pub(super) fn arcs(ownership: &Ownership, workers: usize) -> Vec<Vec<Partition>> {
+    let (mut arcs, count) = (vec![Vec::new(); workers], ownership.partition_count());
+    (0..).take(count).for_each(|partition| arcs[ownership.owner(partition)].push(partition));
+    for arc in &mut arcs {
+        let gap_before = |at: &usize| {
+            let previous = arc[(at + arc.len() - 1) % arc.len()];
+            (usize::from(arc[*at]) + count - usize::from(previous)) % count
+        };
+        let start = (0..arc.len()).rev().max_by_key(gap_before).unwrap_or(0);
+        arc.rotate_left(start);
+    }
+    arcs
+}
+
+/// For each partition, the worker that keeps it cached beside its owner.
+pub(crate) fn second_homes(ownership: &Ownership, workers: usize) -> Vec<WorkerIndex> {
+    let mut ring = Vec::from_iter(arcs(ownership, workers).into_iter().zip(0..));
+    ring.sort();
+    let mut homes = vec![0; ownership.partition_count()];
+    for (place, (arc, _)) in ring.iter().enumerate() {
+        let (first, second) = arc.split_at(arc.len().div_ceil(2));
+        for (half, neighbour) in [(first, place + workers - 1), (second, place + 1)] {
+            half.iter().for_each(|&partition| homes[usize::from(partition)] = ring[neighbour % workers].1);
+        }
+    }
+    homes
+}
+
+/// The partitions that a worker could pass to each of its neighbours, the nearest to that one last.
+type Passable = BTreeMap<WorkerIndex, Vec<Partition>>;
+
+/// The ownership once some workers are gone. `survivors` has the new index of each old worker that is left. There is none if
+/// some partition has lost both its owner and its second home.
+pub(super) fn fail_over(before: &Ownership, survivors: &[Option<WorkerIndex>]) -> Option<Ownership> {
+    let (homes, partitions) = (second_homes(before, survivors.len()), before.partition_count());
+    let home = |partition: Partition| survivors[homes[usize::from(partition)]];
+    let owners = (0..).take(partitions).map(|partition| survivors[before.owner(partition)].or(home(partition)));
+    let mut owners = owners.collect::<Option<Vec<_>>>()?;
+
+    let mut shares = vec![0; survivors.iter().flatten().count()];
+    owners.iter().for_each(|&owner| shares[owner] += 1);
+    let (mut passable, mut gainers) = (vec![Passable::new(); shares.len()], Vec::new());
+    for (mut arc, worker) in arcs(before, survivors.len()).into_iter().zip(survivors) {
+        let Some(worker) = *worker else { continue };
+        gainers.extend((shares[worker] > arc.len()).then_some(worker));
+        let middle = arc.len().div_ceil(2);
+        arc[..middle].reverse();
+        for (partition, neighbour) in arc.into_iter().filter_map(|it| Some((it, home(it)?))) {
+            passable[worker].entry(neighbour).or_default().push(partition);
+        }
+    }
+
+    let tolerated = partitions * (FAILOVER_SPREAD + 1) / (FAILOVER_SPREAD * survivors.len());
+    while let Some(busiest) = gainers.iter().copied().filter(|it| shares[*it] > tolerated).max_by_key(|it| shares[*it])
+    {
+        let has_capacity = |worker: WorkerIndex| shares[worker] + 1 < shares[busiest];
+        let chain = shortest_chain(&passable, busiest, has_capacity);
+        gainers.retain(|&worker| worker != busiest || !chain.is_empty());
+        for (from, to) in chain {
+            let partition = passable[from].get_mut(&to).and_then(Vec::pop).expect("a link of the chain");
+            owners[usize::from(partition)] = to;
+            (shares[from], shares[to]) = (shares[from] - 1, shares[to] + 1);
+            gainers.extend(Some(to).filter(|to| !gainers.contains(to)));
+        }
+    }
+    Some(Ownership::new(owners))
+}
+
+/// The fewest hops, each of which passes a partition, from `start` to a worker that `is_end`. Empty if there is no such chain.
+fn shortest_chain(
+    passable: &[Passable],
+    start: WorkerIndex,
+    is_end: impl Fn(WorkerIndex) -> bool,
+) -> Vec<(WorkerIndex, WorkerIndex)> {
+    let (mut reached_from, mut queue) = (BTreeMap::new(), VecDeque::from([start]));
+    while let Some(worker) = queue.pop_front() {
+        if is_end(worker) {
+            let hop_to = |to: WorkerIndex| reached_from.get(&to).map(|&from| (from, to));
+            return std::iter::successors(hop_to(worker), |&(from, _)| hop_to(from)).collect();
+        }
+        for (&next, partitions) in &passable[worker] {
+            if !partitions.is_empty() && next != start && !reached_from.contains_key(&next) {
+                reached_from.insert(next, worker);
+                queue.push_back(next);
+            }
+        }
+    }
+    Vec::new()
+}
