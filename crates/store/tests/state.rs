@@ -588,6 +588,28 @@ async fn manifests_do_not_grow_with_how_often_partitions_have_moved() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn runs_that_come_with_other_partitions_make_no_merge_due() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let rows = |value| sorted(&Vec::from_iter((0..40).map(|key| ((key, value), 1))));
+    let mut new_owner = worker_in(&store, Generation(1), 0);
+    for (worker, own) in [0..1, 2..4].into_iter().enumerate() {
+        let mut state = worker_in(&store, Generation(0), worker);
+        for value in 0..3 {
+            state.append(ID, Epoch::default(), Block::pack(&rows(value).within(&own)));
+            checkpoint(&mut state).await;
+        }
+        let (manifest, own) = (checkpoint(&mut state).await.manifest, BTreeSet::from_iter(own));
+        new_owner.adopt(&store.manifest(manifest).await.unwrap(), &own, &own);
+    }
+    for (value, layers) in [(3, 6), (4, 1)] {
+        checkpoint(&mut new_owner).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(new_owner.most_runs(), layers);
+        new_owner.append(ID, Epoch::default(), Block::pack(&rows(value)));
+    }
+}
+
 /// Each generation ends wherever its merges have got to, so the parts of a run that meet again have been cut in different places.
 #[tokio::test(start_paused = true)]
 async fn no_row_is_lost_or_doubled_as_partitions_move_amid_merges_truncations_and_swaps() {

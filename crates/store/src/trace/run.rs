@@ -1,7 +1,7 @@
 //! A run: an immutable, sorted, added-up sequence of rows, in one block in memory or in any number of stored segments.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock};
 
 use seamline_core::{Extent, ObjectName, Partition};
@@ -232,6 +232,13 @@ impl Run {
     pub fn density(&self) -> f64 {
         let Some((first, last)) = self.entries.first().zip(self.entries.last()) else { return 0.0 };
         self.size.rows as f64 / f64::from(last.bounds.end.partition() - first.bounds.start.partition()).max(1.0)
+    }
+
+    /// From the first partition that it may have rows in to the last.
+    pub fn span(&self) -> Option<RangeInclusive<Partition>> {
+        let (first, last) = self.entries.first().zip(self.entries.last())?;
+        let start = first.kept.as_ref().and_then(BTreeSet::first).copied().unwrap_or(first.bounds.start.partition());
+        Some(start..=last.kept.as_ref().and_then(BTreeSet::last).copied().unwrap_or(last.bounds.end.partition()))
     }
 
     pub fn entries_within(&self, range: &Range<Key>) -> &[Entry] {

@@ -1,7 +1,8 @@
 //! Which merges are due. The policy is size-tiered, over [layers](crate::trace::run::Layer).
 //!
 //! 1. **Tiers.** Each tier's layers are four times the size of the last one's, and four of a tier are merged: a row is
-//!    rewritten once for each tier. Among large layers, where a merge costs most, it is eight.
+//!    rewritten once for each tier. Among large layers, where a merge costs most, it is eight. Layers count where they
+//!    overlap: those that came with another worker's partitions lie beside a worker's own, and add nothing to a lookup.
 //! 2. **Dead rows.** Tiers alone would leave deleted rows in the largest layer for ever. So all layers are merged once
 //!    enough of their rows are retractions.
 //! 3. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten.
@@ -9,6 +10,7 @@
 //! It looks at runs, and at the segments of small ones only, so its cost doesn't follow the size of the state.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use seamline_core::ObjectName;
@@ -20,6 +22,8 @@ use crate::trace::run::{Entry, Layer, Merge, Run};
 
 const SMALL_FAN_IN: u64 = 4;
 const LARGE_FAN_IN: u64 = 8;
+/// A tier is merged at this many times its fan-in, however little its layers overlap: a worker's own, and two neighbours'.
+const MAX_SIDE_BY_SIDE: u64 = 3;
 /// Layers of this many rows have the large fan-in.
 const LARGE_ROWS: u64 = 1 << 21;
 /// Layers of fewer rows than this are all in the first tier.
@@ -65,7 +69,7 @@ pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, census: &Census, siz
     let stranded = Vec::from_iter(alone.filter(|run| census.is_stranded(run)).map(|run| vec![run.layer()]));
 
     let whole = has_many_dead_rows(&free, all_rows, sizes).then(|| free.keys().copied().collect());
-    for inputs in whole.into_iter().chain(full_tiers(&free)).chain(stranded) {
+    for inputs in whole.into_iter().chain(full_tiers(&free, &runs.stored)).chain(stranded) {
         let rows: Option<u64> = inputs.iter().map(|layer| Some(free.get(layer)?.rows)).sum();
         if rows.is_some_and(|rows| (rows < sizes.small_merge_rows) == is_small) {
             inputs.iter().for_each(|layer| _ = free.remove(layer));
@@ -82,12 +86,26 @@ fn has_many_dead_rows(free: &BTreeMap<Layer, Size>, all_rows: u64, sizes: &Sizes
 }
 
 /// The tiers that have their fan-in, the smallest first.
-fn full_tiers(layers: &BTreeMap<Layer, Size>) -> Vec<Vec<Layer>> {
+fn full_tiers(layers: &BTreeMap<Layer, Size>, runs: &[Arc<Run>]) -> Vec<Vec<Layer>> {
     let mut tiers = BTreeMap::<_, Vec<_>>::new();
     for (layer, size) in layers.iter().filter(|_| layers.len() as u64 >= SMALL_FAN_IN) {
         let fan_in = if size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
         tiers.entry((fan_in, size.rows.max(FIRST_TIER_ROWS).ilog(fan_in))).or_default().push(*layer);
     }
-    let full = tiers.into_iter().filter(|((fan_in, _), tier)| tier.len() as u64 >= *fan_in);
+    let full = tiers.into_iter().filter(|((fan_in, _), tier)| match tier.len() as u64 / fan_in {
+        0 => false,
+        1..MAX_SIDE_BY_SIDE => depth(tier, runs) >= *fan_in,
+        _ => true,
+    });
     full.map(|(_, tier)| tier).collect()
+}
+
+/// The most of these layers that span any one partition.
+fn depth(layers: &[Layer], runs: &[Arc<Run>]) -> u64 {
+    let span = |layer: &Layer| {
+        let spans = runs.iter().filter(|run| run.layer() == *layer).filter_map(|run| run.span());
+        spans.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
+    };
+    let spans = Vec::from_iter(layers.iter().filter_map(span));
+    spans.iter().map(|span| spans.iter().filter(|it| it.contains(span.start())).count() as u64).max().unwrap_or(0)
 }
