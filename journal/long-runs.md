@@ -77,3 +77,7 @@ After the first 41 seeds of views, the harness's limit on a whole test was raise
 
 **Starved steps.** Background threads are raised from the lowest priority only while the threads of epochs want a core for less than half of their time, and waiting for one counts as wanting it.
 On a machine so crowded that those wait for that long, a view that trails gets a few hundredths of a core, or less. No fix was tried: raising the steps would take from epochs that are short of cores already.
+
+## Seeds that stopped failing
+
+Tagged records and the ring gave every seed another history, and 3740041, 5641122, 5640141 and 5705119 began to pass with their bugs unfixed. The first two are now stories about the leader, which don't depend on a seed.

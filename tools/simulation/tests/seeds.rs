@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 const REGRESSIONS: &[u64] = &[
     6, 79, 106, 216, 1714, 2372, 3419, 7399, 9514, 10939, 101362, 102471, 204757, 212948, 504930, 1000059, 1000080,
     1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335, 5640371,
-    5640506, 5710853, 7620355,
+    5640506, 5710853, 7620355, 5640141, 5705119, 3740041, 5641122,
 ];
 
 /// What only the seeds from 5,000,000 on are meant to bring about.
@@ -73,34 +73,6 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
 #[test]
 fn seeds_that_once_failed_pass() {
     REGRESSIONS.iter().for_each(|seed| drop(simulate(&[&seed.to_string(), "--quiet"])));
-}
-
-/// A known issue. Each page of the view's catching up waits for the bucket, as the cache holds too little.
-#[test]
-#[should_panic(expected = "it has not kept up with the live changes")]
-fn a_view_is_built_although_the_cache_is_cramped() {
-    simulate(&["5640141", "--quiet"]);
-}
-
-/// A known issue. Its scans in the epochs wait for the bucket.
-#[test]
-#[should_panic(expected = "trails for Some(Waits), though work is free")]
-fn a_view_that_has_just_been_replaced_does_not_trail_on_an_idle_cluster() {
-    simulate(&["5705119", "--quiet"]);
-}
-
-/// A known issue. A new leader waits only for the last commit's members to tell it what they are reading.
-#[test]
-#[should_panic(expected = "goes while w1 reads")]
-fn a_worker_that_is_left_out_keeps_its_reads_through_a_change_of_leader() {
-    simulate(&["3740041", "--quiet"]);
-}
-
-/// A known issue. A drop waits behind a commit that the store is failing, and the generation is given up for it.
-#[test]
-#[should_panic(expected = "a recovery without cause")]
-fn a_drop_during_an_outage_of_the_store_costs_no_recovery() {
-    simulate(&["5641122", "--quiet"]);
 }
 
 #[test]

@@ -99,3 +99,31 @@ fn the_cancel_of_an_undone_load_spares_the_relation_that_gets_its_id_next() {
     assert!(story.trace.contains(&"free reserve".into()), "{:?}", story.trace);
     assert_eq!(story.committed.iter().count(), 1, "{:?}", story.trace);
 }
+
+/// A known issue. A new leader waits only for the last commit's members to tell it what they are reading.
+#[test]
+#[should_panic(expected = "its objects may be collected")]
+fn a_worker_that_is_left_out_keeps_its_reads_through_a_change_of_leader() {
+    let mut story = Story::running(true);
+    let from = |floor| ToLeader::Reads(Reads { floor: Epoch(floor), ..Reads::default() });
+    story.say("b", from(1)).report("a", Progress::Unreachable("b".into())).say("a", from(2));
+    assert_eq!(story.leader.reads(story.clock()).floor, Epoch(1));
+
+    let (commit, catalog) = (story.commit.clone(), story.committed.clone());
+    story.leader =
+        Leader::new(introduce("next", Role::Standby), Settings::default(), story.generation, commit, catalog);
+    story.connect("a").say("a", from(2));
+    assert!(story.leader.reads(story.clock()).floor <= Epoch(1), "its objects may be collected");
+}
+
+/// A known issue. A drop waits behind a commit that the store is failing, and the generation is given up for it.
+#[test]
+#[should_panic(expected = "a recovery without cause")]
+fn a_drop_during_an_outage_of_the_store_costs_no_recovery() {
+    let mut story = Story::running(true);
+    story.create("t", None).wait(1000).happen(Event::Reserve(true));
+    let first = story.generation;
+    let drop = Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: false, cascade: false };
+    story.stall(UPLOADS).wait(1000).command(drop).wait(6000);
+    assert!(story.resume().wait(1000).generation == first, "a recovery without cause");
+}
