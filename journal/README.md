@@ -47,6 +47,9 @@ One file for each decision: the problem, the options with their numbers, and the
 | [health](health.md) | leaving out a worker that answers but can't work, and nobody who is merely slow |
 | [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |
 | [clocks](clocks.md) | which clock may decide what |
+| [placement](placement.md) | Placement on a ring |
+| [stored-plans](stored-plans.md) | Stored physical plans |
+| [tagged-records](tagged-records.md) | Tagged records |
 | [rebalancing](rebalancing.md) | workers that join and leave |
 
 | size | |
@@ -72,6 +75,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [order-within-a-key](order-within-a-key.md) | range and as-of joins without all pairs; windows that read only around a change |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
+| [transactions](transactions.md) | Transactions of several writes |
 | [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
@@ -93,6 +97,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
+| [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |
 | [testers](testers.md) | what independent testers found once those checks were quiet, and the leads that are left |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |

@@ -15,9 +15,9 @@ Two more rounds went the same way, at `f7367f9` and `1b1b45d`. Their testers rep
 ([the counts](outside-check.md#at-1b1b45d)). Most finds lay in sinks, in upstreams of other encodings, in Debezium's messages, and in copies and backups of a store. The last testers still found some.
 Nobody else has tried to break the last two changes, of a line each: which errors of a sink's updates are passing ones, and damage to the version in a backup's entry.
 
-## Leads that nobody followed
+## Leads
 
-These are from the code, or were seen once, and have no test.
+These were from the code, or had been seen once. [What came of them](#what-came-of-the-leads) is below.
 
 - **Stores.** A node whose own folder is full writes no note of its store.
   `up` forgets the notes if `<dir>/store` vanishes, as an automounted one can. A hard-linked copy at a path that was once an alias may pass for the original.
@@ -31,3 +31,13 @@ These are from the code, or were seen once, and have no test.
 - **Differences from PostgreSQL.** `lead(100 / x, 600, 0)` raises errors of rows that PostgreSQL doesn't evaluate, and a `RANGE` whose end overflows a float gives `22003`. `ON CONFLICT DO UPDATE ... WHERE false` gives `21000` for repeated keys.
   `ADD a ..., DROP a` runs in its written order. A portal takes its snapshot at Execute. `COPY` reads `\.` within a line otherwise. A parameter of a type that Seamline lacks is read as its column's. A string in the line after a
   dollar-quoted one is accepted. `SHOW CREATE` of a view with `NATURAL JOIN` can bind otherwise after `ADD COLUMN`. A few errors have other codes.
+
+## What came of the leads
+
+| outcome | leads |
+| --- | --- |
+| Real, and fixed with a test | A full folder's missing note; `up` forgetting notes; a late `PUT` that renews a lease; two rebuilds at once; `restore --key-file`; a repeated `Cancel` that met a reused id; the subscriber that skipped a commit; the unlogged load during a check; the order of `ADD` and `DROP`; `\.` in `COPY`; both portals; a parameter of a missing type; the string after a dollar-quoted one; `SHOW CREATE`; the blank `char(n)` |
+| Reproduced, loud, and undone by a documented step | A lost or garbled `marker`; a hard-linked copy; a copy that is adopted by mistake; a repeated `ADOPT SOURCES` |
+| Reproduced, and an error that changes nothing | `lead(100 / x, 600, 0)`; a `RANGE` that overflows; `ON CONFLICT ... WHERE false` with a repeated key |
+| Reproduced, and harmless | The offset that stays behind: an open transaction ends the written log inside a record |
+| Judged from the code to lose nothing, and not tried | The old site's dropped user; the read that waits without end; the status in an outage; `rebuild-log` refusing, or checking objects by name; a Kafka user without rights to the group; a sink's failing trigger |

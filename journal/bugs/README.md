@@ -1,7 +1,7 @@
 # Bugs that have been fixed
 
 One file for each: how it showed, its cause, the fix and its cost, where else the cause was looked for, and the tests. Older ones are together in
-[bugs.md](../bugs.md), and the open ones are in [the README](../../docs/known-issues.md).
+[bugs.md](../bugs.md), and the open ones are in [the known issues](../../docs/known-issues.md).
 "Found by" says who or what first showed the bug (the audit is one that testers made of `ea64f08`, before these fixes); in the entries up to `c140bf4` it was added
 afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
@@ -288,3 +288,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
+- [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
+- [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
+- [A sink guessed which unique index identifies a row](sink-guessed-its-key.md)
