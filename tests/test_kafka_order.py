@@ -100,3 +100,29 @@ def test_with_fixed_partitions_none_waits_for_another(cluster, mock):
         mock.send("t", [(partition, b"bad"), (partition, {"v": "good"})], partition)
     until(lambda: offsets(cluster) == {f"t/{partition}": 1 for partition in range(3)}, "three partitions are read")
     assert cluster.sql("SELECT v FROM t") == [("good",)] * 3
+
+
+def test_a_late_message_in_another_partition_does_not_replace_a_newer_one(cluster, mock):
+    """Nor does it bring back a deleted row, or block reads if it is bad. Within a partition, offsets decide."""
+    mock.send("t", [(1, {"v": "new"}), (2, None), (3, {"v": "new"}), (4, {"v": "first"})], timestamp=2000)
+    create(cluster, mock)
+    mock.send("t", [(1, {"v": "old"}), (2, {"v": "old"}), (3, b"bad"), (5, {"v": "only"})], partition=1, timestamp=1000)
+    mock.send("t", [(4, {"v": "second"})], timestamp=1000)
+    await_offsets(cluster, {"t/0": 4, "t/1": 3})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, "new"), (3, "new"), (4, "second"), (5, "only")]
+
+
+def test_a_message_behind_a_later_timestamp_does_not_replace_a_newer_one(cluster, mock):
+    for id, v, partition, timestamp in (2, "other", 0, 105), (1, "old", 0, 100), (1, "new", 1, 103):
+        mock.send("t", [(id, {"v": v})], partition, timestamp)
+    create(cluster, mock)
+    assert cluster.value("SELECT v FROM t WHERE id = 1") == "new"
+
+
+def test_a_late_row_does_not_clear_a_newer_reject(cluster, mock):
+    mock.send("t", [(1, b"bad")], timestamp=2000)
+    create(cluster, mock)
+    mock.send("t", [(1, {"v": "old"})], partition=1, timestamp=1000)
+    await_offsets(cluster, {"t/0": 0, "t/1": 0})
+    with refused("22000"):
+        cluster.sql("SELECT * FROM t")

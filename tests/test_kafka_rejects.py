@@ -170,6 +170,7 @@ def test_a_keyed_table_of_the_first_release_stays_readable_beside_its_rejects(la
     cluster.start()
     await_offsets(cluster, {"t/0": 4})
     assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2, 4])
+    assert "key_partitioning = 'fixed', on_error = 'skip'" in cluster.value("SHOW CREATE TABLE t")
     cluster.sql("ALTER TABLE t SET (on_error = 'block', time_unit = 's', history = 'partial')")
     assert_blocked(cluster, "t")
     cluster.sql("REFRESH TABLE t")

@@ -12,14 +12,15 @@ use seamline_sql::{Target, Type};
 use super::format::{Effect, History, Interpreter, NullArrays, Reason};
 use super::message::Message;
 use super::omitted::{Dependent, Incomplete};
-use super::reject::{Place, Reject, row_keys};
+use super::recent::Stamp;
+use super::reject::{Reject, row_keys};
 use super::settings::Settings;
 use crate::rows::Rows;
 
 /// The message that a row came from, in case it is rejected after all. A change of key makes two rows of one.
 #[derive(Clone, PartialEq)]
 struct Origin {
-    place: Place,
+    stamp: Stamp,
     /// How many messages of the batch came before it.
     number: usize,
     /// Where its key and its value lie in [`Decoder::raw`].
@@ -29,6 +30,8 @@ struct Origin {
 /// What a series of messages has come to.
 pub struct Decoded {
     pub replay: Replay,
+    /// That of each row's message.
+    pub stamps: Vec<Stamp>,
     /// In the order of their messages.
     pub rejects: Vec<Reject>,
     pub incomplete: Incomplete,
@@ -84,8 +87,9 @@ impl Decoder {
     }
 
     pub fn take(&mut self, message: Message) {
-        let Message { partition, offset, key, value, .. } = message;
-        let (before, origin) = (self.rows.len(), self.origin((partition, offset), [key, value]));
+        let Message { partition, offset, timestamp_ms, key, value, .. } = message;
+        let (before, origin) =
+            (self.rows.len(), self.origin(Stamp { place: (partition, offset), timestamp_ms }, [key, value]));
         match self.interpreter.interpret(&mut self.rows, &message) {
             Ok(Effect::Rows(null_arrays)) => {
                 if !null_arrays.columns.is_empty() {
@@ -113,17 +117,17 @@ impl Decoder {
 
     /// Rejects a message that can't be had.
     pub fn pass_over(&mut self, partition: i32, offset: u64, reason: Reason) {
-        let origin = self.origin((partition, offset), [None, None]);
+        let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms: None }, [None, None]);
         self.rejected.push((origin, reason));
     }
 
-    fn origin(&mut self, place: Place, parts: [Option<&[u8]>; 2]) -> Origin {
+    fn origin(&mut self, stamp: Stamp, parts: [Option<&[u8]>; 2]) -> Origin {
         let parts = parts.map(|part| {
             self.raw.extend_from_slice(part?);
             Some(self.raw.len() - part?.len()..self.raw.len())
         });
         self.messages += 1;
-        Origin { place, number: self.messages - 1, parts }
+        Origin { stamp, number: self.messages - 1, parts }
     }
 
     /// All that has been taken since the last call.
@@ -138,7 +142,15 @@ impl Decoder {
         let reject = |origin: &Origin, reason| {
             let [key, message] = origin.parts.clone().map(|part| Some(self.raw[part?].to_vec()));
             let rows_before = kept.partition_point(|&row| self.origins[row].number < origin.number);
-            Reject { place: origin.place, reason, key, message, rows_before, ..Reject::default() }
+            Reject {
+                place: origin.stamp.place,
+                timestamp_ms: origin.stamp.timestamp_ms,
+                reason,
+                key,
+                message,
+                rows_before,
+                ..Reject::default()
+            }
         };
         let mut incomplete = Incomplete::new();
         let dependent = |&row: &usize| Dependent {
@@ -162,9 +174,10 @@ impl Decoder {
         }
         rejected.sort_by_key(|(origin, _)| origin.number);
         let mut rejects = Vec::from_iter(rejected.into_iter().map(|(origin, reason)| reject(&origin, reason)));
+        let stamps = kept.iter().map(|&row| self.origins[row].stamp).collect();
         self.clear();
         self.find_row_keys(&mut rejects)?;
-        Ok(Decoded { replay: Replay { truncates: take(&mut self.truncates), ..replay }, rejects, incomplete })
+        Ok(Decoded { replay: Replay { truncates: take(&mut self.truncates), ..replay }, stamps, rejects, incomplete })
     }
 
     /// Gives each reject the key of the row that it is about, if that can be told. The decoder must be empty.

@@ -143,11 +143,8 @@ fn check(table: &Relation, settings: &Settings) -> Result<()> {
         return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
-    } else if table.key().is_empty() {
-        let on_error = table.source.as_ref().and_then(|source| source.option("on_error"));
-        if on_error.is_some_and(|it| it.eq_ignore_ascii_case("block")) {
-            return Err(invalid("on_error = 'block' needs a PRIMARY KEY"));
-        }
+    } else if table.key().is_empty() && table.has_option("on_error", "block") {
+        return Err(invalid("on_error = 'block' needs a PRIMARY KEY"));
     }
     Declarations::of(table).map(drop)
 }

@@ -11,6 +11,7 @@ pub struct Message<'a> {
     pub partition: i32,
     pub offset: u64,
     pub digest: u32,
+    pub timestamp_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     /// Whether it has the [`OLD_KEY_HEADER`].
@@ -21,7 +22,15 @@ impl<'a> Message<'a> {
     pub fn of(fetched: &'a impl rdkafka::Message) -> Self {
         let (key, value) = (fetched.key(), fetched.payload());
         let digest = digest(fetched.timestamp(), key, value);
-        Self { partition: fetched.partition(), offset: fetched.offset() as u64, digest, key, value, has_old_key: false }
+        Self {
+            partition: fetched.partition(),
+            offset: fetched.offset() as u64,
+            digest,
+            timestamp_ms: fetched.timestamp().to_millis(),
+            key,
+            value,
+            has_old_key: false,
+        }
     }
 }
 

@@ -24,6 +24,7 @@ mod omitted;
 mod packed;
 mod progress;
 mod reader;
+mod recent;
 mod reject;
 mod rejects;
 mod session;

@@ -29,6 +29,8 @@ pub type RowKey = Box<[u8]>;
 #[derive(Default)]
 pub struct Reject {
     pub place: Place,
+    /// That of its message. It isn't stored.
+    pub timestamp_ms: Option<i64>,
     pub reason: String,
     pub key: Option<Vec<u8>>,
     pub message: Option<Vec<u8>>,

@@ -8,6 +8,7 @@
 //! Nothing clears a reject whose key can't be told. So it can be applied later only if no row at all has followed it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
@@ -19,6 +20,7 @@ use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
 use super::omitted::{Incomplete, Replaced};
+use super::recent::{Arrival, RecentKeys, Stamp};
 use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
 use super::share;
 use crate::job::Job;
@@ -27,6 +29,8 @@ use crate::job::Job;
 const BYTES_PER_REJECT: usize = 96;
 const STALE: &str = "it omits a value that an earlier message of its key may have changed, and that one was rejected. \
     See that one's reason; or give the table upstream REPLICA IDENTITY FULL, and update the row there";
+const TOO_LATE: &str =
+    "a later message of its key, in another partition, came first, and omits a value or was rejected";
 
 /// The writer of the rejects of one worker's partitions.
 pub struct Rejects<'a> {
@@ -36,6 +40,8 @@ pub struct Rejects<'a> {
     index: HashMap<RowKey, Vec<Place>>,
     index_bytes: usize,
     last_rejected_at: i64,
+    /// If the table's partitions are merged.
+    recent: Option<RecentKeys>,
     /// In a keyed table, the `rejected_at` of the last reject after which any row has been written.
     pub followed_through: i64,
 }
@@ -50,8 +56,9 @@ struct Changes {
 impl<'a> Rejects<'a> {
     pub fn new(table: RejectsTable<'a>, followed: &'a Relation, followed_through: i64) -> Self {
         Self {
-            table,
             followed,
+            recent: table.settings.merges(followed).then(RecentKeys::default),
+            table,
             index: HashMap::new(),
             index_bytes: 0,
             last_rejected_at: followed_through,
@@ -80,14 +87,14 @@ impl<'a> Rejects<'a> {
 
     /// The writes for a batch, to the table and to its rejects. If the batch is made of rejects, `retried` names them.
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: Vec<Place>) -> Result<Vec<Write>> {
-        let Decoded { mut replay, rejects, incomplete } = decoded;
+        let Decoded { mut replay, stamps, rejects, incomplete } = decoded;
         let mut changes = Changes { removed: retried, ..Changes::default() };
         if replay.truncates {
             (self.index, self.index_bytes) = Default::default();
         }
         if self.followed.key().is_empty() {
             rejects.into_iter().for_each(|reject| self.add(reject, &mut changes));
-        } else if !(self.index.is_empty() && rejects.is_empty() && incomplete.is_empty()) {
+        } else if self.recent.is_some() || !(self.index.is_empty() && rejects.is_empty() && incomplete.is_empty()) {
             let keys = row_keys(replay.put.rows.columns(), self.followed.key())?;
             let mut replaced = Replaced::new(self.followed, &replay, &keys);
             if !incomplete.is_empty() {
@@ -97,11 +104,12 @@ impl<'a> Rejects<'a> {
                 self.forget_deleted(&*snapshot, incomplete.keys().map(|&row| keys.row(row - 1).data()).collect())
                     .await?;
             }
-            let is_kept = self.file(&keys, rejects, incomplete, replaced, &mut changes);
+            let is_kept = self.file(&keys, &stamps, rejects, incomplete, replaced, &mut changes);
             replay = filtered(replay, is_kept)?;
         } else if replay.put.rows.num_rows() > 0 {
             self.followed_through = self.last_rejected_at;
         }
+        self.recent.iter_mut().for_each(|recent| recent.trim(share::max_recent_keys_bytes()));
         let list = self.table.put(changes.removed, changes.added.into_values().collect());
         let list = Replay { truncates: replay.truncates, ..list.into() };
         let write = |replay: Replay| match replay.truncates || !replay.unchanged.is_empty() {
@@ -115,6 +123,7 @@ impl<'a> Rejects<'a> {
     fn file(
         &mut self,
         keys: &Rows,
+        stamps: &[Stamp],
         rejects: Vec<Reject>,
         mut incomplete: Incomplete,
         mut replaced: Replaced,
@@ -124,7 +133,12 @@ impl<'a> Rejects<'a> {
         while is_kept.len() < keys.num_rows() {
             let row = is_kept.len();
             while let Some(reject) = rejects.next_if(|reject| reject.rows_before <= row) {
-                self.add(reject, changes);
+                self.add_unless_superseded(reject, changes);
+            }
+            let rows = row..row + 1 + usize::from(incomplete.contains_key(&(row + 1)));
+            if self.are_late(rows.clone(), keys, stamps, changes) {
+                is_kept.resize(rows.end, false);
+                continue;
             }
             // An update that omits a value is two rows: the deletion of the one that has the value, and the new one.
             let Some(dependent) = incomplete.remove(&(row + 1)) else {
@@ -161,8 +175,28 @@ impl<'a> Rejects<'a> {
                 }
             }
         }
-        rejects.for_each(|reject| self.add(reject, changes));
+        rejects.for_each(|reject| self.add_unless_superseded(reject, changes));
         is_kept
+    }
+
+    /// Whether a newer message has come before the one that these rows are of. Unless that has made it moot, it is rejected.
+    fn are_late(&mut self, rows: Range<usize>, keys: &Rows, stamps: &[Stamp], changes: &mut Changes) -> bool {
+        let (Some(recent), last) = (&mut self.recent, rows.end - 1) else { return false };
+        match rows.clone().map(|row| recent.note(keys.row(row).data(), stamps[row], rows.len() == 1)).max() {
+            None | Some(Arrival::InOrder) => return false,
+            Some(Arrival::Superseded) if keys.row(rows.start) == keys.row(last) => {}
+            Some(_) => self.add(too_late(stamps[last].place), changes),
+        }
+        true
+    }
+
+    fn add_unless_superseded(&mut self, reject: Reject, changes: &mut Changes) {
+        let stamp = Stamp { place: reject.place, timestamp_ms: reject.timestamp_ms };
+        match self.recent.as_mut().zip(reject.row_key.as_ref()).map(|(recent, key)| recent.note(key, stamp, false)) {
+            None | Some(Arrival::InOrder) => self.add(reject, changes),
+            Some(Arrival::Superseded) => {}
+            Some(Arrival::TooLate) => self.add(too_late(reject.place), changes),
+        }
     }
 
     /// Removes a key's rejects from the list.
@@ -199,6 +233,11 @@ impl<'a> Rejects<'a> {
     }
 }
 
+/// The reject for a message that can't be put in its order any more. It lacks the message, so that no retry applies it.
+fn too_late(place: Place) -> Reject {
+    Reject { place, reason: TOO_LATE.into(), ..Reject::default() }
+}
+
 /// The same write, with only the rows that are kept.
 fn filtered(replay: Replay, is_kept: Vec<bool>) -> Result<Replay> {
     if !is_kept.contains(&false) {
@@ -206,7 +245,7 @@ fn filtered(replay: Replay, is_kept: Vec<bool>) -> Result<Replay> {
     }
     let kept = Vec::from_iter((0..is_kept.len()).filter(|&row| is_kept[row]));
     let unchanged = replay.unchanged.iter().filter_map(|(row, column)| Some((kept.binary_search(row).ok()?, *column)));
-    let deletes = kept.iter().map(|&row| replay.put.deletes[row]).collect();
+    let deletes = kept.iter().filter_map(|&row| replay.put.deletes.get(row).copied()).collect();
     let rows = filter_record_batch(&replay.put.rows, &BooleanArray::from(is_kept))?;
     Ok(Replay { unchanged: unchanged.collect(), put: Put { rows, deletes, ..replay.put }, ..replay })
 }

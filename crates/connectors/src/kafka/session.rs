@@ -311,6 +311,7 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
             partition,
             offset,
             digest: 0,
+            timestamp_ms: None,
             key: key.as_deref(),
             value: message.as_deref(),
             has_old_key,

@@ -39,9 +39,6 @@ pub struct Settings {
     /// Whether a topic without an id is taken to be the same as before, when nothing is left to show that.
     #[serde(default)]
     pub trusts_topic_name: bool,
-    /// Whether the user vouches that each key stays in one partition.
-    #[serde(default)]
-    has_fixed_partitions: bool,
     /// Drawn anew whenever `ALTER TABLE` sets an option that says how to decode. The rejects are then decoded again.
     #[serde(default)]
     pub revision: u64,
@@ -87,8 +84,8 @@ impl Settings {
         // `key_partitioning = 'fixed'` has all workers read a keyed table's topic, where otherwise one does, so it gains up to
         // a factor of their number. Off because a key that has been in two partitions may then keep its older value. Turn it
         // on if none ever is, and one worker can't keep up. See journal/kafka-order.md.
-        let has_fixed_partitions = options.choice("key_partitioning", &["any", "fixed"])? == Some("fixed");
-        // Reads act on this one: see `Relation::is_blocked_by`.
+        options.choice("key_partitioning", &["any", "fixed"])?;
+        // Reads act on this one: see `Relation::is_blocked_by_rejects`.
         options.choice("on_error", &["block", "skip"])?;
         options.no_more()?;
         for part in ["sasl", "ssl"] {
@@ -104,7 +101,6 @@ impl Settings {
             is_partial,
             loss_accepted_at_ms: 0,
             trusts_topic_name,
-            has_fixed_partitions,
             revision: 0,
             properties,
         })
@@ -123,7 +119,7 @@ impl Settings {
 
     /// Whether one worker reads all of this table's partitions, and [merges](super::merge) them.
     pub fn merges(&self, table: &Relation) -> bool {
-        !table.key().is_empty() && !self.has_fixed_partitions
+        !table.key().is_empty() && !table.has_option("key_partitioning", "fixed")
     }
 
     /// The name under which a partition's offset is kept.

@@ -53,6 +53,11 @@ pub fn max_reject_index_bytes() -> usize {
     memory::limit() / 16
 }
 
+/// The most that a merging consumer's [recent keys](super::recent) may take: an eighth of its share.
+pub fn max_recent_keys_bytes() -> usize {
+    total_bytes() / CONSUMERS.load(Relaxed).max(1) / 8
+}
+
 /// One consumer's share, for as long as it reads.
 pub struct Share {
     largest: LargestWorkers,

@@ -45,7 +45,15 @@ fn an_object_is_taken_apart_exactly_if_it_is_valid() {
 fn a_number_counts_for_the_digits_that_it_stands_for() {
     let mut decoder = decoder("n numeric, l numeric[]", &[]);
     let value = br#"{"n": 1e100000, "l": ["1E+50000", 1e-9000]}"#;
-    decoder.take(Message { partition: 0, offset: 0, digest: 0, key: None, value: Some(value), has_old_key: false });
+    decoder.take(Message {
+        partition: 0,
+        offset: 0,
+        digest: 0,
+        timestamp_ms: None,
+        key: None,
+        value: Some(value),
+        has_old_key: false,
+    });
     assert!(decoder.bytes() >= 159_000);
 }
 
@@ -66,6 +74,7 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
                     partition: 0,
                     offset: offset as u64,
                     digest: 0,
+                    timestamp_ms: None,
                     key,
                     value: Some(value),
                     has_old_key: false,
@@ -108,7 +117,15 @@ fn damaged_events_with_schemas_leave_each_dependent_row_behind_a_deletion() {
         for (offset, value) in (0..50).zip(values.by_ref()) {
             let (key, value) =
                 ((offset % 2 == 0).then_some(&br#"{"id":1}"#[..]), (offset % 8 > 0).then_some(&value[..]));
-            decoder.take(Message { partition: 0, offset, digest: 0, key, value, has_old_key: offset % 3 == 0 });
+            decoder.take(Message {
+                partition: 0,
+                offset,
+                digest: 0,
+                timestamp_ms: None,
+                key,
+                value,
+                has_old_key: offset % 3 == 0,
+            });
         }
         let decoded = decoder.finish().unwrap();
         assert!(decoded.replay.unchanged.iter().all(|(row, _)| decoded.incomplete.contains_key(row)));

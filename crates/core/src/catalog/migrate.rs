@@ -12,7 +12,7 @@ use crate::{RelationId, semantics};
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings)];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults)];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
 fn declare_debezium_encodings(table: &mut Relation) {
@@ -23,6 +23,15 @@ fn declare_debezium_encodings(table: &mut Relation) {
                 source.options.push((name.into(), value.into()));
             }
         }
+    }
+}
+
+/// Has a keyed Kafka table stay readable beside its rejects, and stay spread over all workers.
+fn declare_kafka_defaults(table: &mut Relation) {
+    let is_keyed = !table.key().is_empty();
+    if let Some(source) = table.source.as_mut().filter(|source| is_keyed && source.connector == "kafka") {
+        let options = [("key_partitioning", "fixed"), ("on_error", "skip")];
+        source.options.extend(options.map(|(name, value)| (name.into(), value.into())));
     }
 }
 

@@ -298,11 +298,6 @@ impl Catalog {
         previous.is_some_and(|(&table, relation)| rejects_of(table) == id && relation.follows_database())
     }
 
-    /// Whether this is a table that [can't be read](Relation::is_blocked_by) while it has rejects.
-    pub fn is_blocked_by_rejects(&self, id: RelationId) -> bool {
-        self.get(id).is_some_and(|table| self.get(rejects_of(id)).is_some_and(|rejects| table.is_blocked_by(rejects)))
-    }
-
     /// The id that the next relation gets.
     pub fn next_id(&self) -> RelationId {
         self.next_id

@@ -300,11 +300,14 @@ impl Relation {
     }
 
     /// Whether it and its views can't be read while its [rejects table](Self::rejects) has rows.
-    pub fn is_blocked_by(&self, rejects: &Self) -> bool {
-        let Some(source) = &self.source else { return false };
-        // Without a key, as the first release made them, a rejects table is a history that no later message clears.
-        let blocks = source.option("on_error").map_or(!rejects.key().is_empty(), |it| it.eq_ignore_ascii_case("block"));
-        self.follows_database() || !self.key().is_empty() && blocks
+    pub fn is_blocked_by_rejects(&self) -> bool {
+        let is_keyed_topic = self.source.is_some() && !self.key().is_empty();
+        self.follows_database() || is_keyed_topic && !self.has_option("on_error", "skip")
+    }
+
+    /// Whether it has a source with this option set to this choice.
+    pub fn has_option(&self, name: &str, choice: &str) -> bool {
+        self.source.as_ref().and_then(|source| source.option(name)).is_some_and(|it| it.eq_ignore_ascii_case(choice))
     }
 
     /// The tables and views that it reads.

@@ -431,7 +431,8 @@ impl Dataflow {
 
     /// Whether its rejects make it unreadable, and this worker may have some.
     fn may_have_rejects(&self, id: RelationId) -> bool {
-        self.catalog.is_blocked_by_rejects(id) && !self.state.trace(rows_of(rejects_of(id))).is_blank()
+        self.catalog.get(id).is_some_and(|table| table.is_blocked_by_rejects())
+            && !self.state.trace(rows_of(rejects_of(id))).is_blank()
     }
 
     /// Has the state keep what the backfills have yet to see, at the end of `epoch`.
