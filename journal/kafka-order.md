@@ -20,16 +20,19 @@ The merge must tell an idle partition from a slow one. librdkafka's end-of-parti
 Two million rows of about 55 bytes waited in librdkafka's mock, for three workers with one thread and 2 GiB each. The time is that of `CREATE TABLE`.
 These are development builds on a machine with four times more runnable threads than cores, so only the ratios say anything. The two modes ran alternately.
 
-| partitions | producers' batches | merged | each worker its own partitions | peak memory of the largest worker |
-| --- | --- | --- | --- | --- |
-| 24 | 16 KB | 9.0, 9.1, 10.8 s | 4.7, 6.3, 6.2 s | 182 against 169 MiB |
-| 400 | 16 KB | 18.2 s | 8.2 s | 256 against 164 MiB |
-| 400 | 5,000 messages | 15.2 s | 8.2 s | 881 against 186 MiB |
+| partitions | producers' batches | first design: a librdkafka queue for each partition | unmerged, beside it | now: one queue, and buffers | unmerged, beside it |
+| --- | --- | --- | --- | --- | --- |
+| 24 | 16 KB | 9.0, 9.1, 10.8 s; 182 MiB | 4.7, 6.3, 6.2 s; 169 MiB | 7.0, 6.1, 6.1 s; 338 MiB | 4.2, 3.6, 4.1 s; 188 MiB |
+| 400 | 16 KB | 18.2 s; 256 MiB | 8.2 s; 164 MiB | 7.1 s; 536 MiB | 4.1 s; 209 MiB |
+| 400 | 5,000 messages | 15.2 s; 881 MiB | 8.2 s; 186 MiB | 6.6 s; 557 MiB | 2.7 s; 192 MiB |
 
-So a keyed table reads at the speed of one thread, however many workers there are. And librdkafka holds a whole batch for each partition, at about 350 bytes a message, which no share of `--memory` bounds.
+Memory is the largest worker's peak. In the first design librdkafka held a whole batch for each partition, whatever `--memory` said. The buffers are a share of it, and a partition whose buffer is full is paused:
+200 partitions with such batches now fit a worker of 256 MiB.
+
+A keyed table still reads at the speed of one thread, however many workers there are.
 `key_partitioning = 'fixed'` keeps the old way for topics whose keys never move, and tables from the first release have it, as its manual asked that of them.
 
-Not tried: decoding the merged messages on several threads; and bounding the memory by fetching only a few partitions at a time, which would fetch each large batch several times.
+Not tried: decoding the merged messages on several threads.
 
 ## Wrong guesses
 

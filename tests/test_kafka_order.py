@@ -4,6 +4,7 @@ import random
 import time
 
 import pytest
+from confluent_kafka import Producer
 
 from harness import in_background, refused, until
 from harness.kafka import await_offsets, await_state, offsets
@@ -126,3 +127,18 @@ def test_a_late_row_does_not_clear_a_newer_reject(cluster, mock):
     await_offsets(cluster, {"t/0": 0, "t/1": 0})
     with refused("22000"):
         cluster.sql("SELECT * FROM t")
+
+
+@pytest.mark.parametrize("partitions, each, padding", [(200, 5000, 0), (40, 200, 50_000)], ids=["small", "packed"])
+def test_a_merge_of_many_large_batches_stays_within_memory(launch, mock, partitions, each, padding):
+    """Every partition has one batch, and all are needed at once. Unpacked, they would not fit."""
+    cluster, count = launch(workers=1, memory="256MiB"), partitions * each
+    mock.create("t", partitions)
+    large = {"batch.size": 10**8, "message.max.bytes": 10**9, "linger.ms": 10_000, "compression.type": "gzip"}
+    producer, rest = Producer(mock.settings | large), b"x" * padding
+    for partition in range(partitions):
+        for id in range(partition, count, partitions):
+            producer.produce("t", b'{"id":%d,"rest":"%s"}' % (id, rest), partition=partition, timestamp=id + 1)
+        producer.flush()
+    create(cluster, mock)
+    assert cluster.sql("SELECT count(*), sum(id) FROM t") == [(count, sum(range(count)))]

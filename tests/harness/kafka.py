@@ -115,6 +115,8 @@ class Mock(Broker):
         return returns(function(*arguments)) if returns is ctypes.c_void_p else function(*arguments)
 
     def create(self, topic, partitions):
+        if partitions != 4:
+            assert self._call("mock_topic_create", ctypes.c_int, self.cluster, topic.encode(), partitions, 3) == 0
         assert len(self.producer.list_topics(topic, PATIENCE_S).topics[topic].partitions) == partitions
 
 

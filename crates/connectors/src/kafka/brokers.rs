@@ -1,7 +1,6 @@
 //! A client of a topic's brokers, and the questions that it can ask them. Every call blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -86,20 +85,20 @@ pub fn connect<T: FromClientConfigAndContext<Complaints>>(mut config: ClientConf
 }
 
 pub struct Brokers {
-    pub client: Arc<Client>,
+    pub client: Client,
     pub settings: Settings,
 }
 
 impl Brokers {
     pub fn new(settings: Settings) -> Result<Self> {
-        Ok(Self { client: Arc::new(connect(settings.client(share::fetch_bytes()))?), settings })
+        Ok(Self { client: connect(settings.client(share::fetch_bytes()))?, settings })
     }
 
-    /// With a client that gives each of the topic's partitions a queue, and a part of the memory.
+    /// With a client that fetches a little of each of the topic's partitions at a time.
     pub fn for_merging(&self) -> Result<Self> {
         let partitions = self.survey().map_err(|error| self.explain(error))?.leaders.len();
         let client = connect(self.settings.merging_client(share::fetch_bytes(), partitions))?;
-        Ok(Self { client: Arc::new(client), settings: self.settings.clone() })
+        Ok(Self { client, settings: self.settings.clone() })
     }
 
     pub fn survey(&self) -> Result<Survey> {

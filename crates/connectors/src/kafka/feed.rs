@@ -1,16 +1,16 @@
-//! One of librdkafka's queues, read a message at a time. A batch that was too large for it to unpack is unpacked here.
+//! librdkafka's queue, read a message at a time. A batch that was too large for it to unpack is unpacked here.
 
 use std::time::Duration;
 
 use rdkafka::Message as _;
-use rdkafka::consumer::base_consumer::PartitionQueue;
-use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
-use rdkafka::message::{BorrowedMessage, OwnedMessage};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
+use rdkafka::message::{BorrowedMessage, OwnedHeaders, OwnedMessage};
 use seamline_core::Error;
 
-use super::brokers::{Client, Complaints};
+use super::brokers::Client;
+use super::message::OLD_KEY_HEADER;
+use super::native::has_header;
 use super::packed::{Packed, Unpacked};
-use super::progress::Progress;
 
 /// Why a consumer can read no further.
 pub enum Halt {
@@ -32,6 +32,34 @@ pub enum Fetched<'a> {
 }
 
 impl Fetched<'_> {
+    /// The same message, without a hold on the whole answer in which it was fetched.
+    pub fn detached(self) -> Fetched<'static> {
+        match self {
+            Self::Whole(it) => {
+                let [key, value] = [it.key(), it.payload()].map(|part| part.map(Vec::from));
+                let headers = has_header(&it, OLD_KEY_HEADER).then(OwnedHeaders::new);
+                let (time, partition, offset) = (it.timestamp(), it.partition(), it.offset());
+                Fetched::Unpacked(OwnedMessage::new(value, key, String::new(), time, partition, offset, headers))
+            }
+            Self::Unpacked(message) => Fetched::Unpacked(message),
+            Self::TooLarge { partition, offset, bytes } => Fetched::TooLarge { partition, offset, bytes },
+        }
+    }
+
+    /// The memory that it takes once it is detached.
+    pub fn bytes(&self) -> usize {
+        let Self::Unpacked(message) = self else { return size_of::<Self>() };
+        size_of::<Self>() + message.key().into_iter().chain(message.payload()).map(<[u8]>::len).sum::<usize>()
+    }
+
+    pub fn partition(&self) -> i32 {
+        match self {
+            Self::Whole(message) => message.partition(),
+            Self::Unpacked(message) => message.partition(),
+            Self::TooLarge { partition, .. } => *partition,
+        }
+    }
+
     pub fn offset(&self) -> u64 {
         match self {
             Self::Whole(message) => message.offset() as u64,
@@ -49,67 +77,56 @@ impl Fetched<'_> {
     }
 }
 
-#[derive(Clone, Copy)]
-pub enum Queue<'a> {
-    /// It has the messages of all partitions that have no queue of their own.
-    Shared(&'a Client),
-    Partition(&'a PartitionQueue<Complaints>),
-}
-
-impl<'a> Queue<'a> {
-    fn poll(self, timeout: Duration) -> Option<KafkaResult<BorrowedMessage<'a>>> {
-        match self {
-            Self::Shared(client) => client.poll(timeout),
-            Self::Partition(queue) => queue.poll(timeout),
-        }
-    }
+pub enum Polled<'a> {
+    Message(Fetched<'a>),
+    /// A fetch has found no more messages in this partition.
+    End(i32),
 }
 
 pub struct Feed<'a> {
-    queue: Queue<'a>,
-    /// Its messages come before any other.
-    packed: Option<Packed>,
+    client: &'a Client,
+    /// Its messages come before any other. librdkafka counts them all as read.
+    pub packed: Option<Packed>,
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(queue: Queue<'a>) -> Self {
-        Self { queue, packed: None }
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, packed: None }
     }
 
-    /// Whether it may have messages of this partition that librdkafka counts as read.
-    pub fn holds(&self, partition: i32) -> bool {
-        self.packed.as_ref().is_some_and(|batch| batch.partition == partition)
-    }
-
-    /// The next message, if one comes within about this time. The caller must add it to `progress` before it asks for another.
-    pub fn next(&mut self, timeout: Duration, progress: &mut Progress) -> Result<Option<Fetched<'a>>, Halt> {
-        let failure = |code| Halt::Kafka(KafkaError::MessageConsumption(code));
+    /// What comes next, if anything does within about this time. `next` gives the offset at which a partition goes on.
+    pub fn poll(&mut self, timeout: Duration, next: impl Fn(i32) -> u64) -> Result<Option<Polled<'a>>, Halt> {
         loop {
-            if let Some(batch) = &mut self.packed {
-                let partition = batch.partition;
-                match batch.next(progress.next(partition)).map_err(|_| failure(Code::BadMessage))? {
-                    Some(Unpacked::Message(message)) => return Ok(Some(Fetched::Unpacked(message))),
-                    Some(Unpacked::TooLarge { offset, bytes }) => {
-                        return Ok(Some(Fetched::TooLarge { partition, offset, bytes }));
-                    }
-                    None => self.packed = None,
-                }
+            if let Some(fetched) = unpack(&mut self.packed, &next)? {
+                return Ok(Some(Polled::Message(fetched)));
             }
-            match self.queue.poll(timeout) {
+            match self.client.poll(timeout) {
                 // A log that was cut back, after an unclean election, has other messages under these offsets.
-                Some(Ok(message)) if (message.offset() as u64) < progress.next(message.partition()) => {
-                    return Err(failure(Code::OffsetOutOfRange));
+                Some(Ok(message)) if (message.offset() as u64) < next(message.partition()) => {
+                    return Err(Halt::Kafka(KafkaError::MessageConsumption(Code::OffsetOutOfRange)));
                 }
                 Some(Ok(message)) => match Packed::behind(&message) {
-                    None => return Ok(Some(Fetched::Whole(message))),
+                    None => return Ok(Some(Polled::Message(Fetched::Whole(message)))),
                     packed => self.packed = packed,
                 },
-                Some(Err(KafkaError::PartitionEOF(partition))) => progress.reach_end(partition)?,
+                Some(Err(KafkaError::PartitionEOF(partition))) => return Ok(Some(Polled::End(partition))),
                 Some(Err(error)) if !mends_itself(&error) => return Err(Halt::Kafka(error)),
                 Some(Err(_)) | None => return Ok(None),
             }
         }
     }
+}
+
+/// The next message of a batch, if there is one. A batch that has no more is taken away.
+pub fn unpack(packed: &mut Option<Packed>, next: impl Fn(i32) -> u64) -> Result<Option<Fetched<'static>>, Halt> {
+    let Some(batch) = packed else { return Ok(None) };
+    let (partition, damaged) = (batch.partition, |_| Halt::Kafka(KafkaError::MessageConsumption(Code::BadMessage)));
+    let fetched = batch.next(next(partition)).map_err(damaged)?.map(|unpacked| match unpacked {
+        Unpacked::Message(message) => Fetched::Unpacked(message),
+        Unpacked::TooLarge { offset, bytes } => Fetched::TooLarge { partition, offset, bytes },
+    });
+    packed.take_if(|_| fetched.is_none());
+    Ok(fetched)
 }
 
 /// Whether it is about a connection, which librdkafka keeps trying to make.

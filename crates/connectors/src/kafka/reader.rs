@@ -11,7 +11,7 @@ use seamline_core::Result;
 
 use super::brokers::Brokers;
 use super::decode::{Decoded, Decoder};
-use super::feed::{Feed, Fetched, Halt, Queue};
+use super::feed::{Feed, Fetched, Halt, Polled};
 use super::format::Format;
 use super::history_token::LastReads;
 use super::merge::Merge;
@@ -23,8 +23,6 @@ use super::share::Share;
 const BATCH_TIME: Duration = Duration::from_millis(50);
 /// How much longer a batch stays open behind a deletion, which may be the first half of a change of key.
 const NEW_KEY_WAIT: Duration = Duration::from_millis(300);
-/// How many lines of librdkafka's log a merging reader serves after each batch. One of them may tell of a lost connection.
-const LOG_LINES_PER_BATCH: usize = 256;
 
 /// What the watching thread tells the reading one after each survey.
 #[derive(Default)]
@@ -55,16 +53,13 @@ impl Reader<'_> {
     /// Takes them by their timestamps. That needs all partitions from the start.
     pub fn read_merged(self) -> Result<()> {
         let Some(round) = self.rounds.iter().find(|round| round.ends.is_some()) else { return Ok(()) };
-        let brokers = self.brokers;
-        let split = |&partition| brokers.client.split_partition_queue(&brokers.settings.topic, partition);
-        let queues: Option<Vec<_>> = round.partitions.iter().map(split).collect();
-        let queues = queues.ok_or_else(|| brokers.trouble(Code::UnknownPartition))?;
-        self.read(round, Some(Merge::new(brokers, &queues)))
+        let merge = Merge::new(self.brokers, round.partitions.len(), &self.progress);
+        self.read(round, Some(merge))
     }
 
     fn read(mut self, mut round: Round, mut merge: Option<Merge>) -> Result<()> {
         let (brokers, mut assigned, mut has_told) = (self.brokers, BTreeSet::new(), false);
-        let mut shared = Feed::new(Queue::Shared(&brokers.client));
+        let mut feed = Feed::new(&brokers.client);
         loop {
             let is_closed = has_told || merge.is_some() && !assigned.is_empty();
             let new = Vec::from_iter(round.partitions.into_iter().filter(|&partition| assigned.insert(partition)));
@@ -86,7 +81,7 @@ impl Reader<'_> {
                 self.progress.aim_at(ends);
             }
 
-            let filled = self.fill(&mut shared, merge.as_mut());
+            let filled = self.fill(&mut feed, merge.as_mut());
             if brokers.has_lost_broker() {
                 return Ok(());
             } else if let Err(Halt::Kafka(KafkaError::MessageConsumption(Code::AutoOffsetReset))) = filled {
@@ -109,8 +104,8 @@ impl Reader<'_> {
         }
     }
 
-    /// Gives the decoder a batch of messages: from the `merge` if there is one, and else from the `shared` queue.
-    fn fill(&mut self, shared: &mut Feed, mut merge: Option<&mut Merge>) -> Result<(), Halt> {
+    /// Gives the decoder a batch of messages: from the `merge` if there is one, and else from the `feed`.
+    fn fill(&mut self, feed: &mut Feed, mut merge: Option<&mut Merge>) -> Result<(), Halt> {
         let (deadline, batch_bytes) = (Instant::now() + BATCH_TIME, self.share.batch_bytes());
         loop {
             let (deadline, batch_bytes) = match self.decoder.awaits_new_key() {
@@ -119,19 +114,20 @@ impl Reader<'_> {
             };
             let left = deadline.checked_duration_since(Instant::now());
             let Some(left) = left.filter(|_| self.decoder.bytes() < batch_bytes) else { break };
-            let fetched = match &mut merge {
-                Some(merge) => merge.next(&mut self.progress)?,
-                None => shared.next(left.max(Duration::from_millis(1)), &mut self.progress)?,
+            let polled = match &mut merge {
+                Some(merge) => merge.next(&mut self.progress)?.map(Polled::Message),
+                None => feed.poll(left.max(Duration::from_millis(1)), |partition| self.progress.next(partition))?,
             };
-            fetched.map_or(Ok(()), |fetched| self.take(&fetched))?;
-        }
-        for _ in (0..LOG_LINES_PER_BATCH).filter(|_| merge.is_some()) {
-            let stray = shared.next(Duration::ZERO, &mut self.progress)?;
-            assert!(stray.is_none(), "a message has bypassed its partition's queue");
+            match polled {
+                Some(Polled::Message(fetched)) => self.take(&fetched)?,
+                Some(Polled::End(partition)) => self.progress.reach_end(partition)?,
+                None => {}
+            }
         }
         for element in self.brokers.client.position().map_err(Halt::Kafka)?.elements() {
             let partition = element.partition();
-            let is_held = shared.holds(partition) || merge.as_ref().is_some_and(|merge| merge.holds(partition));
+            let is_held = feed.packed.as_ref().is_some_and(|batch| batch.partition == partition)
+                || merge.as_ref().is_some_and(|merge| merge.holds(partition));
             if let (Offset::Offset(position), false) = (element.offset(), is_held) {
                 self.progress.pass_marker(partition, position as u64)?;
             }

@@ -19,7 +19,7 @@ const SECRETS: [(&str, &str); 4] = [
 ];
 /// How many fetches a consumer may have queued, over all its partitions.
 const QUEUED_FETCHES: usize = 4;
-const MIN_PARTITION_QUEUE_BYTES: usize = 16 << 10;
+const MIN_PARTITION_FETCH_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Settings {
@@ -154,13 +154,11 @@ impl Settings {
         fixed.chain(self.properties.iter().cloned()).collect()
     }
 
-    /// The same, for one that has a queue for each of so many partitions.
+    /// The same, for one that merges so many partitions, and so needs a little of each at a time.
     pub fn merging_client(&self, fetch_bytes: usize, partitions: usize) -> ClientConfig {
-        let queue_bytes = (QUEUED_FETCHES * fetch_bytes / partitions).max(MIN_PARTITION_QUEUE_BYTES);
         let mut config = self.client(fetch_bytes);
-        config.set("queued.max.messages.kbytes", (queue_bytes / 1024).to_string());
-        config.set("max.partition.fetch.bytes", queue_bytes.min(fetch_bytes).to_string());
-        // A partition whose queue runs dry holds up all others, until the broker has answered the fetch for the idle ones.
+        config.set("max.partition.fetch.bytes", (fetch_bytes / partitions).max(MIN_PARTITION_FETCH_BYTES).to_string());
+        // A partition whose buffer runs dry holds up all others, until the broker has answered the fetch for the idle ones.
         config.set("fetch.wait.max.ms", "20");
         config
     }

@@ -58,6 +58,11 @@ pub fn max_recent_keys_bytes() -> usize {
     total_bytes() / CONSUMERS.load(Relaxed).max(1) / 8
 }
 
+/// What the buffers of a [merge](super::merge) may take together: a quarter of its consumer's share.
+pub fn merge_bytes() -> usize {
+    total_bytes() / CONSUMERS.load(Relaxed).max(1) / 4
+}
+
 /// One consumer's share, for as long as it reads.
 pub struct Share {
     largest: LargestWorkers,
