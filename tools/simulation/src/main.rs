@@ -16,7 +16,8 @@
 //! joins of three relations. Those from [`PARTIAL`] on also have nodes that still answer but can't do all their work,
 //! and end with one that never can again. Those from [`EVOLVING`] on have no such nodes and no large clusters, and only
 //! one in five is extended. Instead they have long keys, and clients that truncate, alter, rename, load, refresh and
-//! replace what views read. From [`UPGRADED`] on, all nodes also restart now and then as a later release.
+//! replace what views read. From [`UPGRADED`] on, all nodes also restart now and then as a later release, and
+//! producers send other rows under old offsets.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 

@@ -106,6 +106,8 @@ pub enum Life {
 
 #[derive(Default)]
 pub struct Ledger {
+    /// Whether producers also send other rows under old offsets.
+    pub reuses_offsets: bool,
     pub streams: [Stream; PRODUCERS.len()],
     /// The rows that each statement inserts into the `Heap`. Those of the `n`th begin with `-1 - n`.
     pub inserts: Vec<(Vec<Row>, Fate)>,

@@ -50,7 +50,8 @@ impl Session {
             };
             let (rows, deletes): (Vec<_>, _) = batch.into_iter().unzip();
             let put = Put { deletes, ..Put::new(table, self.typed(&rows, &columns)) };
-            if offset % 4 == 0 && offset <= world.audit().ledger.streams[index].acknowledged {
+            let is_reused = offset % 4 == 0 && world.audit().ledger.reuses_offsets;
+            if is_reused && offset <= world.audit().ledger.streams[index].acknowledged {
                 let other = producer.send(offset as u64, StreamBatch { put: put.clone(), digest: Digest::MAX }).await;
                 // A home that has been replaced unawares may admit it as its next batch, but can't commit it.
                 if let Ok(acknowledgement) = other {
