@@ -81,3 +81,34 @@ def test_under_a_heavy_load_refusals_are_counted_and_the_other_views_are_checked
     assert run.returncode == 0, run.stderr
     assert last_line(run.stdout).items() >= {"exact": "true", "refused": "3"}.items()
     assert any(line.startswith("best_bid_2 ") and line.endswith(" exact") for line in run.stdout.splitlines())
+
+
+def keeping(cluster, file, rate, seed=1):
+    """The arguments of a run that leaves its tables in the cluster, or goes on from them."""
+    size = ["--rows", "20000", "--standing", "1", "--views", "speeding", "--rate", str(rate), "--seed", str(seed)]
+    return ["bench", "--connect", cluster.workers[0].sql, *size, "--keep", str(file), "--max-staleness", "unlimited"]
+
+
+@pytest.mark.parametrize("producers", ["1", "3"])
+def test_a_slow_run_is_exact_after_a_fast_one_whose_last_changes_were_never_acknowledged(cluster, tmp_path, producers):
+    argv = [BINARY, *keeping(cluster, tmp_path / "kept", 10000), "--producers", producers, "--limit", "0"]
+    first = subprocess.Popen(argv)
+    cluster.clients.callback(first.kill)
+    until(lambda: cluster.view("speeding"), "the benchmark creates its view")
+    cluster.sql("ALTER SYSTEM SET hold_commits = on")
+    acknowledged = cluster.value("SELECT count(*) FROM tracking")
+    time.sleep(3)
+    first.kill()
+    first.wait()
+    cluster.sql("ALTER SYSTEM SET hold_commits = off")
+    until(lambda: cluster.value("SELECT count(*) FROM tracking") > acknowledged + 5000, "the last changes commit")
+    second = seamline(*keeping(cluster, tmp_path / "kept", 50), "--producers", producers)
+    assert second.returncode == 0 and last_line(second.stdout)["exact"] == "true", second.stdout + second.stderr
+
+
+def test_a_run_on_kept_tables_refuses_another_seed_and_notices_lost_rows(cluster, tmp_path):
+    assert seamline(*keeping(cluster, tmp_path / "kept", 2000)).returncode == 0
+    other = seamline(*keeping(cluster, tmp_path / "kept", 2000, seed=2))
+    assert other.returncode != 0 and "--seed 1" in other.stderr and "exact=" not in other.stdout
+    cluster.sql("DELETE FROM tracking WHERE shipment_id >= 2000")  # those of the live changes
+    assert last_line(seamline(*keeping(cluster, tmp_path / "kept", 2000)).stdout)["exact"] == "false"

@@ -73,7 +73,7 @@ async fn show(url: &str, options: &Options) -> Result<()> {
     creating.finish_and_clear();
     done(format!("Created {STANDING} standing views, which other people are relying on"));
 
-    Run::under_load(cluster, workload, standing, options.rate, Shard::ALONE, async |run| {
+    Run::under_load(cluster, workload, standing, options.rate, Shard::ALONE, None, async |run| {
         tokio::time::sleep(REDRAW).await;
         run.catch_up().await?;
         done(format!("Streaming {} inserts, updates and deletes a second", thousands(options.rate)));

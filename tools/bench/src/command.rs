@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
 use clap::builder::RangedU64ValueParser;
 
 use crate::cluster::{Cluster, Cores, Local, Size, text};
 use crate::export::export;
-use crate::kept;
+use crate::kept::Kept;
 use crate::oracle::{Slice, Verdict};
 use crate::report::{Interim, Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
@@ -85,11 +86,11 @@ pub struct Options {
     // needs no cluster. Turn it on for runs beyond one machine. See journal/scale.md.
     #[arg(long, value_name = "URL")]
     connect: Option<String>,
-    /// Leave everything there instead, and note in this file how far the load came. If the file exists, go on from it
-    /// without loading; --rows, --seed, --variant and --standing must be as they were
+    /// Leave everything there instead, and log in this file what the load sends. If the file exists, go on from it
+    /// without loading; --rows, --seed, --variant, --standing and --producers must be as they were
     // Saves loading the history again; the saving was not measured. Off so that a run leaves nothing behind. Turn it on
-    // for repeated runs over a history that takes long to load. No journal entry covers it; the nearest is
-    // journal/beyond-memory.md.
+    // for repeated runs over a history that takes long to load. See
+    // journal/bugs/bench-misjudged-kept-tables.md.
     #[arg(long, value_name = "FILE", requires_all = ["connect", "seed"], conflicts_with = "shard")]
     keep: Option<PathBuf>,
     /// Be the I-th of N processes that share the load and the checks. Give all the same flags; the first reports
@@ -179,13 +180,14 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     if let Some(source) = &options.source {
         return runtime.block_on(measure_source(source, &options, cores));
     }
-    let earlier = kept::recall(options.keep.as_deref())?;
+    let kept = open_kept(&options)?;
+    let is_loaded = kept.as_ref().is_some_and(|kept| kept.is_loaded);
     let report = runtime.block_on(async {
         let interrupted = interrupted()?;
         let measure = async |cluster| {
             tokio::select! {
                 () = interrupted => bail!("interrupted"),
-                report = measure(cluster, &views, &options, earlier) => report,
+                report = measure(cluster, &views, &options, kept) => report,
             }
         };
         if let Some(url) = &options.connect {
@@ -197,9 +199,10 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             if !options.shard.is_first() {
                 return measure(cluster).await;
             }
-            match earlier {
-                Some(_) => Run::clear_up(&cluster, &views).await?,
-                None => Run::create_tables(&cluster, options.variant).await?,
+            if is_loaded {
+                Run::clear_up(&cluster, &views).await?;
+            } else {
+                Run::create_tables(&cluster, options.variant).await?;
             }
             let report = measure(cluster.clone()).await;
             if let Err(error) = tidy(&cluster, &options).await {
@@ -238,6 +241,18 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// The file of `--keep`, if that is given.
+fn open_kept(options: &Options) -> Result<Option<Kept>> {
+    let Options { keep: Some(path), seed: Some(seed), rows, variant, standing, producers, .. } = options else {
+        return Ok(None);
+    };
+    let variant = variant.to_possible_value().expect("every variant has a name");
+    let variant = variant.get_name();
+    let flags =
+        format!("--rows {rows} --seed {seed} --variant {variant} --standing {standing} --producers {producers}");
+    Kept::open(path, flags).map(Some)
+}
+
 async fn measure_source(source: &str, options: &Options, cores: Option<Cores>) -> Result<ExitCode> {
     let (&Options { workers, threads, changes, .. }, memory) = (options, options.memory.clone());
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -272,27 +287,22 @@ fn chosen(names: &[String], variant: Variant) -> Result<Vec<View>> {
     Ok(all.iter().filter(|view| names.is_empty() || wanted.contains(&view.name.as_str())).cloned().collect())
 }
 
-/// Only the first shard has a report. With `earlier` runs' changes, the history and the standing views are there already.
-async fn measure(
-    cluster: Cluster,
-    views: &[View],
-    options: &Options,
-    earlier: Option<[u64; 4]>,
-) -> Result<Option<Report>> {
+/// Only the first shard has a report.
+async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Option<Kept>) -> Result<Option<Report>> {
     let shard = options.shard;
     shard.gather(&cluster).await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let [rows, rate] = [options.rows, options.rate].map(thousands);
     println!("{rows} rows, {rate} changes a second, {} standing views, seed {seed}", options.standing);
-    let workload = Workload::new(seed, options.rows).varied(options.variant).sent_by(options.producers);
-    let workload = Arc::new(workload.after(earlier.unwrap_or_default()));
+    let workload = Arc::new(Workload::new(seed, options.rows).varied(options.variant).sent_by(options.producers));
     let families = workload.standing_views(options.standing);
     let standing = families.concat();
     let day_views = (options.scenario == Scenario::WholeDay).then(|| workload.day_views());
     let views = day_views.as_deref().unwrap_or(views);
 
-    if earlier.is_none() {
+    if !kept.as_ref().is_some_and(|kept| kept.is_loaded) {
         fill(&cluster, &workload, &standing, options).await?;
+        kept.iter().try_for_each(Kept::create)?;
     }
 
     let has_health_checks =
@@ -346,9 +356,8 @@ async fn measure(
             peak_rss_mib: None,
         }))
     };
-    let report = Run::under_load(cluster.clone(), workload, standing.clone(), options.rate, shard, async |run| {
+    let report = Run::under_load(cluster.clone(), workload, standing.clone(), options.rate, shard, kept, async |run| {
         tokio::select! {
-            Err(error) = kept::note(run, options.keep.as_deref()) => Err(error),
             Err(error) = trace(run, options.trace.as_deref().filter(|_| shard.is_first())) => Err(error),
             report = work(run) => report,
         }

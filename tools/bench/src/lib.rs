@@ -25,6 +25,7 @@ mod storage;
 mod trace;
 
 pub use command::{Options, bench};
+pub use kept::Kept;
 pub use report::thousands;
 pub use run::{Built, Run, interrupted};
 pub use scenario::Scenario;

@@ -13,10 +13,11 @@ use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio_postgres::SimpleQueryRow;
 
 use crate::cluster::{Cluster, Producer, Progress, text};
+use crate::kept::Kept;
 use crate::shard::Shard;
 use crate::workload::{Applied, Table, Workload};
 
@@ -66,6 +67,8 @@ pub(crate) struct Load {
     /// The changes that have fallen due beyond the rate.
     bursts: AtomicU64,
     progress: [Vec<Arc<Progress>>; 4],
+    /// Where each batch is recorded before it is sent, if a later run may go on from this one.
+    kept: Option<Arc<Kept>>,
 }
 
 /// All that has fallen due.
@@ -87,22 +90,32 @@ impl Load {
     pub(crate) fn new(workload: Arc<Workload>, rate: u64, start: Instant) -> Self {
         let ledger = watch::Sender::new(Ledger { batches: Default::default(), through: start });
         let progress = Table::ALL.map(|_| (0..workload.producers).map(|_| Arc::default()).collect());
-        Self { workload, rate: rate.into(), is_paused: false.into(), ledger, bursts: AtomicU64::new(0), progress }
+        Self {
+            workload,
+            rate: rate.into(),
+            is_paused: false.into(),
+            ledger,
+            bursts: AtomicU64::new(0),
+            progress,
+            kept: None,
+        }
     }
 
-    /// Has each producer go on from the offset that the cluster has for it, which is 0 unless runs came before.
-    pub(crate) fn resume(&self, offsets: &Offsets) {
-        self.ledger.send_modify(|Ledger { batches, through }| {
-            for (table, offsets) in offsets.iter().enumerate() {
-                let earlier = self.workload.earlier[table];
-                let listed = offsets.iter().max().map_or(0, |&offset| offset as usize);
-                batches[table].resize_with(listed, || Batch { changes: earlier..earlier, due: *through });
-                for (progress, &offset) in self.progress[table].iter().zip(offsets) {
-                    progress.sent.store(offset, Relaxed);
-                    progress.acknowledged.store(offset, Relaxed);
-                }
+    /// Lists the batches of earlier runs, and has each producer go on from the offset that the cluster has for it.
+    pub(crate) fn resume(&mut self, kept: Kept, offsets: &Offsets) -> Result<()> {
+        for (table, offsets) in Table::ALL.into_iter().zip(offsets) {
+            let ends = kept.batch_ends(table, offsets)?;
+            let changes = [0].iter().chain(&ends).zip(&ends).map(|(&start, &end)| start..end);
+            self.ledger.send_modify(|Ledger { batches, through }| {
+                batches[table as usize] = changes.map(|changes| Batch { changes, due: *through }).collect();
+            });
+            for (progress, &offset) in self.progress[table as usize].iter().zip(offsets) {
+                progress.sent.store(offset, Relaxed);
+                progress.acknowledged.store(offset, Relaxed);
             }
-        });
+        }
+        self.kept = Some(Arc::new(kept));
+        Ok(())
     }
 
     /// Makes this many changes a second fall due from now on.
@@ -118,6 +131,8 @@ impl Load {
     /// Keeps the ledger, for ever.
     pub(crate) async fn tick(&self) -> Result<()> {
         let start = self.ledger.borrow().through;
+        let listed = |batches: &Vec<Batch>| batches.last().map_or(0, |batch| batch.changes.end);
+        let earlier = self.ledger.borrow().batches.each_ref().map(listed);
         let (mut now, mut running, mut steady) = (start, Duration::ZERO, 0.0);
         loop {
             now += TICK;
@@ -130,11 +145,8 @@ impl Load {
             let due = steady as u64 + self.bursts.load(Relaxed);
             self.ledger.send_modify(|Ledger { batches, through }| {
                 for (table, batches) in Table::ALL.into_iter().zip(batches) {
-                    let listed = batches.last().map_or(0, |batch| batch.changes.end);
-                    let new = split(
-                        listed..self.workload.earlier[table as usize] + Workload::share(table, due, seconds),
-                        self.workload.producers,
-                    );
+                    let end = earlier[table as usize] + Workload::share(table, due, seconds);
+                    let new = split(listed(batches)..end, self.workload.producers);
                     batches.extend(new.map(|changes| Batch { changes, due: *through }));
                 }
                 *through = now;
@@ -144,19 +156,30 @@ impl Load {
 
     /// Sends a producer's part of the ledger, for ever.
     pub(crate) async fn send(&self, cluster: &Cluster, table: Table, producer: usize) -> Result<()> {
+        let (fail, mut failures) = mpsc::channel(1);
         let after = move |offset: u64| {
-            let changes =
+            let listed =
                 stream::unfold((self.ledger.subscribe(), offset as usize), move |(mut ledger, at)| async move {
                     let listed = ledger.wait_for(move |ledger| ledger.batches[table as usize].len() > at).await;
                     let changes = listed.ok()?.batches[table as usize][at].changes.clone();
-                    Some((changes, (ledger, at + 1)))
+                    Some(((at + 1, changes), (ledger, at + 1)))
                 });
+            let (kept, all, fail) = (self.kept.clone(), self.progress[table as usize].clone(), fail.clone());
+            let changes = listed.scan((), move |(), (offset, changes)| {
+                let acknowledged = all.iter().map(|it| it.acknowledged.load(Relaxed)).min().unwrap_or(0);
+                let recorded = kept.iter().try_for_each(|kept| kept.record(table, offset, changes.end, acknowledged));
+                std::future::ready(recorded.map(|()| changes).map_err(|error| fail.try_send(error)).ok())
+            });
             let workload = self.workload.clone();
             made(changes, move |changes| workload.change_batch(table, changes, producer))
         };
         let progress = self.progress[table as usize][producer].clone();
         let (name, worker) = (format!("live-{producer}"), producer * Table::ALL.len() + table as usize);
-        Producer { table, name, last: u64::MAX, progress }.run(cluster, worker, after).await
+        let producer = Producer { table, name, last: u64::MAX, progress };
+        tokio::select! {
+            Some(error) = failures.recv() => Err(error),
+            ended = producer.run(cluster, worker, after) => ended,
+        }
     }
 
     /// Makes sense of the rows of [`READ_OFFSETS`].

@@ -15,6 +15,7 @@ use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::error::SqlState;
 
 use crate::cluster::{Cluster, rows, state, text, until};
+use crate::kept::Kept;
 use crate::load::{Load, READ_OFFSETS, send_history};
 use crate::oracle::{Reading, Slice, Verdict, recompute};
 use crate::progress::Progress;
@@ -110,20 +111,24 @@ impl Run {
             .await
     }
 
-    /// Runs `work` while `rate` changes a second flow, and staleness is measured.
+    /// Runs `work` while `rate` changes a second flow, and staleness is measured. They go on from any that were `kept`.
     pub async fn under_load<T>(
         cluster: Cluster,
         workload: Arc<Workload>,
         standing: Vec<View>,
         rate: u64,
         shard: Shard,
+        kept: Option<Kept>,
         work: impl AsyncFnOnce(&Run) -> Result<T>,
     ) -> Result<T> {
         let offsets = cluster.query(READ_OFFSETS).await?;
         let start = shard.agree_on_start(&cluster).await?;
         tokio::time::sleep_until(start.into()).await;
-        let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(Load::new(workload.clone(), rate, start)));
-        load.resume(&load.offsets(&offsets)?);
+        let mut load = Load::new(workload.clone(), rate, start);
+        if let Some(kept) = kept {
+            load.resume(kept, &load.offsets(&offsets)?)?;
+        }
+        let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(load));
         let (progress, refused) = Default::default();
         let run = Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused });
 

@@ -35,8 +35,6 @@ pub struct Workload {
     pub(crate) variant: Variant,
     /// How many live producers each table has.
     pub(crate) producers: usize,
-    /// How many changes each table has had from earlier runs.
-    pub(crate) earlier: [u64; 4],
     shipments: u64,
     carriers: Zipf,
     shippers: Zipf,
@@ -68,7 +66,6 @@ impl Workload {
             seed,
             variant: Variant::Standard,
             producers: 1,
-            earlier: [0; 4],
             shipments: (rows / 10).max(1),
             carriers,
             shippers,
@@ -84,11 +81,6 @@ impl Workload {
     /// The same workload, with this many live producers for each table.
     pub(crate) fn sent_by(self, producers: usize) -> Self {
         Self { producers, ..self }
-    }
-
-    /// The same workload, going on after this many changes to each table.
-    pub(crate) fn after(self, earlier: [u64; 4]) -> Self {
-        Self { earlier, ..self }
     }
 
     /// The one that sends all changes to a key, which keeps them in order.
