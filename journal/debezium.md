@@ -47,6 +47,14 @@ may have been TOASTed. The size upstream is an estimate, which errs towards reje
 - Tombstones were ignored, as each follows a deletion's event. Compaction removes that event first.
 - The Rust client's list of headers panics on a name that isn't UTF-8, so the one header that matters is looked up natively.
 
+## What a review found
+
+- **A truncation emptied too much.** Debezium can route the partitions of a table, or shards, to one topic. With the real one, `TRUNCATE` of one partition then removed the rows of all.
+  A row doesn't record its table, so a topic that has had events of two tables now rejects a truncation.
+- **Two safe decisions made a silent loss.** Tables of the first release skip rejects, and this work added reasons to reject. After an upgrade such a table dropped every row that had a column's default,
+  and every event with another key, without a dropped column, or in an envelope without `schema`. It now gets `replace_null_with_default = 'false'`, which is what it did before, and reads that envelope again.
+  At the other two it stops. Blocking all old tables was no way out, as their old rejects would have made them unreadable.
+
 ## Open
 
 Halves of a change of key that come apart are known by a header, or by their `lsn` among the last 16,384 in memory. We first relied on the header alone, and the test with three partitions stored NULLs:

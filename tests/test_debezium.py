@@ -246,3 +246,30 @@ def test_a_truncation_and_changes_of_columns(upstream, start, cluster):
     await_error(cluster, "field_aliases")
     cluster.sql("ALTER TABLE t SET (field_aliases = 'a=b')")
     await_equal(cluster, upstream)
+
+
+def test_the_truncation_of_one_of_a_topics_tables_does_not_remove_the_others_rows(upstream, tansu, start, cluster):
+    upstream.sql("""CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE t_1 PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE t_2 PARTITION OF t DEFAULT""")
+    routing = {
+        "type": "io.debezium.transforms.ByLogicalTableRouter",
+        "topic.regex": "(.*)_.",
+        "topic.replacement": "$1",
+    }
+    settings = {f"transforms.route.{name}": value for name, value in routing.items()}
+    start("id int PRIMARY KEY", settings | {"transforms": "route", "skipped.operations": "none"})
+    upstream.sql("INSERT INTO t VALUES (1), (20)")
+    await_equal(cluster, upstream)
+    cluster.kill()
+    cluster.start()
+    upstream.sql("TRUNCATE t_1", "INSERT INTO t VALUES (2)")
+    await_error(cluster, "tombstone")
+    tansu.send(TOPIC, [({"id": 1}, None)])
+    cluster.sql("DELETE FROM t_rejected")
+    await_equal(cluster, upstream)
+
+    upstream.sql("TRUNCATE t", "INSERT INTO t VALUES (3)")
+    await_error(cluster, "truncated_at")
+    [option] = re.findall("truncated_at = '.*?'", cluster.value("SELECT max(reason) FROM t_rejected"))
+    cluster.sql(f"ALTER TABLE t SET ({option})")
+    await_equal(cluster, upstream)

@@ -10,6 +10,7 @@ import pytest
 
 from harness import patiently, refused
 from harness.debezium import (
+    BOOLEAN,
     INT,
     MICROSECONDS,
     MILLISECONDS,
@@ -22,7 +23,7 @@ from harness.debezium import (
     cents,
     struct,
 )
-from harness.kafka import await_offsets
+from harness.kafka import await_offsets, await_state
 
 
 @pytest.fixture
@@ -312,6 +313,23 @@ def test_a_truncation_that_comes_late_does_not_remove_later_rows(cluster, mock, 
     assert rows_after_setting(cluster, "truncated_at", position) == [(2,)]
 
 
+def test_a_rejected_update_does_not_leave_the_old_row_served(cluster, follow):
+    """Upstream has set a timestamp to infinity."""
+    topic = Debezium(paid=BOOLEAN, due=MICROSECONDS)
+    changes = [topic.insert(id=1, paid=False, due=NOON_MS * 1000), topic.update(id=1, paid=True, due=2**63 - 1)]
+    follow("id int PRIMARY KEY, paid boolean, due timestamp", changes)
+    check_blocked(cluster, 'column "due"')
+    cluster.sql("ALTER TABLE t SET (ignored_columns = 'due')")
+    assert rows(cluster) == [(1, True, None)]
+
+
+def test_an_events_envelope_needs_no_schema_and_may_have_more_members(cluster, follow):
+    envelopes = [{}, {"schema": None}, {"origin": "shop"}]
+    events = [envelope | {"payload": {"op": "c", "after": {"id": id}}} for id, envelope in enumerate(envelopes)]
+    follow("id int PRIMARY KEY", [*events, {"payload": "other", "op": "c", "after": {"id": 3}}])
+    assert rows(cluster) == [(0,), (1,), (2,), (3,)]
+
+
 def test_a_truncation_without_a_place_in_the_log_blocks_reads(cluster, mock, follow):
     topic = Debezium()
     follow("id int PRIMARY KEY", [topic.insert(id=1), topic.event("t"), topic.insert(id=2)])
@@ -373,3 +391,37 @@ def test_a_table_of_the_first_release_has_its_old_defaults_as_options(mock, laun
     await_offsets(cluster, {"t/0": 0})
     assert cluster.sql("SELECT * FROM t") == [(1, NOON, 1234, b"\0\xff")]
     assert "time_unit = 'us'" in cluster.sql("SHOW CREATE TABLE t")[0][-1]
+
+
+@pytest.fixture
+def upgraded(mock, launch, monkeypatch):
+    """A cluster whose table `t` and view `v` were made by the first release, which applied all events below."""
+    if "SEAMLINE_RELEASED" not in os.environ:
+        pytest.skip("set SEAMLINE_RELEASED to the first release's binary")
+    with monkeypatch.context() as earlier:
+        earlier.setattr("harness.cluster.BINARY", Path(os.environ["SEAMLINE_RELEASED"]))
+        cluster = launch()
+        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int) {mock.source('t', format='debezium-json')}")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+        cluster.kill()
+    cluster.start()
+    patiently(cluster.await_ready, "v")
+    return cluster
+
+
+def test_a_table_of_the_first_release_skips_no_row_that_has_a_default_or_lost_a_column(upgraded, mock):
+    mock.send("t", [Debezium(n=INT | {"default": 7}).insert(id=1, n=7), Debezium(m=INT).insert(id=2, m=2)])
+    assert "field_aliases" in await_state(upgraded, "stopped")
+    upgraded.sql("ALTER TABLE t SET (field_aliases = 'n=m')")
+    assert rows(upgraded) == [(1, 7), (2, 2)]
+
+
+def test_a_table_of_the_first_release_stops_at_events_with_another_key(upgraded, mock):
+    mock.send("t", [({"code": "a"}, {"op": "c", "after": {"id": 1, "code": "a"}})])
+    assert "on_error = 'block'" in await_state(upgraded, "stopped")
+    upgraded.sql("ALTER TABLE t SET (on_error = 'block')")
+    check_blocked(upgraded, "message.key.columns")
+    mock.send("t", [({"id": 1}, {"op": "r", "after": {"id": 1, "code": "a"}})])
+    await_offsets(upgraded, {"t/0": 1})
+    upgraded.sql("DELETE FROM t_rejected")
+    assert rows(upgraded) == [(1, None)]

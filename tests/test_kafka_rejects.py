@@ -31,6 +31,7 @@ def assert_blocked(cluster, *relations):
 @pytest.fixture
 def stale(cluster, mock):
     """A table whose row 1 has missed an update, with a view."""
+    mock.create("t", 4)
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
     mock.send("t", [(1, {"n": 1}), (1, {"n": "many"}), (2, {"n": 10})])

@@ -19,10 +19,11 @@ use seamline_core::cluster::Snapshot;
 use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
+use super::format::is_definition_mismatch;
 use super::omitted::{Incomplete, Replaced};
 use super::recent::{Arrival, RecentKeys, Stamp};
 use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
-use super::share;
+use super::{share, stop};
 use crate::job::Job;
 
 /// About what a reject takes in the index, besides its key.
@@ -85,9 +86,22 @@ impl<'a> Rejects<'a> {
         self.index_bytes > share::max_reject_index_bytes()
     }
 
+    /// The first release applied events that don't fit their table's definition. Its tables skip rejects without anyone having
+    /// chosen that, and never decode them again. So they stop, where they would silently miss all further events.
+    fn check_skippable(&self, rejects: &[Reject]) -> Result<()> {
+        if self.table.is_history
+            && !self.followed.is_blocked_by_rejects()
+            && let Some(Reject { place, reason, .. }) = rejects.iter().find(|it| is_definition_mismatch(&it.reason))
+        {
+            return Err(stop::definition_mismatch(&self.table.settings.producer(place.0), place.1, reason));
+        }
+        Ok(())
+    }
+
     /// The writes for a batch, to the table and to its rejects. If the batch is made of rejects, `retried` names them.
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: Vec<Place>) -> Result<Vec<Write>> {
         let Decoded { mut replay, stamps, rejects, incomplete } = decoded;
+        self.check_skippable(&rejects)?;
         let mut changes = Changes { removed: retried, ..Changes::default() };
         if replay.truncates {
             (self.index, self.index_bytes) = Default::default();

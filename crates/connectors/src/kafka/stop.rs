@@ -43,6 +43,13 @@ pub fn compacted_unread(producer: &str, gone: Range<u64>, retention_ms: i64) -> 
     ))
 }
 
+pub fn definition_mismatch(producer: &str, offset: u64, reason: &str) -> Error {
+    STOP.error(format!(
+        "it would skip all events from offset {offset} of {producer} on: {reason}. To read on meanwhile, and keep them as \
+         rejects, run ALTER TABLE ... SET (on_error = 'block')"
+    ))
+}
+
 pub fn too_many_rejects() -> Error {
     STOP.error(
         "it has more rejects than this worker's --memory can keep track of. Correct the options that they name with \

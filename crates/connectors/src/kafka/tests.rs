@@ -23,7 +23,7 @@ fn decoder(columns: &str, options: &[(&str, &str)]) -> Decoder {
 fn samples() -> Vec<Vec<u8>> {
     let row =
         r#"{"id": -1, "n" :1.5e3,"s":"a\"\u00e9,", "at":1700000000, "d":"2024-01-01", "l":[1,null], "j":{"a":[{}]}}"#;
-    let event = format!(r#"{{"schema": null, "payload": {{"op":"u", "before":null, "after":{row}}}}}"#);
+    let event = format!(r#"{{"payload": {{"op":"u", "before":null, "after":{row}}}}}"#);
     [row, &event, r#"{"op":"d","before":{"id":2}}"#, r#" {"id":"3", "b":"AP8=", "i":"1 day", "f":true} "#]
         .map(Vec::from)
         .into()

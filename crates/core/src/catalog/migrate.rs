@@ -14,11 +14,18 @@ type Step = (u32, fn(&mut Relation));
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
 const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults)];
 
-/// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
+/// Gives a table of Debezium's events the encodings that were once assumed for values without a schema, and has it go
+/// on storing a value that equals its column's default.
 fn declare_debezium_encodings(table: &mut Relation) {
     let Some(source) = &mut table.source else { return };
     if source.option("format").is_some_and(|format| format.eq_ignore_ascii_case("debezium-json")) {
-        for (name, value) in [("time_unit", "us"), ("decimal_mode", "string"), ("binary_mode", "base64")] {
+        let assumed = [
+            ("time_unit", "us"),
+            ("decimal_mode", "string"),
+            ("binary_mode", "base64"),
+            ("replace_null_with_default", "false"),
+        ];
+        for (name, value) in assumed {
             if source.option(name).is_none() {
                 source.options.push((name.into(), value.into()));
             }

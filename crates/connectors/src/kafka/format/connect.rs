@@ -30,9 +30,28 @@ impl<'a> Unwrapped<'a> {
             Ok(())
         });
         match members.is_ok() && schema.is_some() && payload.is_some() {
-            true => Self { schema: schema.filter(|it| *it != "null"), payload: payload.filter(|it| *it != "null") },
+            true => Self::of(schema, payload),
             false => Self::bare(text),
         }
+    }
+
+    /// A change event has an `op` and no `payload`, so its envelope is known whatever other members it has or lacks.
+    pub fn event(text: &'a str) -> Self {
+        let (mut schema, mut payload) = (None, None);
+        let members = json::members(text, |name, value| {
+            match name {
+                "schema" if value.starts_with('{') => schema = Some(value),
+                "payload" => payload = Some(value),
+                "op" | "before" | "after" => return Err(Reason::new()),
+                _ => {}
+            }
+            Ok(())
+        });
+        if members.is_ok() && payload.is_some() { Self::of(schema, payload) } else { Self::bare(text) }
+    }
+
+    fn of(schema: Option<&'a str>, payload: Option<&'a str>) -> Self {
+        Self { schema: schema.filter(|it| *it != "null"), payload: payload.filter(|it| *it != "null") }
     }
 }
 

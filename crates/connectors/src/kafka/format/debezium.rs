@@ -13,6 +13,12 @@ const MAX_HALVES: usize = 16 << 10;
 const OTHER_KEY: &str = "the message's key is not the table's PRIMARY KEY. Create the table with the key that it has \
     upstream. Or give that table REPLICA IDENTITY FULL, name this key in Debezium's message.key.columns, take a new \
     snapshot, and delete these rejects";
+const LOST_COLUMN: &str = "earlier events had it, and this one doesn't";
+
+/// Whether an event was rejected because the table's definition isn't upstream's, so that all later ones will be too.
+pub fn is_definition_mismatch(reason: &str) -> bool {
+    reason.contains(OTHER_KEY) || reason.contains(LOST_COLUMN)
+}
 
 /// A change event, with its message's key.
 pub struct Event<'a, R> {
@@ -24,6 +30,8 @@ pub struct Event<'a, R> {
     pub after: Option<R>,
     /// None if it has no `source`, and so wasn't made by Debezium itself.
     pub position: Option<Position>,
+    /// A digest of the name of its table upstream, if it has a `source`.
+    pub table: Option<u32>,
     /// Whether it is known to be the second half of a change of key.
     pub has_old_key: bool,
 }
@@ -99,6 +107,7 @@ impl Events {
     /// Adds an event's rows.
     pub fn apply<R: Record>(&mut self, event: &Event<R>, rows: &mut Rows) -> Result<Effect, Reason> {
         let (deletion, position) = (self.last_deletion.take(), event.position.unwrap_or_default());
+        event.table.into_iter().for_each(|table| self.history.record_table(table));
         if self.history.is_truncated(position) {
             return Ok(Effect::Rows(NullArrays::default()));
         }
@@ -161,6 +170,12 @@ impl Events {
                         row that is gone, and delete this reject"
                     .into(),
             );
+        } else if self.history.has_several_tables() {
+            return Err(format!(
+                "the topic has events of several tables, and one of them was truncated upstream. Send a tombstone for each \
+                 row that is gone, and delete this reject. If all were truncated together, {}",
+                set_option(&format!("truncated_at = '{at}'"))
+            ));
         } else if !self.has_all_partitions || self.history.has_event_after(at) {
             return Err(format!(
                 "the table was truncated upstream, and later events may have been read from other partitions. {} reads \
@@ -192,8 +207,7 @@ impl Events {
         let lost = self.history.record_columns(position.unwrap_or_default(), has_columns);
         match lost.into_iter().map(|column| &columns[column]).find(|column| !column.declared.is_ignored) {
             Some(column) if position.is_some() || after.unmatched_bytes() > 0 => Err(format!(
-                "column \"{}\": earlier events had it, and this one doesn't. If it was renamed upstream, {}; if it \
-                 was dropped, {}",
+                "column \"{}\": {LOST_COLUMN}. If it was renamed upstream, {}; if it was dropped, {}",
                 column.name,
                 set_option(&format!("field_aliases = '{}=new_name'", column.name)),
                 set_option(&format!("ignored_columns = '{}'", column.name)),

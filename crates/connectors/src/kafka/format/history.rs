@@ -49,6 +49,8 @@ pub struct History {
     latest: Position,
     /// The latest truncation.
     truncated_at: Position,
+    /// Digests of the names of the first two upstream tables that events have come from.
+    tables: Vec<u32>,
 }
 
 impl History {
@@ -58,6 +60,7 @@ impl History {
         for history in histories {
             all.record(history.latest);
             all.record_truncation(history.truncated_at);
+            history.tables.iter().for_each(|&table| all.record_table(table));
             all.first_seen.resize(all.first_seen.len().max(history.first_seen.len()), None);
             for (first, other) in all.first_seen.iter_mut().zip(&history.first_seen) {
                 *first = other.filter(|other| first.is_none_or(|first| other.is_before(first))).or(*first);
@@ -74,6 +77,17 @@ impl History {
         if at.is_exact() && !at.is_before(self.latest) {
             self.latest = at;
         }
+    }
+
+    pub fn record_table(&mut self, digest: u32) {
+        if !self.has_several_tables() && !self.tables.contains(&digest) {
+            self.tables.push(digest);
+        }
+    }
+
+    /// Whether Debezium routes several tables to the topic, such as shards or the partitions of one table.
+    pub fn has_several_tables(&self) -> bool {
+        self.tables.len() > 1
     }
 
     pub fn has_event_after(&self, at: Position) -> bool {

@@ -206,13 +206,14 @@ impl Parser {
             (Format::Debezium, None) => Parsed::Tombstone(json_key()?),
             (Format::Debezium, Some(event)) => {
                 let [op, before, after, source] = json::pick(event, ["op", "before", "after", "source"])?;
-                let (op, position) = (op.unwrap_or_default().trim_matches('"'), source.map(position));
+                let (position, table) = source.map(position_and_table).unzip();
                 Parsed::Event(Event {
-                    op,
+                    op: op.unwrap_or_default().trim_matches('"'),
                     key: json_key()?,
                     before: object(before)?,
                     after: object(after)?,
                     position,
+                    table,
                     has_old_key: false,
                 })
             }
@@ -228,19 +229,24 @@ impl Parser {
 
     /// A table with a column `payload` stores an envelope's as it is, unless the row inside has such a field.
     fn unwrap_value<'a>(&self, value: &'a str) -> Unwrapped<'a> {
+        if self.format == Format::Debezium {
+            return Unwrapped::event(value);
+        }
         let unwrapped = Unwrapped::new(value);
-        let is_stored_whole = self.format != Format::Debezium
-            && unwrapped.payload.is_some_and(|inside| {
-                inside.len() < value.len()
-                    && self.reader.columns.all.iter().any(|column| column.name == "payload")
-                    && !json::has_member(inside, "payload")
-            });
+        let is_stored_whole = unwrapped.payload.is_some_and(|inside| {
+            inside.len() < value.len()
+                && self.reader.columns.all.iter().any(|column| column.name == "payload")
+                && !json::has_member(inside, "payload")
+        });
         if is_stored_whole { Unwrapped::bare(value) } else { unwrapped }
     }
 }
 
-fn position(source: &str) -> Position {
-    let members = json::pick(source, ["ts_ms", "lsn"]).unwrap_or_default();
-    let [time_ms, lsn] = members.map(|number| number.and_then(|it| it.parse().ok()).unwrap_or_default());
-    Position { time_ms, lsn }
+fn position_and_table(source: &str) -> (Position, u32) {
+    let [time_ms, lsn, name @ ..] =
+        json::pick(source, ["ts_ms", "lsn", "name", "db", "schema", "table"]).unwrap_or_default();
+    let mut table = crc32fast::Hasher::new();
+    name.iter().flatten().for_each(|part| table.update(part.as_bytes()));
+    let [time_ms, lsn] = [time_ms, lsn].map(|number| number.and_then(|it| it.parse().ok()).unwrap_or_default());
+    (Position { time_ms, lsn }, table.finalize())
 }

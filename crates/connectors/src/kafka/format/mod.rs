@@ -17,7 +17,7 @@ mod record;
 mod upsert;
 mod value;
 
-pub use self::debezium::Effect;
+pub use self::debezium::{Effect, is_definition_mismatch};
 pub use self::history::History;
 pub use self::interpreter::{Format, IN_KEY_CHANGE, Interpreter};
 pub use self::options::Declarations;
