@@ -145,6 +145,22 @@ def test_a_transaction_whose_epoch_lacks_a_view_that_is_too_costly_to_compute_mu
         assert connection.execute("SELECT * FROM plain").fetchall() == [(150_002,)]
         with refused("40001", "read the view first"):
             connection.execute("SELECT other FROM pairs WHERE id = 1")
+        connection.execute("ROLLBACK")
+        cluster.sql("DELETE FROM ev WHERE id > 100")
+        connection.execute("BEGIN READ ONLY")
+        assert connection.execute("SELECT other FROM pairs WHERE id = 1").fetchall() == [(2,)]
+        assert connection.execute("SELECT * FROM plain").fetchall() == [(102,)]
+
+
+def test_a_transaction_whose_epoch_lacks_a_costly_view_that_cannot_fail_computes_the_rows_that_it_asks_for(cluster):
+    cluster.sql("DROP MATERIALIZED VIEW pairs CASCADE")
+    cluster.sql(f"CREATE MATERIALIZED VIEW pairs AS {PAIRS.replace('a.x + b.x = -1', 'a.x < b.x AND (a.id = 1 AND b.id = 2 OR a.x = b.id)')}")
+    flood(cluster, 150_000)
+    with cluster.connect() as connection:
+        connection.execute("BEGIN READ ONLY")
+        assert connection.execute("SELECT * FROM plain").fetchall() == [(150_002,)]
+        assert "pairs" in trailing(cluster)
+        assert connection.execute("SELECT other FROM pairs WHERE id = 1").fetchall() == [(2,)]
 
 
 ALLOWED = "(SELECT * FROM t WHERE id NOT IN (SELECT id FROM banned)) allowed"

@@ -151,21 +151,23 @@ impl Session {
         plain: &Arc<Catalog>,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<()> {
-        if self.transaction().pin.as_ref().is_some_and(|pin| pin.error_free_views.contains(&view)) {
-            return Ok(());
+        let checks = self.transaction().pin.as_ref().map_or(&[][..], |pin| &pin.error_checks);
+        if let Some((_, outcome)) = checks.iter().find(|(id, _)| *id == view) {
+            return outcome.clone();
         }
         let name = plain.get(view).expect("it was bound there").name.clone();
         let too_costly = SqlState::CONFLICT.error(format!(
             "materialized view \"{name}\" trails, and is too costly to compute at this transaction's epoch: \
              begin again, and read the view first"
         ));
+        let mut outcome = Ok(());
         if let Some(query) = self.in_context(plain.clone(), &**snapshot, move |it| error_check(it, &name)).await? {
             let running = query.run(self.cluster.clone(), snapshot.clone());
             let whole = self.evaluate(async { running.await?.try_collect::<Vec<_>>().await });
-            timeout(MAX_ERROR_CHECK, whole).await.unwrap_or(Err(too_costly))?;
+            outcome = timeout(MAX_ERROR_CHECK, whole).await.unwrap_or(Err(too_costly)).map(drop);
         }
-        self.transaction().pin.iter_mut().for_each(|pin| pin.error_free_views.push(view));
-        Ok(())
+        self.transaction().pin.iter_mut().for_each(|pin| pin.error_checks.push((view, outcome.clone())));
+        outcome
     }
 
     fn has_read_its_epoch(&mut self) -> bool {

@@ -205,8 +205,8 @@ pub struct Pin {
     pub is_used: bool,
     /// Whether the cluster has ever vouched for it.
     pub is_confirmed: bool,
-    /// The trailing views that have been computed whole at it, without an error.
-    pub error_free_views: Vec<seamline_core::RelationId>,
+    /// How each attempt to compute a trailing view whole at it has ended, so that a statement that is planned again repeats none.
+    pub error_checks: Vec<(seamline_core::RelationId, Result<()>)>,
     _timer: AbortOnDropHandle<()>,
 }
 
@@ -224,7 +224,7 @@ impl Pin {
             expires,
             is_used: false,
             is_confirmed: false,
-            error_free_views: Vec::new(),
+            error_checks: Vec::new(),
             _timer: AbortOnDropHandle::new(timer),
         }
     }
