@@ -42,6 +42,8 @@ pub struct Loader {
     /// How long `input` must be for another try. It doubles while one record goes on, so that is read few times.
     convert_at: usize,
     awaits_header: bool,
+    /// The byte that ends each line, once the first has shown it.
+    newline: Option<u8>,
     ended: bool,
     /// The records converted, and any header line. As in PostgreSQL, errors call them lines.
     lines: usize,
@@ -60,6 +62,7 @@ impl Loader {
             zone,
             input: Vec::new(),
             convert_at: PIECE_BYTES,
+            newline: None,
             ended: false,
             lines: 0,
             batches: Vec::new(),
@@ -129,8 +132,14 @@ impl Loader {
         }
         let width = self.copy.target.columns.len();
         while *rows < BATCH_ROWS {
-            match records::next(&self.copy.style, width, input, is_last, fields)? {
-                Next::Record(len) => *input = &input[len..],
+            let is_first = self.lines + *rows == 0 && self.copy.style.format != CopyFormat::Binary;
+            let record = input.strip_prefix(records::BYTE_ORDER_MARK).filter(|_| is_first).unwrap_or(input);
+            match records::next(&self.copy.style, &mut self.newline, width, record, is_last, fields)? {
+                Next::Record(len) => *input = &record[len..],
+                Next::Partial if is_last => {
+                    *input = record;
+                    break;
+                }
                 Next::Partial => break,
                 // A binary trailer stays in the input until that ends, as nothing may follow it.
                 Next::End if self.copy.style.format == CopyFormat::Binary && input.len() > size_of::<i16>() => {

@@ -10,6 +10,8 @@ const BAD_COPY_FORMAT: SqlState = SqlState::new("22P04");
 pub const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 /// In the text formats, a line that ends the data.
 pub const END_MARKER: &[u8] = b"\\.";
+/// What spreadsheets and Windows put before a file in UTF-8. It is no part of the first value.
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub fn malformed(reason: impl std::fmt::Display) -> Error {
     BAD_COPY_FORMAT.error(reason)
@@ -58,11 +60,19 @@ pub fn binary_header(input: &[u8]) -> Result<Option<usize>> {
 }
 
 /// Reads one record, of which it keeps at most one field too many. `is_last` says that no more input will come.
-pub fn next(style: &CopyStyle, width: usize, input: &[u8], is_last: bool, fields: &mut Fields) -> Result<Next> {
+/// `newline` is the byte that ends lines, which the first line decides.
+pub fn next(
+    style: &CopyStyle,
+    newline: &mut Option<u8>,
+    width: usize,
+    input: &[u8],
+    is_last: bool,
+    fields: &mut Fields,
+) -> Result<Next> {
     if style.format == CopyFormat::Binary {
         return binary_record(input, width, fields);
     }
-    let (line, len) = match line_end(style, input) {
+    let (line, len) = match line_end(style, newline, input, is_last) {
         Some(end) => (&input[..end], end + 1),
         None if is_last && !input.is_empty() => (input, input.len()),
         None => return Ok(Next::Partial),
@@ -86,12 +96,13 @@ pub fn next(style: &CopyStyle, width: usize, input: &[u8], is_last: bool, fields
 }
 
 /// The first newline that is neither quoted nor escaped.
-fn line_end(style: &CopyStyle, input: &[u8]) -> Option<usize> {
+fn line_end(style: &CopyStyle, newline: &mut Option<u8>, input: &[u8], is_last: bool) -> Option<usize> {
     let is_csv = style.format == CopyFormat::Csv;
     let (mut at, mut quoted) = (0, false);
     while let Some(&byte) = input.get(at) {
         match byte {
-            b'\n' if !quoted => return Some(at),
+            b'\r' if newline.is_none() && input.get(at + 1).map_or(!is_last, |&next| next == b'\n') => {}
+            b'\n' | b'\r' if !quoted && *newline.get_or_insert(byte) == byte => return Some(at),
             b'\\' if !is_csv => at += 1,
             _ if quoted && byte == style.escape && byte != style.quote => at += 1,
             _ if is_csv && byte == style.quote => quoted = !quoted,
@@ -112,11 +123,13 @@ fn without_return<'a>(style: &CopyStyle, line: &'a [u8]) -> &'a [u8] {
 fn text_field(style: &CopyStyle, line: &[u8], out: &mut Vec<u8>) -> Result<usize> {
     let mut at = 0;
     loop {
-        let plain = line[at..].iter().take_while(|&&b| b != style.delimiter && b != b'\\' && b != b'\r').count();
+        let plain =
+            line[at..].iter().take_while(|&&b| b != style.delimiter && !matches!(b, b'\\' | b'\r' | b'\n')).count();
         out.extend_from_slice(&line[at..at + plain]);
         at += plain;
         match line[at..] {
             [b'\r', ..] => return Err(malformed("literal carriage return found in data; write it as \\r")),
+            [b'\n', ..] => return Err(malformed("literal newline found in data; write it as \\n")),
             [b'\\'] => return Err(malformed("the data ends in a backslash")),
             [b'\\', b'.', ..] => {
                 return Err(malformed(r"end-of-copy marker is not alone on its line; write a backslash as \\"));
@@ -156,6 +169,7 @@ fn csv_field(style: &CopyStyle, line: &[u8], out: &mut Vec<u8>) -> Result<usize>
             [] => return Ok(at),
             [byte, ..] if !quoted && byte == style.delimiter => return Ok(at),
             [b'\r', ..] if !quoted => return Err(malformed("unquoted carriage return found in data")),
+            [b'\n', ..] if !quoted => return Err(malformed("unquoted newline found in data")),
             [byte, next, ..] if quoted && byte == style.escape && (next == style.quote || next == style.escape) => {
                 out.push(next);
                 at += 1;

@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use bytes::{BufMut, BytesMut};
 use seamline_sql::{CopyFormat, CopyStyle, Field, Zone};
 
-use super::records::{END_MARKER, SIGNATURE};
+use super::records::{BYTE_ORDER_MARK, END_MARKER, SIGNATURE};
 use crate::value::{self, Format, Value};
 
 /// Writes the records of one `COPY`.
@@ -61,7 +61,9 @@ impl Unloader {
         let CopyStyle { format, delimiter, ref null, quote, escape, .. } = self.style;
         out.extend((column > 0).then_some(delimiter));
         let Some(text) = text else { return out.put_slice(null.as_bytes()) };
+        let looks_marked = column == 0 && text.as_bytes().starts_with(BYTE_ORDER_MARK);
         if format == CopyFormat::Text {
+            out.extend(looks_marked.then_some(b'\\'));
             return text.bytes().for_each(|byte| match byte {
                 8..=13 => out.put_slice(&[b'\\', b"btnvfr"[usize::from(byte - 8)]]),
                 _ if byte == b'\\' || byte == delimiter => out.put_slice(&[b'\\', byte]),
@@ -69,7 +71,8 @@ impl Unloader {
             });
         }
         let would_end = self.fields.len() == 1 && text.as_bytes() == END_MARKER;
-        if !(text == null || would_end || text.bytes().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(&byte))) {
+        let is_ambiguous = text == null || would_end || looks_marked;
+        if !(is_ambiguous || text.bytes().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(&byte))) {
             return out.put_slice(text.as_bytes());
         }
         out.put_u8(quote);

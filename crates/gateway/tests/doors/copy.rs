@@ -18,7 +18,13 @@ async fn copy(client: &Client, options: &str, data: &[u8]) -> Result<u64, tokio_
 
 #[tokio::test]
 async fn text_and_csv_are_read_as_postgresql_reads_them() {
-    let cases: [(_, _, &[_]); 6] = [
+    let cases: [(_, _, &[_]); 12] = [
+        ("", "1\ta\r2\tb\r", &["1|a", "2|b"]),
+        ("(FORMAT csv, HEADER)", "k,v\r1,\"a\r\n\"\r2,b", &["1|a\r\n", "2|b"]),
+        ("", "\u{feff}1\t\u{feff}a\r\n", &["1|\u{feff}a"]),
+        ("", "\u{feff}", &[]),
+        ("(FORMAT csv)", "\u{feff}\"1\",a", &["1|a"]),
+        ("(FORMAT csv, HEADER)", "\u{feff}k,v\n1,a", &["1|a"]),
         ("", "1\ta\\tb\\\\\\101\\x42\\n\n2\t\\N\r\n3\t\\\\N\n4\t", &["1|a\tb\\AB\n", "2|NULL", "3|\\N", "4|"]),
         ("", "1\ta\\\nb\n\\.\nignored", &["1|a\nb"]),
         ("", "", &[]),
