@@ -171,6 +171,17 @@ def test_a_table_does_not_wait_for_its_groups_coordinator(cluster, mock, fault):
     until(lambda: mock.committed("seamline-t", "t", 0) == 2, "the group has heard")
 
 
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_a_table_needs_no_rights_to_its_group(cluster, mock, key):
+    mock.create("t", 4)
+    mock.deny_groups()
+    cluster.sql(f"CREATE TABLE t (n int {key}) {mock.source('t')}")
+    for n in range(5):
+        mock.send("t", [{"n": n}])
+        await_offsets(cluster, {"t/0": n})
+    assert (await_state(cluster, "running"), cluster.value("SELECT sum(n) FROM t")) == (None, 10)
+
+
 @known_issue("a leader that falls silent with its connection open is noticed only after a minute", strict=False)
 def test_a_leader_that_falls_silent_is_reported_soon(cluster, mock):
     mock.create("silent", 4)

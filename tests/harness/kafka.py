@@ -94,6 +94,11 @@ class Mock(Broker):
         self._call("mock_broker_set_host_port", None, self.cluster, broker, host.encode(), int(port))
         return listed.port
 
+    def deny_groups(self):
+        """Answers each `FindCoordinator` as for a user without rights to the group."""
+        errors = (ctypes.c_int * 20_000)(*[30] * 20_000)
+        self._call("mock_push_request_errors_array", None, self.cluster, 10, ctypes.c_size_t(len(errors)), errors)
+
     def hide_ids(self):
         """Offers no version of `Fetch` or `Metadata` that has topics' ids, as before Kafka 2.8."""
         for request, last in {1: 11, 3: 9}.items():

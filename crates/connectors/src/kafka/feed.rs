@@ -110,7 +110,9 @@ impl<'a> Feed<'a> {
                     packed => self.packed = packed,
                 },
                 Some(Err(KafkaError::PartitionEOF(partition))) => return Ok(Some(Polled::End(partition))),
-                Some(Err(error)) if !mends_itself(&error) => return Err(Halt::Kafka(error)),
+                Some(Err(error)) if !mends_itself(&error) && !is_about_the_group(&error) => {
+                    return Err(Halt::Kafka(error));
+                }
                 Some(Err(_)) | None => return Ok(None),
             }
         }
@@ -136,4 +138,9 @@ fn mends_itself(error: &KafkaError) -> bool {
         error,
         KafkaError::MessageConsumption(AllBrokersDown | BrokerTransportFailure | Resolve | SSL | Authentication)
     )
+}
+
+/// Whether it only keeps the consumer group from hearing of commits, which reading doesn't need.
+fn is_about_the_group(error: &KafkaError) -> bool {
+    matches!(error, KafkaError::MessageConsumption(Code::GroupAuthorizationFailed))
 }
