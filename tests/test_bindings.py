@@ -245,6 +245,16 @@ def test_a_prepared_statement_in_a_block_is_described_by_its_own_definitions(clu
     assert cluster.sql("SELECT * FROM s.v") == []
 
 
+@pytest.mark.parametrize("definition, rows", [("AS VALUES (5)", [(5,)]), ("(a int)", [])])
+def test_a_block_reads_the_table_that_it_has_created_and_not_the_one_that_it_has_dropped(cluster, definition, rows):
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS a")
+    with cluster.connect() as connection, connection.transaction():
+        connection.execute("DROP TABLE t")
+        connection.execute(f"CREATE TABLE t {definition}")
+        assert (connection.execute("SELECT * FROM t").fetchall(), cluster.sql("SELECT * FROM t")) == (rows, [(1,)])
+    assert cluster.sql("SELECT * FROM t") == rows
+
+
 def test_a_block_refuses_to_explain_or_build_a_view_on_its_own_relations(cluster):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS a")
     reads = ["EXPLAIN SELECT * FROM t", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t JOIN t u USING (a)"]

@@ -230,6 +230,11 @@ def test_bytes_in_hex_without_a_schema_are_not_stored_as_others(cluster, follow,
     assert rows_after_setting(cluster, "binary_mode", "hex") == [(1, bytes.fromhex("deadbeef"))]
 
 
+def test_bytes_in_base_64_that_the_schema_calls_a_string_are_read_once_declared(cluster, follow):
+    follow("id int PRIMARY KEY, b bytea", [Debezium(b=TEXT).insert(id=id, b=b) for id, b in enumerate(["AP8=", ""])])
+    assert rows_after_setting(cluster, "binary_mode", "base64") == [(0, b"\0\xff"), (1, b"")]
+
+
 def test_a_null_that_is_sent_as_the_default_is_not_stored_as_that(cluster, mock, follow):
     topic = Debezium(v=INT | {"default": 7})
     follow("id int PRIMARY KEY, v int", [topic.insert(id=1, v=7), topic.insert(id=2, v=7)])

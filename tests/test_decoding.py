@@ -11,9 +11,15 @@ from harness.kafka import await_offsets
 UNAVAILABLE = "__debezium_unavailable_value"
 
 
+def skip_rejects(cluster, table="t"):
+    with refused("22000", f"{table}_rejected"):
+        cluster.sql(f"SELECT * FROM {table}")
+    cluster.sql(f"ALTER TABLE {table} SET (on_error = 'skip')")
+
+
 def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, mock):
     columns = "id bigint PRIMARY KEY, n numeric, s varchar(5) NOT NULL, at timestamp, d date, doc jsonb, tags text[]"
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', time_unit='ms', on_error='skip')}")
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', time_unit='ms')}")
     bad = {
         b"{": "invalid JSON",
         b"[1]": "expected a JSON object",
@@ -35,6 +41,7 @@ def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, 
     last = {"id": "1", "s": 12, "at": "2024-01-02T03:04:05Z", "doc": {"a": [1, "b"]}, "tags": ['q"\\', None]}
     mock.send("t", [first, {"id": 1, "s": "old"}, last, *bad])
     await_offsets(cluster, {"t/0": len(bad) + 2})
+    skip_rejects(cluster)
 
     moment, day = datetime.datetime(1970, 1, 1, 0, 0, 1, 500000), datetime.date(1970, 1, 2)
     assert cluster.sql("SELECT * FROM t ORDER BY id") == [
@@ -54,12 +61,12 @@ def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, 
 
 
 def test_upserts_and_change_events(cluster, mock):
-    source = mock.source("u", format="upsert-json", on_error="skip")
+    source = mock.source("u", format="upsert-json")
     cluster.sql(f"CREATE TABLE u (id text PRIMARY KEY, v int NOT NULL) {source}")
     puts = [({"id": "a"}, {"v": 1}), (b"b", {"v": 2}), ("c", {"id": "c", "v": 3}), (None, {"id": "d", "v": 4})]
     mock.send("u", [*puts, ("a", None), ({"id": "b"}, {"v": 5}), ("never", None), (None, None)])
 
-    source = mock.source("d", format="debezium-json", on_error="skip", time_unit="us", binary_mode="base64")
+    source = mock.source("d", format="debezium-json", time_unit="us", binary_mode="base64")
     cluster.sql(f"CREATE TABLE d (id int PRIMARY KEY, at timestamp, b bytea) {source}")
     events = [
         {"op": "r", "before": None, "after": {"id": 1}},
@@ -72,6 +79,8 @@ def test_upserts_and_change_events(cluster, mock):
     mock.send("d", events)
 
     await_offsets(cluster, {"u/0": 7, "d/0": 5})
+    for table in "ud":
+        skip_rejects(cluster, table)
     assert cluster.sql("SELECT * FROM u ORDER BY id") == [("b", 5), ("c", 3), ("d", 4)]
     assert cluster.sql("SELECT * FROM d") == [(2, datetime.datetime(1970, 1, 1, microsecond=1), b"\0\xff")]
     assert [cluster.value(f"SELECT source_offset FROM {table}_rejected") for table in "ud"] == [7, 5]
@@ -106,12 +115,14 @@ def test_upserts_and_change_events(cluster, mock):
 def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, expected, is_stored):
     """Whole, either way. The placeholder for a value that the log omits is never stored."""
     columns = "id int PRIMARY KEY, note text, n int, list text[], bytes bytea, numbers int[]"
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json', on_error='skip')}")
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
     update = {"op": "u", "before": before, "after": {"id": 1, "n": 2} | after}
     create = {"op": "c", "after": {"id": 1, "note": "long", "n": 1}}
     for last, messages in enumerate([[create], [update]]) if is_stored else [(1, [create, update])]:
         mock.send("t", messages)
         await_offsets(cluster, {"t/0": last})
+    if not expected:
+        skip_rejects(cluster)
     query = "SELECT id, note, n FROM t WHERE list IS NULL AND bytes IS NULL AND numbers IS NULL"
     assert cluster.sql(query) == [expected or (1, "long", 1)]
     assert cluster.sql("SELECT source_offset FROM t_rejected") == ([] if expected else [(1,)])
@@ -119,7 +130,7 @@ def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, 
 
 def test_an_omitted_value_is_not_taken_from_a_before_that_debezium_made_up(cluster, mock):
     """If the log has only the old key, each other NOT NULL column has its default there, or an empty value."""
-    source = mock.source("t", format="debezium-json", on_error="skip")
+    source = mock.source("t", format="debezium-json")
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text, n int) {source}")
     mock.send("t", [{"op": "c", "after": {"id": id, "note": "long", "n": 1}} for id in (1, 2)])
     for id, made_up in (1, ""), (2, "its default"), (3, ""):
@@ -134,6 +145,7 @@ def test_an_omitted_value_is_not_taken_from_a_before_that_debezium_made_up(clust
             ],
         )
     await_offsets(cluster, {"t/0": 4})
+    skip_rejects(cluster)
     assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, "long", 2), (2, "long", 2)]
     assert cluster.sql("SELECT source_offset FROM t_rejected") == [(4,)]
 
@@ -178,7 +190,7 @@ def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
 
 def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):
     """The padding ends a batch between the two. Its neighbours, which share half of its key, take their updates."""
-    source = mock.source("t", format="debezium-json", on_error="skip")
+    source = mock.source("t", format="debezium-json")
     cluster.sql(f"CREATE TABLE t (a text, b int, note text, n int, PRIMARY KEY (b, a)) {source}")
     mock.send("t", [{"op": "c", "after": {"a": a, "b": b, "note": a}} for a in "xy" for b in range(10)])
     await_offsets(cluster, {"t/0": 19})
@@ -189,6 +201,7 @@ def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_n
         mock.send("t", [{"op": "d", "before": {"a": "x", "b": b}}, *padding, *updates])
     cluster.start()
     await_offsets(cluster, {"t/0": 79})
+    skip_rejects(cluster)
     assert cluster.sql("SELECT a, note, sum(n) FROM t GROUP BY 1, 2") == [("y", "y", 10)]
     assert cluster.value("SELECT count(*) FROM t_rejected") == 10
 
@@ -215,11 +228,12 @@ def test_a_number_means_the_same_date_in_a_key_as_in_a_value(cluster, mock):
 
 def test_a_key_in_braces_that_is_no_object_is_the_value_of_its_column(cluster, mock):
     """But an object that was cut short is rejected."""
-    source = mock.source("t", format="upsert-json", on_error="skip")
+    source = mock.source("t", format="upsert-json")
     cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {source}")
     keys = [b"{u1}:cart", b"{u2}", b"{u3}", b' { "id": "a"}', b'{"id": "b"']
     mock.send("t", [*((key, {"n": n}) for n, key in enumerate(keys)), (b"{u3}", None)])
     await_offsets(cluster, {"t/0": 5})
+    skip_rejects(cluster)
     assert cluster.sql("SELECT * FROM t ORDER BY n") == [("{u1}:cart", 0), ("{u2}", 1), ("a", 3)]
     assert cluster.sql("SELECT source_offset FROM t_rejected") == [(4,)]
 

@@ -62,6 +62,8 @@ def test_a_row_whose_deletion_was_lost_to_retention_is_not_served(cluster, mock)
             cluster.sql("ALTER TABLE t SET (group_id = 'another')")
         cluster.sql(ACCEPT)
         assert cluster.value("SELECT * FROM v") == id
+    cluster.sql("REFRESH TABLE t")
+    assert cluster.sql("SELECT * FROM t, v") == [(3, 1)]
 
 
 @pytest.mark.parametrize("read", [0, 1])

@@ -979,16 +979,32 @@ def test_a_value_that_is_stored_in_another_spelling_arrives_once_its_conversion_
         ("int", "date", "20200101", "2020-01-01"),
         ("text", "int4range", "(1,5]", "[2,6)"),
         ("numeric", "numeric(4, 1)", "1.25", "1.3"),
+        ("numeric", "interval(0)", "2.0", "00:00:02"),
+        ("float8", "interval minute", "-5", "-00:05:00"),
+        ("numeric", "time(0)", "100000", "10:00:00"),
+        ("text", "interval minute to second(0)", "1:30", "00:01:30"),
+        ("int", "interval year", "3", "3 years"),
+        ("jsonb", "interval hour", '"3"', "03:00:00"),
+        ("text", "daterange", "[2020-01-01,2020-01-05]", "[2020-01-01,2020-01-06)"),
+        ("text", "datemultirange", '{["2020-01-03",2020-01-05], empty, (,2020-01-04)}', "{(,2020-01-06)}"),
+        ("text", "money", "$1,000.5", "$1,000.50"),
+        ("numeric[]", "interval day[]", "{0,40,NULL}", '{00:00:00,"40 days",NULL}'),
     ]
     names = [f"c{index}" for index in range(len(columns))]
     ours, theirs = (", ".join(f"{name} {column[side]}" for name, column in zip(names, columns)) for side in (0, 1))
     receiver.sql(f"CREATE TABLE report ({theirs})")
     small.sql(f"CREATE TABLE t ({ours})", f"INSERT INTO t VALUES {tuple(column[2] for column in columns)}")
     small.sql(sink(receiver, "report", "t", allow_conversion="c0"))
-    for count, name in enumerate(names[1:], 2):
-        await_down(small, f'column "{name}"')
+    allowed = ["c0"]
+
+    def newly_blamed():
+        error = small.value("SELECT max(error) FROM seamline.sinks WHERE state = 'down'") or ""
+        return [name for name in names if f'column "{name}"' in error and name not in allowed]
+
+    while len(allowed) < len(names):
+        allowed += until(newly_blamed, "the sink is down on another column")
         assert not receiver.sql("SELECT 1 FROM report")
-        small.sql(f"ALTER SINK report SET (allow_conversion = '{', '.join(names[:count])}')")
+        small.sql(f"ALTER SINK report SET (allow_conversion = '{', '.join(allowed)}')")
     stored = f"SELECT {', '.join(f'{name}::text' for name in names)} FROM report"
     assert until(lambda: receiver.sql(stored), "the row has arrived") == [tuple(column[3] for column in columns)]
     small.sql("DELETE FROM t")

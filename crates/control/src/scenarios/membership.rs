@@ -318,7 +318,16 @@ fn a_drain_warms_the_second_homes_and_goes_to_them_by_its_deadline() {
 
     let mut failed = Story::running(true);
     failed.connect("c").wait(1_000).connect("d").wait(1_000).skip();
-    assert_eq!(starts(story.wait(1_000)), starts(failed.lose("b").wait(1_000)));
+    let owners = starts(failed.lose("b").wait(1_000));
+    assert_eq!(starts(story.wait(1_000)), owners);
+    let gains = (0..).zip(owners.chars().zip("aacddb".chars())).filter(|(_, (new, old))| new != old);
+    let warmed = story.warmed.iter().flat_map(|(name, gain)| gain.iter().map(|&it| (it, name.to_string())));
+    assert_eq!(BTreeSet::from_iter(warmed), gains.map(|(it, (new, _))| (it, new.to_string())).collect());
+
+    let mut never_warm = Story::running(true);
+    never_warm.connect("c").wait(1_000).connect("d").wait(1_000).skip().stall(WARMING).say("b", ToLeader::Drain);
+    assert_eq!(starts(never_warm.wait(9_000)), "");
+    assert_eq!(starts(never_warm.wait(1_250)), owners);
 }
 
 #[test]
@@ -342,7 +351,8 @@ fn a_few_workers_are_even_at_once_after_a_loss_and_the_lost_one_returns_to_its_p
 
 #[test]
 fn second_homes_keep_a_lost_workers_partitions_for_a_minute_unless_it_returns() {
-    let generations_after_a_loss = |then: fn(&mut Story)| {
+    // How many generations follow the loss, how many workers are then left, and whether their shares are even.
+    let after_a_loss = |then: fn(&mut Story)| {
         let (mut story, names) = (Story::new(true), ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"]);
         let settings = Settings { partitions: 480, expected_workers: names.len(), ..Settings::default() };
         story.leader =
@@ -350,11 +360,13 @@ fn second_homes_keep_a_lost_workers_partitions_for_a_minute_unless_it_returns() 
         names.into_iter().for_each(|name| _ = story.connect(name));
         let first = story.wait(1_000).generation;
         then(story.lose("a"));
-        story.generation.0 - first.0
+        let Commit { ownership, members, .. } = story.commit.as_ref().unwrap();
+        let shares = || (0..members.len()).map(|worker| ownership.partitions_of(worker).count());
+        (story.generation.0 - first.0, members.len(), shares().max().unwrap() - shares().min().unwrap() <= 1)
     };
-    assert_eq!(generations_after_a_loss(|story| _ = story.wait(59_000)), 1);
-    assert_eq!(generations_after_a_loss(|story| _ = story.wait(62_000)), 2);
-    assert_eq!(generations_after_a_loss(|story| _ = story.wait(10_000).connect("a").wait(120_000)), 2);
+    assert_eq!(after_a_loss(|story| _ = story.wait(59_000)), (1, 11, false));
+    assert_eq!(after_a_loss(|story| _ = story.wait(62_000)), (2, 11, true));
+    assert_eq!(after_a_loss(|story| _ = story.wait(10_000).connect("a").wait(120_000)), (2, 12, true));
 }
 
 #[test]
