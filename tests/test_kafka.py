@@ -309,7 +309,6 @@ def test_a_table_notices_that_its_broker_has_gone_back_in_time(cluster, tmp_path
         assert "no longer has the message" in patiently(await_state, cluster, "stopped")
 
 
-@known_issue("a message replaces one of its key with a later timestamp, if the table has restarted between the two")
 def test_a_late_message_in_another_partition_does_not_replace_one_from_before_a_restart(cluster, mock):
     mock.send("t", [(1, {"v": "new"})], partition=0, timestamp=2000)
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, v text) {mock.source('t', format='upsert-json')}")

@@ -1,5 +1,6 @@
 """When a new Kafka table becomes readable, and which message of a key wins between partitions."""
 
+import json
 import random
 import time
 
@@ -7,6 +8,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness import in_background, refused, until
+from harness.debezium import NOON_MS, OMITTED, Debezium
 from harness.kafka import await_offsets, await_state, offsets
 
 
@@ -127,6 +129,117 @@ def test_a_late_row_does_not_clear_a_newer_reject(cluster, mock):
     await_offsets(cluster, {"t/0": 0, "t/1": 0})
     with refused("22000"):
         cluster.sql("SELECT * FROM t")
+
+
+def restart(cluster):
+    cluster.kill()
+    cluster.start()
+
+
+@pytest.mark.parametrize("key", ["id", "name", "amount", "name, id, amount, is_even, day"])
+def test_messages_in_any_order_leave_each_key_with_its_newest_through_restarts(cluster, mock, key):
+    """A key's timestamps rise within each partition, and have no order otherwise."""
+    dice, newest, queues = random.Random(3), {}, [[] for _ in range(4)]
+    for timestamp in range(1, 6001):
+        id = int(dice.random() ** 2 * 1500)
+        newest[id] = None if dice.random() < 0.3 else timestamp
+        dice.choice(queues).append((id, timestamp, newest[id]))
+    for queue in queues:
+        places = dice.sample(range(1500), 1500)
+        queue[:] = [message for _, message in sorted((places[message[0]], message) for message in queue)]
+    mock.create("t", 4)
+    columns = f"id int, name text, amount numeric, is_even boolean, day date, v int, PRIMARY KEY ({key})"
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='upsert-json')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, v FROM t")
+    for end in 500, 1000, 2000:
+        for partition, queue in enumerate(queues):
+            for id, timestamp, v in queue[end // 1000 * 500 : end]:
+                row = {
+                    "id": id,
+                    "name": f"n{id}",
+                    "amount": f"{id}.5" + "0" * partition,
+                    "is_even": id % 2 == 0,
+                    "day": id,
+                }
+                value, names = v and json.dumps(row | {"v": v}), key.split(", ")
+                mock.producer.produce(
+                    "t", value, json.dumps({it: row[it] for it in names}), partition, timestamp=timestamp
+                )
+        mock.producer.flush()
+        await_offsets(cluster, {f"t/{partition}": len(queue[:end]) - 1 for partition, queue in enumerate(queues)})
+        restart(cluster)
+    assert dict(cluster.sql("SELECT * FROM v")) == {id: v for id, v in newest.items() if v}
+
+
+def test_late_messages_lose_to_more_keys_than_fit_in_memory(launch, mock):
+    cluster, count = launch(workers=1, memory="256MiB"), 200_000
+    create(cluster, mock)
+    for partition, value, timestamp in (0, b'{"v":"new"}', 2000), (1, b'{"v":"old"}', 1000):
+        for first in range(0, count, 50_000):
+            mock.send("t", [(b"%d" % id, value) for id in range(first, first + 50_000)], partition, timestamp)
+        await_offsets(cluster, {f"t/{it}": count - 1 for it in range(partition + 1)})
+    assert cluster.sql("SELECT v, count(*) FROM t GROUP BY v") == [("new", count)]
+
+
+def test_a_late_message_whose_value_a_newer_one_has_omitted_blocks_reads_after_a_restart(cluster, mock):
+    mock.send("t", [(1, {"v": "first"})], timestamp=1000)
+    mock.send("t", [(1, {"v": OMITTED})], timestamp=3000)
+    create(cluster, mock)
+    restart(cluster)
+    mock.send("t", [(1, {"v": "second"})], partition=1, timestamp=2000)
+    await_offsets(cluster, {"t/0": 1, "t/1": 0})
+    with refused("22000", "Send the whole row again"):
+        cluster.sql("SELECT * FROM t")
+
+
+@pytest.mark.parametrize("key", ["id", "at"])
+def test_rejects_that_are_decoded_again_keep_their_timestamps(cluster, mock, key):
+    def send(n, partition):
+        mock.send("t", [{"id": 1, "at": 1, "n": n}], partition, timestamp=n)
+        await_offsets(cluster, {f"t/{it}": 0 for it in range(partition + 1)})
+
+    mock.create("t", 4)
+    cluster.sql(f"CREATE TABLE t (id int, at timestamp, n int, PRIMARY KEY ({key})) {mock.source('t')}")
+    send(30, partition=0)
+    send(10, partition=1)
+    cluster.sql("ALTER TABLE t SET (time_unit = 's')")
+    send(20, partition=2)
+    assert cluster.sql("SELECT n FROM t") == [(30,)]
+
+
+def test_a_reject_is_superseded_by_another_spelling_of_its_key(cluster, mock):
+    mock.send("t", [{"id": "1.50", "n": "bad"}, {"id": "1.5", "n": 1}])
+    cluster.sql(f"CREATE TABLE t (id numeric PRIMARY KEY, n int) {mock.source('t')}")
+    assert cluster.sql("SELECT n FROM t") == [(1,)]
+
+
+def test_the_timestamps_of_keys_count_as_their_tables_state_and_go_with_its_rows(cluster, mock):
+    mock.send("t", [(1, {"v": "of the old topic"})], timestamp=2000)
+    create(cluster, mock)
+    assert cluster.sql("SELECT name, state_bytes > 0 FROM seamline.storage ORDER BY 1") == [
+        ("t", True),
+        ("t_rejected", False),
+    ]
+    mock.delete("t")
+    mock.send("t", [(2, {"v": "other"})], timestamp=3000)
+    cluster.sql("REFRESH TABLE t")
+    restart(cluster)
+    mock.send("t", [(1, {"v": "of the new topic"})], partition=1, timestamp=1000)
+    await_offsets(cluster, {"t/0": 0, "t/1": 0})
+    assert cluster.sql("SELECT v FROM t WHERE id = 1") == [("of the new topic",)]
+    cluster.sql("DROP TABLE t")
+    restart(cluster)
+    assert cluster.sql("SELECT * FROM seamline.storage") == []
+
+
+@pytest.mark.parametrize("partitions", [[0, 1, 2, 3], [3, 1, 3, 0]], ids=["alone", "behind an earlier row"])
+def test_a_truncation_goes_before_the_later_rows_of_its_millisecond_in_other_partitions(cluster, mock, partitions):
+    topic = Debezium()
+    events = [topic.at(1).insert(id=1), topic.at(3).insert(id=2), topic.at(2).event("t"), topic.at(4).insert(id=3)]
+    for partition, event in zip(partitions, events, strict=True):
+        mock.send("t", [event], partition, timestamp=NOON_MS)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY) {mock.source('t', format='debezium-json')}")
+    assert cluster.sql("SELECT id FROM t ORDER BY id") == [(2,), (3,)]
 
 
 @pytest.mark.parametrize("partitions, each, padding", [(200, 5000, 0), (40, 200, 50_000)], ids=["small", "packed"])

@@ -12,9 +12,9 @@ use seamline_sql::{Target, Type};
 use super::format::{Effect, History, Interpreter, NullArrays, Reason};
 use super::message::Message;
 use super::omitted::{Dependent, Incomplete};
-use super::recent::Stamp;
 use super::reject::{Reject, row_keys};
 use super::settings::Settings;
+use super::stamps::Stamp;
 use crate::rows::Rows;
 
 /// The message that a row came from, in case it is rejected after all. A change of key makes two rows of one.
@@ -57,7 +57,7 @@ impl Decoder {
     /// `history` is that of the messages which the table has read before.
     pub fn new(target: Target, settings: &Settings, history: History, row_sizes: RowSizes) -> Result<Self> {
         Ok(Self {
-            interpreter: Interpreter::new(&target, settings.format, history, settings.merges(&target.relation))?,
+            interpreter: Interpreter::new(&target, settings.format, history, target.relation.merges_partitions())?,
             null_arrays: BTreeMap::new(),
             truncates: false,
             rows: Rows::new(target),
@@ -194,11 +194,12 @@ impl Decoder {
             }
         }
         let (columns, faults) = self.rows.parse();
-        let keys = row_keys(&columns, self.rows.target().key())?;
-        for (row, reject) in identified.into_iter().enumerate() {
-            let is_sound = faults.range((row, 0)..(row + 1, 0)).next().is_none();
-            reject.row_key = is_sound.then(|| keys.row(row).data().into());
-        }
+        let is_sound = |row| faults.range((row, 0)..(row + 1, 0)).next().is_none();
+        // As a write has them, in which 1.0 and 1.00 are one key.
+        let keys =
+            row_keys(self.rows.replay(columns, &faults, is_sound)?.put.rows.columns(), self.rows.target().key())?;
+        let sound = identified.into_iter().enumerate().filter(|&(row, _)| is_sound(row));
+        sound.zip(&keys).for_each(|((_, reject), key)| reject.row_key = Some(key.data().into()));
         self.clear();
         Ok(())
     }

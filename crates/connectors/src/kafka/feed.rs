@@ -68,6 +68,14 @@ impl Fetched<'_> {
         }
     }
 
+    pub fn value(&self) -> Option<&[u8]> {
+        match self {
+            Self::Whole(message) => message.payload(),
+            Self::Unpacked(message) => message.payload(),
+            Self::TooLarge { .. } => None,
+        }
+    }
+
     pub fn timestamp_ms(&self) -> Option<i64> {
         match self {
             Self::Whole(message) => message.timestamp().to_millis(),

@@ -34,6 +34,8 @@ pub struct LastRead {
     pub skipped: u64,
     /// All that the partition had at this time has been read, in milliseconds since 1970.
     pub complete_at_ms: Option<i64>,
+    /// The highest timestamp of the messages that have been taken, in milliseconds since 1970.
+    pub max_timestamp_ms: Option<i64>,
     /// That of the topic which was read, if it has one.
     pub topic_id: Option<String>,
     /// The table's [refreshes](seamline_core::source::Source::refreshes) at the time. Another refresh voids the offset.

@@ -19,6 +19,7 @@ use rdkafka::consumer::Consumer as _;
 
 use super::brokers::Brokers;
 use super::feed::{Feed, Fetched, Halt, Polled, unpack};
+use super::format::Format;
 use super::packed::Packed;
 use super::progress::Progress;
 use super::share;
@@ -29,6 +30,9 @@ const GRACE: Duration = Duration::from_millis(100);
 const POLL_EVERY: Duration = Duration::from_millis(10);
 /// How long one partition may hold up the others before the table counts as down.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A message's timestamp, and its [place in upstream's log](lsn) if it is a change event.
+type Rank = (Option<i64>, Option<u64>);
 
 #[derive(Default)]
 struct Partition {
@@ -52,8 +56,8 @@ pub struct Merge<'a> {
     feed: Feed<'a>,
     /// By their numbers.
     partitions: Vec<Partition>,
-    /// The partitions that have a head, by its timestamp.
-    heads: BinaryHeap<Reverse<(Option<i64>, usize)>>,
+    /// The partitions that have a head, by its rank.
+    heads: BinaryHeap<Reverse<(Rank, usize)>>,
     /// Those whose head is due.
     due: BTreeSet<usize>,
     /// Those that must get a head, or reach their end, before any message is taken.
@@ -159,7 +163,7 @@ impl<'a> Merge<'a> {
 
     fn push(&mut self, index: usize, fetched: Fetched<'static>) {
         let partition = &mut self.partitions[index];
-        self.heads.extend(partition.buffer.is_empty().then(|| Reverse((fetched.timestamp_ms(), index))));
+        self.heads.extend(partition.buffer.is_empty().then(|| Reverse((rank(self.brokers, &fetched), index))));
         (partition.bytes, partition.next) = (partition.bytes + fetched.bytes(), fetched.offset() + 1);
         partition.buffer.push_back(fetched);
     }
@@ -169,7 +173,7 @@ impl<'a> Merge<'a> {
         let partition = &mut self.partitions[index];
         let head = partition.buffer.pop_front().expect("a partition with a head");
         partition.bytes -= head.bytes();
-        self.heads.extend(partition.buffer.front().map(|next| Reverse((next.timestamp_ms(), index))));
+        self.heads.extend(partition.buffer.front().map(|next| Reverse((rank(self.brokers, next), index))));
         while self.partitions[index].is_paused && self.partitions[index].bytes <= self.buffer_bytes() / 2 {
             let Partition { packed, next, .. } = &mut self.partitions[index];
             match unpack(packed, |_| *next)? {
@@ -190,4 +194,17 @@ impl<'a> Merge<'a> {
     fn buffer_bytes(&self) -> usize {
         share::merge_bytes() / self.partitions.len()
     }
+}
+
+/// Change events of one millisecond go in upstream's order, since a truncation can't be applied after a later event.
+fn rank(brokers: &Brokers, fetched: &Fetched) -> Rank {
+    (fetched.timestamp_ms(), fetched.value().filter(|_| brokers.settings.format == Format::Debezium).and_then(lsn))
+}
+
+/// The last `lsn` in a change event, which is that of its `source`. It is found without parsing, as it only breaks ties: the
+/// decoder checks a truncation's order by itself.
+fn lsn(event: &[u8]) -> Option<u64> {
+    const NAME: &[u8] = br#""lsn":"#;
+    let rest = event[memchr::memmem::rfind(event, NAME)? + NAME.len()..].trim_ascii_start();
+    str::from_utf8(rest.split(|byte| !byte.is_ascii_digit()).next()?).ok()?.parse().ok()
 }

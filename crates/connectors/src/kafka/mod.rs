@@ -5,6 +5,7 @@
 //! Partitions fall to the workers in turn, with no help from a consumer group, whose rebalances know nothing of
 //! generations. Each partition is a producer in the table's offsets. The group only hears what has been committed.
 //! In a keyed table the order between partitions matters too, so one worker reads them all, and [`merge`]s them.
+//! Its keys' [`stamps`] show which messages come too late all the same.
 //!
 //! A table is unreadable until it has what its topic had when it was created ([`session`]), and while one of its [`rejects`]
 //! may have left a row out of date. It [`stop`]s if messages were removed before it read them ([`progress`]), or if it finds
@@ -24,12 +25,13 @@ mod omitted;
 mod packed;
 mod progress;
 mod reader;
-mod recent;
 mod reject;
 mod rejects;
 mod session;
 mod settings;
 mod share;
+mod stamps;
+mod stamps_table;
 mod stop;
 #[cfg(test)]
 mod tests;

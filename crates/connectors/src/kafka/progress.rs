@@ -58,11 +58,12 @@ impl<'a> Progress<'a> {
         Ok(())
     }
 
-    /// Takes note of a message, which has no digest if it was too large to be read.
-    pub fn take(&mut self, partition: i32, offset: u64, digest: Option<u32>) -> Result<()> {
+    /// Takes note of a message, which has no digest and no timestamp if it was too large to be read.
+    pub fn take(&mut self, partition: i32, offset: u64, digest: Option<u32>, timestamp_ms: Option<i64>) -> Result<()> {
         self.check_hole(partition, offset)?;
         let read = self.entry(partition, offset);
         (read.last, read.digest, read.skipped) = (offset, digest, 0);
+        read.max_timestamp_ms = read.max_timestamp_ms.max(timestamp_ms);
         Ok(())
     }
 

@@ -148,10 +148,12 @@ impl Reader<'_> {
                 let reason = self.share.reason_to_reject(bytes)?;
                 return self
                     .progress
-                    .take(partition, offset, None)
+                    .take(partition, offset, None, None)
                     .map(|()| self.decoder.pass_over(partition, offset, reason));
             }
         };
-        self.progress.take(message.partition, message.offset, Some(message.digest)).map(|()| self.decoder.take(message))
+        self.progress
+            .take(message.partition, message.offset, Some(message.digest), message.timestamp_ms)
+            .map(|()| self.decoder.take(message))
     }
 }

@@ -29,7 +29,7 @@ pub type RowKey = Box<[u8]>;
 #[derive(Default)]
 pub struct Reject {
     pub place: Place,
-    /// That of its message. It isn't stored.
+    /// That of its message, in milliseconds since 1970.
     pub timestamp_ms: Option<i64>,
     pub reason: String,
     pub key: Option<Vec<u8>>,
@@ -55,7 +55,7 @@ pub fn row_keys(columns: &[ArrayRef], key: &[usize]) -> Result<Rows> {
 pub struct RejectsTable<'a> {
     pub id: RelationId,
     pub settings: &'a Settings,
-    /// Whether the first release made it, with no key and without the last column. Then it is only ever added to.
+    /// Whether the first release made it, with no key and without the last two columns. Then it is only ever added to.
     pub is_history: bool,
 }
 
@@ -77,6 +77,7 @@ impl RejectsTable<'_> {
         ];
         if !self.is_history {
             columns.push(Arc::new(BooleanArray::from_iter(all.iter().map(|it| it.row_key.is_some()))));
+            columns.push(Arc::new(Int64Array::from_iter(all.iter().map(|it| it.timestamp_ms))));
         }
         Put { deletes, ..Put::new(self.id, batch_of(columns, all.len())) }
     }
@@ -110,13 +111,14 @@ impl RejectsTable<'_> {
 
     async fn read(&self, snapshot: &dyn Snapshot, pins: Vec<Pin>) -> Result<BoxStream<'static, Result<Vec<Reject>>>> {
         let selection = Selection { pins, ..Selection::default() };
-        let streams = snapshot.read(Read { relation: self.id, selection, columns: (0..7).collect() }).await?;
+        let streams = snapshot.read(Read { relation: self.id, selection, columns: (0..8).collect() }).await?;
         Ok(stream::iter(streams).flatten().map_ok(|batch| rejects_in(&batch)).boxed())
     }
 }
 
 /// Leaves out rows that name no partition, which only a user can have written.
 fn rejects_in(batch: &RecordBatch) -> Vec<Reject> {
+    let timestamps = batch.column(7).as_primitive::<Int64Type>();
     let reject = |row| {
         let text = |column| batch.column(column).as_string::<i32>().value(row);
         let bytes = |column| {
@@ -130,6 +132,7 @@ fn rejects_in(batch: &RecordBatch) -> Vec<Reject> {
             message: bytes(4),
             rejected_at: batch.column(5).as_primitive::<TimestampMicrosecondType>().value(row),
             was_filed: batch.column(6).as_boolean().value(row),
+            timestamp_ms: timestamps.is_valid(row).then(|| timestamps.value(row)),
             ..Reject::default()
         })
     };

@@ -21,8 +21,8 @@ use seamline_core::write::{Put, Replay, Write};
 use super::decode::Decoded;
 use super::format::is_definition_mismatch;
 use super::omitted::{Incomplete, Replaced};
-use super::recent::{Arrival, RecentKeys, Stamp};
 use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
+use super::stamps::{Arrival, Stamp, Stamps};
 use super::{share, stop};
 use crate::job::Job;
 
@@ -30,8 +30,11 @@ use crate::job::Job;
 const BYTES_PER_REJECT: usize = 96;
 const STALE: &str = "it omits a value that an earlier message of its key may have changed, and that one was rejected. \
     See that one's reason; or give the table upstream REPLICA IDENTITY FULL, and update the row there";
-const TOO_LATE: &str =
-    "a later message of its key, in another partition, came first, and omits a value or was rejected";
+const TOO_LATE: &str = "a later message of its key, in another partition, came first, and omits a value or was \
+    rejected. Send the whole row again, and delete this reject";
+
+/// The rejects that a batch is made of, each with whether it was filed under its row's key.
+pub type Retried = BTreeMap<Place, bool>;
 
 /// The writer of the rejects of one worker's partitions.
 pub struct Rejects<'a> {
@@ -42,23 +45,23 @@ pub struct Rejects<'a> {
     index_bytes: usize,
     last_rejected_at: i64,
     /// If the table's partitions are merged.
-    recent: Option<RecentKeys>,
+    stamps: Option<Stamps>,
     /// In a keyed table, the `rejected_at` of the last reject after which any row has been written.
     pub followed_through: i64,
 }
 
 /// What one batch does to the list.
-#[derive(Default)]
-struct Changes {
+struct Changes<'a> {
+    retried: &'a Retried,
     removed: Vec<Place>,
     added: BTreeMap<Place, Reject>,
 }
 
 impl<'a> Rejects<'a> {
-    pub fn new(table: RejectsTable<'a>, followed: &'a Relation, followed_through: i64) -> Self {
+    pub fn new(table: RejectsTable<'a>, followed: &'a Relation, stamps: Option<Stamps>, followed_through: i64) -> Self {
         Self {
             followed,
-            recent: table.settings.merges(followed).then(RecentKeys::default),
+            stamps,
             table,
             index: HashMap::new(),
             index_bytes: 0,
@@ -98,18 +101,24 @@ impl<'a> Rejects<'a> {
         Ok(())
     }
 
-    /// The writes for a batch, to the table and to its rejects. If the batch is made of rejects, `retried` names them.
-    pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: Vec<Place>) -> Result<Vec<Write>> {
+    /// The writes for a batch, to the table, its rejects and its stamps.
+    pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: &Retried) -> Result<Vec<Write>> {
         let Decoded { mut replay, stamps, rejects, incomplete } = decoded;
         self.check_skippable(&rejects)?;
-        let mut changes = Changes { removed: retried, ..Changes::default() };
+        let mut changes = Changes { retried, removed: retried.keys().copied().collect(), added: BTreeMap::new() };
         if replay.truncates {
             (self.index, self.index_bytes) = Default::default();
+            self.stamps.iter_mut().for_each(Stamps::clear);
         }
         if self.followed.key().is_empty() {
             rejects.into_iter().for_each(|reject| self.add(reject, &mut changes));
-        } else if self.recent.is_some() || !(self.index.is_empty() && rejects.is_empty() && incomplete.is_empty()) {
+        } else if self.stamps.is_some() || !(self.index.is_empty() && rejects.is_empty() && incomplete.is_empty()) {
             let keys = row_keys(replay.put.rows.columns(), self.followed.key())?;
+            if let Some(stored) = &mut self.stamps {
+                let of_rows = keys.iter().map(|key| key.data()).zip(stamps.iter().copied());
+                let messages = Vec::from_iter(of_rows.chain(rejects.iter().filter_map(keyed_stamp)));
+                stored.load(job, messages).await?;
+            }
             let mut replaced = Replaced::new(self.followed, &replay, &keys);
             if !incomplete.is_empty() {
                 // Earlier batches may have inserted or deleted their rows.
@@ -123,14 +132,14 @@ impl<'a> Rejects<'a> {
         } else if replay.put.rows.num_rows() > 0 {
             self.followed_through = self.last_rejected_at;
         }
-        self.recent.iter_mut().for_each(|recent| recent.trim(share::max_recent_keys_bytes()));
         let list = self.table.put(changes.removed, changes.added.into_values().collect());
-        let list = Replay { truncates: replay.truncates, ..list.into() };
+        let (stamps, truncates) = (self.stamps.as_mut().map(Stamps::put).transpose()?, replay.truncates);
+        let others = [list].into_iter().chain(stamps).map(|put| Replay { truncates, ..put.into() });
         let write = |replay: Replay| match replay.truncates || !replay.unchanged.is_empty() {
             true => Some(Write::Replay(replay)),
             false => (replay.put.rows.num_rows() > 0).then_some(Write::Put(replay.put)),
         };
-        Ok([replay, list].into_iter().filter_map(write).collect())
+        Ok([replay].into_iter().chain(others).filter_map(write).collect())
     }
 
     /// Goes through a batch's rows and rejects in the order of their messages. Returns for each row whether it is to be written.
@@ -195,22 +204,40 @@ impl<'a> Rejects<'a> {
 
     /// Whether a newer message has come before the one that these rows are of. Unless that has made it moot, it is rejected.
     fn are_late(&mut self, rows: Range<usize>, keys: &Rows, stamps: &[Stamp], changes: &mut Changes) -> bool {
-        let (Some(recent), last) = (&mut self.recent, rows.end - 1) else { return false };
-        match rows.clone().map(|row| recent.note(keys.row(row).data(), stamps[row], rows.len() == 1)).max() {
-            None | Some(Arrival::InOrder) => return false,
+        let last = rows.end - 1;
+        match rows.clone().map(|row| self.arrival(keys.row(row).data(), stamps[row], changes)).max() {
+            None | Some(Arrival::InOrder) => {
+                rows.clone().for_each(|row| self.note(keys.row(row).data(), stamps[row], rows.len() == 1));
+                return false;
+            }
             Some(Arrival::Superseded) if keys.row(rows.start) == keys.row(last) => {}
-            Some(_) => self.add(too_late(stamps[last].place), changes),
+            Some(_) => self.add(too_late(stamps[last]), changes),
         }
         true
     }
 
     fn add_unless_superseded(&mut self, reject: Reject, changes: &mut Changes) {
-        let stamp = Stamp { place: reject.place, timestamp_ms: reject.timestamp_ms };
-        match self.recent.as_mut().zip(reject.row_key.as_ref()).map(|(recent, key)| recent.note(key, stamp, false)) {
-            None | Some(Arrival::InOrder) => self.add(reject, changes),
-            Some(Arrival::Superseded) => {}
-            Some(Arrival::TooLate) => self.add(too_late(reject.place), changes),
+        let Some((key, stamp)) = keyed_stamp(&reject) else { return self.add(reject, changes) };
+        match self.arrival(key, stamp, changes) {
+            Arrival::InOrder => {
+                self.note(key, stamp, false);
+                self.add(reject, changes);
+            }
+            Arrival::Superseded => {}
+            Arrival::TooLate => self.add(too_late(stamp), changes),
         }
+    }
+
+    fn arrival(&self, key: &[u8], stamp: Stamp, changes: &Changes) -> Arrival {
+        match self.stamps.as_ref().map_or(Arrival::InOrder, |stamps| stamps.arrival(key, stamp)) {
+            // It was in order when it was filed. So the newer message is a later reject, which is retried after it.
+            Arrival::TooLate if changes.retried.get(&stamp.place) == Some(&true) => Arrival::InOrder,
+            arrival => arrival,
+        }
+    }
+
+    fn note(&mut self, key: &[u8], stamp: Stamp, is_whole: bool) {
+        self.stamps.iter_mut().for_each(|stamps| stamps.note(key, stamp, is_whole));
     }
 
     /// Removes a key's rejects from the list.
@@ -248,8 +275,13 @@ impl<'a> Rejects<'a> {
 }
 
 /// The reject for a message that can't be put in its order any more. It lacks the message, so that no retry applies it.
-fn too_late(place: Place) -> Reject {
-    Reject { place, reason: TOO_LATE.into(), ..Reject::default() }
+fn too_late(Stamp { place, timestamp_ms }: Stamp) -> Reject {
+    Reject { place, timestamp_ms, reason: TOO_LATE.into(), ..Reject::default() }
+}
+
+/// A reject's row key and its stamp, if the key is known.
+fn keyed_stamp(reject: &Reject) -> Option<(&[u8], Stamp)> {
+    Some((reject.row_key.as_deref()?, Stamp { place: reject.place, timestamp_ms: reject.timestamp_ms }))
 }
 
 /// The same write, with only the rows that are kept.

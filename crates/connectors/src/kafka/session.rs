@@ -27,9 +27,11 @@ use super::format::{History, IN_KEY_CHANGE};
 use super::history_token::{LastRead, LastReads};
 use super::message::Message;
 use super::reject::{Reject, RejectsTable};
-use super::rejects::Rejects;
+use super::rejects::{Rejects, Retried};
 use super::settings::{Settings, partition_of};
 use super::share::Share;
+use super::stamps::Stamps;
+use super::stamps_table::StampsTable;
 use super::stop::{self, STOP};
 use super::thread;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
@@ -88,7 +90,7 @@ struct Session<'a> {
 
 impl Session<'_> {
     async fn follow(&self, snapshot: Arc<dyn Snapshot>, damage: &mut Option<Error>) -> Result<()> {
-        let (job, own, merges) = (self.job, self.ownership(), self.settings.merges(self.relation));
+        let (job, own, merges) = (self.job, self.ownership(), self.relation.merges_partitions());
         let mut offsets = self.offsets(&*snapshot).await?;
         let known_ids = BTreeSet::from_iter(offsets.values().filter_map(|read| read.topic_id.clone()));
         offsets.retain(|&partition, _| own(partition));
@@ -131,7 +133,7 @@ impl Session<'_> {
                     Some(ConsumerEvent::Ends(ends)) => drop(found_ends.take().map(|sender| sender.send(ends))),
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
-                        let writes = rejects.writes(job, *decoded, Vec::new()).await?;
+                        let writes = rejects.writes(job, *decoded, &Retried::new()).await?;
                         let admitted = job.admit(self.batch(writes, &offsets, &rejects)).await;
                         *damage = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
                         let acknowledgement = admitted?;
@@ -153,9 +155,9 @@ impl Session<'_> {
 
     /// Tells whether a partition is this worker's.
     fn ownership(&self) -> Box<dyn Fn(i32) -> bool + Send + Sync> {
-        let (source_writer, merges) = (self.job.source_writer.clone(), self.settings.merges(self.relation));
-        // Tables take two ids each, with their rejects.
-        let first = u64::from(self.table.0 / 2);
+        let (source_writer, merges) = (self.job.source_writer.clone(), self.relation.merges_partitions());
+        // Tables take two ids each, with their rejects, or three with their stamps.
+        let first = u64::from(self.table.0 / if merges { 3 } else { 2 });
         Box::new(move |partition| source_writer.is_mine(first + if merges { 0 } else { partition as u64 }))
     }
 
@@ -206,13 +208,19 @@ impl Session<'_> {
         thread::spawn(|| Ok(decoder), work)?.await
     }
 
+    /// The stamps of the table's keys, if its partitions are merged.
+    fn stamps(&self, snapshot: &dyn Snapshot, offsets: &LastReads) -> Result<Option<Stamps>> {
+        let stamps = |id| Ok(Stamps::new(StampsTable::new(id, self.relation)?, offsets));
+        snapshot.catalog().stamps_of(self.table).map(stamps).transpose()
+    }
+
     /// The rejects of the partitions that have these `offsets`. Those that older options have rejected are decoded again first.
     async fn rejects(&self, snapshot: Arc<dyn Snapshot>, offsets: &LastReads) -> Result<Rejects<'_>> {
         let id = rejects_of(self.table);
         let is_history = snapshot.catalog().get(id).is_some_and(|rejects| rejects.key().is_empty());
         let table = RejectsTable { id, settings: &self.settings, is_history };
         let followed_through = offsets.values().map(|read| read.followed_through).max().unwrap_or(0);
-        let mut rejects = Rejects::new(table, self.relation, followed_through);
+        let mut rejects = Rejects::new(table, self.relation, self.stamps(&*snapshot, offsets)?, followed_through);
         let is_outdated = offsets.values().any(|read| read.revision != self.settings.revision);
         let mut to_retry = Vec::new();
         if !is_history && (is_outdated || !self.relation.key().is_empty() && !offsets.is_empty()) {
@@ -241,8 +249,9 @@ impl Session<'_> {
                 bytes += more;
             }
             let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
+            let retried = Retried::from_iter(batch.iter().map(|it| (it.place, it.was_filed)));
             let decoded = self.with_decoder(offsets, |decoder| decode_again(decoder, batch)).await?;
-            let writes = rejects.writes(self.job, decoded, places.into_iter().collect()).await?;
+            let writes = rejects.writes(self.job, decoded, &retried).await?;
             drop(self.job.admit(self.batch(writes, &LastReads::new(), &rejects)).await?);
         }
         if rejects.is_too_large() {
@@ -304,14 +313,14 @@ fn bytes_of(reject: &Reject) -> usize {
 /// Those that are rejected again keep their place in the order.
 fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decoded> {
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
-    for &Reject { place: (partition, offset), ref key, ref message, ref reason, .. } in &rejects {
+    for &Reject { place: (partition, offset), timestamp_ms, ref key, ref message, ref reason, .. } in &rejects {
         // A reject has no headers, and comes without the other half of its change of key.
         let has_old_key = reason.starts_with(IN_KEY_CHANGE);
         decoder.take(Message {
             partition,
             offset,
             digest: 0,
-            timestamp_ms: None,
+            timestamp_ms,
             key: key.as_deref(),
             value: message.as_deref(),
             has_old_key,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use rdkafka::ClientConfig;
 use seamline_core::Result;
-use seamline_core::catalog::Relation;
 use serde::{Deserialize, Serialize};
 
 use super::format::{Declarations, Format};
@@ -115,11 +114,6 @@ impl Settings {
     /// Whether a message can delete a row.
     pub fn has_deletions(&self) -> bool {
         self.format != Format::Json
-    }
-
-    /// Whether one worker reads all of this table's partitions, and [merges](super::merge) them.
-    pub fn merges(&self, table: &Relation) -> bool {
-        !table.key().is_empty() && !table.has_option("key_partitioning", "fixed")
     }
 
     /// The name under which a partition's offset is kept.

@@ -53,8 +53,8 @@ pub fn max_reject_index_bytes() -> usize {
     memory::limit() / 16
 }
 
-/// The most that a merging consumer's [recent keys](super::recent) may take: an eighth of its share.
-pub fn max_recent_keys_bytes() -> usize {
+/// The most that a merging consumer's cache of [stamps](super::stamps) may take: an eighth of its share.
+pub fn max_cached_stamps_bytes() -> usize {
     total_bytes() / CONSUMERS.load(Relaxed).max(1) / 8
 }
 

@@ -101,7 +101,7 @@ pub(super) fn alter_source(
     let mut definitions = Vec::new();
     definitions.extend(new.slot.clone().zip(slot).map(|(name, slot)| Definition::SetSlot(name, Some(slot))));
     if new.slot.is_none() && new.refreshes != old.refreshes {
-        definitions.extend([id, rejects_of(id)].map(Definition::Truncate));
+        definitions.extend([id, rejects_of(id)].into_iter().chain(catalog.stamps_of(id)).map(Definition::Truncate));
     }
     definitions.push(Definition::SetSource(id, new));
     Ok(definitions)

@@ -458,7 +458,7 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
 }
 
 fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_not_exists: bool) -> Result<Decision> {
-    let rejects = table.rejects();
+    let (rejects, stamps) = (table.rejects(), table.stamps());
     let mut set_slot = None;
     if let Some((name, slot)) = table.source.as_mut().and_then(|source| source.slot.as_mut()).zip(slot) {
         if let Some(shared) = shared_slot(catalog, &slot.database, &slot.owner) {
@@ -475,6 +475,7 @@ fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_
             return Err(SqlState::DUPLICATE_RELATION.error(taken));
         }
         definitions.extend([Definition::Create(rejects_of(id), rejects)].into_iter().chain(set_slot));
+        definitions.extend(stamps.map(|stamps| Definition::Create(RelationId(rejects_of(id).0 + 1), stamps)));
     }
     Ok((definitions, outcome))
 }
@@ -552,7 +553,7 @@ fn remove(
 ) -> Result<Decision> {
     for (id, table) in catalog.iter().filter(|(_, table)| table.source.is_some()) {
         if doomed.contains(&id) {
-            doomed.insert(rejects_of(id));
+            doomed.extend([rejects_of(id)].into_iter().chain(catalog.stamps_of(id)));
         } else if doomed.contains(&rejects_of(id)) {
             let needed = format!("cannot drop the rejects of table {}, which go with it; use DELETE", table.name);
             return Err(SqlState::HAS_DEPENDENTS.error(needed));
@@ -575,7 +576,7 @@ fn remove(
         notices.push(format!("drop cascades to {} {}", view.noun(), view.name));
     }
     let definitions = doomed.iter().rev().map(|&id| Definition::Drop(id)).collect();
-    doomed.retain(|&id| catalog.get(id).is_none_or(|it| it.shadow().is_none()));
+    doomed.retain(|&id| catalog.get(id).is_none_or(|it| it.shadow().is_none() && !it.is_stamps()));
     Ok((definitions, Outcome { relations: doomed.into_iter().collect(), notices }))
 }
 

@@ -255,12 +255,12 @@ impl Catalog {
         order
     }
 
-    /// All relations, oldest first. A [`Shadow`] doesn't count as one.
+    /// All relations, oldest first. A [`Shadow`] doesn't count as one, and nor do a table's [stamps](Relation::stamps).
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
-        self.with_shadows().filter(|(_, relation)| relation.shadow().is_none())
+        self.with_shadows().filter(|(_, relation)| relation.shadow().is_none() && !relation.is_stamps())
     }
 
-    /// All relations and shadows, oldest first.
+    /// All relations, shadows and tables of stamps, oldest first.
     pub fn with_shadows(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
         self.relations.iter().map(|(id, relation)| (*id, relation))
     }
@@ -296,6 +296,11 @@ impl Catalog {
     pub fn lists_unheld_values(&self, id: RelationId) -> bool {
         let previous = self.relations.range(..id).next_back();
         previous.is_some_and(|(&table, relation)| rejects_of(table) == id && relation.follows_database())
+    }
+
+    /// The table of a table's [stamps](Relation::stamps), if it has one. The two are created and dropped together.
+    pub fn stamps_of(&self, table: RelationId) -> Option<RelationId> {
+        Some(RelationId(rejects_of(table).0 + 1)).filter(|&id| self.get(id).is_some_and(|it| it.is_stamps()))
     }
 
     /// The id that the next relation gets.

@@ -32,6 +32,11 @@ pub struct Column {
 }
 
 impl Column {
+    /// One with this name, stored type and SQL type, and nothing else.
+    fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
+        Self { name: name.into(), data_type, sql_type: sql_type.into(), not_null: false, default: None }
+    }
+
     /// Whether it is a `timestamp` or a `date`, whose values don't say which time zone they are in.
     pub fn has_local_times(&self) -> bool {
         self.sql_type == "date"
@@ -43,7 +48,7 @@ impl Column {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relation {
     /// Its [qualified name](super::name), which no other relation has.
-    /// An index that is only there for the views that read it has an empty one.
+    /// An index that is only there for the views that read it has an empty one, and so has a table of [stamps](Self::stamps).
     pub name: String,
     /// Its columns as they are stored, dropped ones included. SQL sees the [visible](Self::visible) ones.
     pub columns: Vec<Column>,
@@ -188,19 +193,40 @@ impl Relation {
         } else {
             let time = ("rejected_at", DataType::Timestamp(TimeUnit::Microsecond, None), "timestamp with time zone");
             let origin = [text("producer"), bigint("source_offset")];
-            let rest =
-                [text("reason"), bytea("key"), bytea("message"), time, ("row_is_known", DataType::Boolean, "boolean")];
+            let is_known = ("row_is_known", DataType::Boolean, "boolean");
+            let rest = [text("reason"), bytea("key"), bytea("message"), time, is_known, bigint("timestamp_ms")];
             (origin.into_iter().chain(rest).collect(), vec![0, 1])
         };
-        let column = |(name, data_type, sql_type): (&str, _, &str)| Column {
-            name: name.into(),
-            data_type,
-            sql_type: sql_type.into(),
-            not_null: false,
-            default: None,
-        };
         let name = with_suffix(&self.name, "_rejected");
-        Self::new(name, columns.into_iter().map(column).collect(), Kind::Table { key })
+        Self::new(name, columns.into_iter().map(Column::plain).collect(), Kind::Table { key })
+    }
+
+    /// Whether it follows a topic in which a key may have messages in several partitions. One worker then merges those.
+    pub fn merges_partitions(&self) -> bool {
+        let follows_topic = self.source.is_some() && !self.follows_database();
+        follows_topic && !self.key().is_empty() && !self.has_option("key_partitioning", "fixed")
+    }
+
+    /// If it [merges partitions](Self::merges_partitions), the table with the partition and the timestamp of each key's latest
+    /// message, deleted keys included. That has no name, and only the connector uses it. A key of several columns is packed into one.
+    pub fn stamps(&self) -> Option<Self> {
+        let key = match *self.key() {
+            [only] => ("key", self.columns[only].data_type.clone(), &*self.columns[only].sql_type),
+            _ => ("key", DataType::Binary, "bytea"),
+        };
+        let columns = [
+            key,
+            ("partition", DataType::Int32, "integer"),
+            ("timestamp_ms", DataType::Int64, "bigint"),
+            ("is_whole", DataType::Boolean, "boolean"),
+        ];
+        let kind = Kind::Table { key: vec![0] };
+        self.merges_partitions().then(|| Self::new(String::new(), columns.map(Column::plain).into(), kind))
+    }
+
+    /// Whether it is another table's [stamps](Self::stamps).
+    pub fn is_stamps(&self) -> bool {
+        !self.is_named() && matches!(self.kind, Kind::Table { .. })
     }
 
     /// The index that it is, if it is one.

@@ -40,7 +40,7 @@ impl Pacing {
 
     /// Must be called whenever the catalog has changed.
     pub fn follow(&mut self, catalog: &Catalog) {
-        let tables = catalog.iter().filter(|(_, relation)| relation.view().is_none());
+        let tables = catalog.with_shadows().filter(|(_, relation)| relation.view().is_none());
         let mut readers = BTreeMap::from_iter(tables.map(|(table, _)| (table, 0)));
         self.sources.clear();
         for (view, _) in catalog.with_shadows().filter(|(_, relation)| relation.view().is_some() && relation.is_ready())

@@ -328,11 +328,12 @@ async fn storage(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {
     let storage = snapshot.storage().await?;
     let rows = snapshot.catalog().iter().map(|(id, relation)| {
         let stored = storage.get(&id).copied().unwrap_or_default();
+        let stamps = snapshot.catalog().stamps_of(id).and_then(|id| storage.get(&id));
         vec![
             text(snapshot.catalog().describe(relation)),
             text(relation.noun()),
             text(stored.rows_bytes),
-            text(stored.state_bytes),
+            text(stored.state_bytes + stamps.map_or(0, |it| it.rows_bytes)),
         ]
     });
     Ok(rows.collect())
