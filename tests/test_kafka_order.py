@@ -148,7 +148,7 @@ def test_messages_in_any_order_leave_each_key_with_its_newest_through_restarts(c
         places = dice.sample(range(1500), 1500)
         queue[:] = [message for _, message in sorted((places[message[0]], message) for message in queue)]
     mock.create("t", 4)
-    columns = f"id int, name text, amount numeric, is_even boolean, day date, v int, PRIMARY KEY ({key})"
+    columns = f"id int, name text, amount numeric(9, 2), is_even boolean, day date, v int, PRIMARY KEY ({key})"
     cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='upsert-json')}")
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, v FROM t")
     for end in 500, 1000, 2000:
@@ -192,24 +192,24 @@ def test_a_late_message_whose_value_a_newer_one_has_omitted_blocks_reads_after_a
         cluster.sql("SELECT * FROM t")
 
 
-@pytest.mark.parametrize("key", ["id", "at"])
-def test_rejects_that_are_decoded_again_keep_their_timestamps(cluster, mock, key):
+@pytest.mark.parametrize("key, first, second", [("id", 10, 30), ("at", 30, 10)], ids=["key known", "key unknown"])
+def test_rejects_that_are_decoded_again_keep_their_timestamps(cluster, mock, key, first, second):
     def send(n, partition):
         mock.send("t", [{"id": 1, "at": 1, "n": n}], partition, timestamp=n)
         await_offsets(cluster, {f"t/{it}": 0 for it in range(partition + 1)})
 
     mock.create("t", 4)
     cluster.sql(f"CREATE TABLE t (id int, at timestamp, n int, PRIMARY KEY ({key})) {mock.source('t')}")
-    send(30, partition=0)
-    send(10, partition=1)
+    send(first, partition=0)
+    send(second, partition=1)
     cluster.sql("ALTER TABLE t SET (time_unit = 's')")
     send(20, partition=2)
     assert cluster.sql("SELECT n FROM t") == [(30,)]
 
 
 def test_a_reject_is_superseded_by_another_spelling_of_its_key(cluster, mock):
-    mock.send("t", [{"id": "1.50", "n": "bad"}, {"id": "1.5", "n": 1}])
-    cluster.sql(f"CREATE TABLE t (id numeric PRIMARY KEY, n int) {mock.source('t')}")
+    mock.send("t", [{"id": "-0", "n": "bad"}, {"id": "0", "n": 1}])
+    cluster.sql(f"CREATE TABLE t (id float8 PRIMARY KEY, n int) {mock.source('t')}")
     assert cluster.sql("SELECT n FROM t") == [(1,)]
 
 

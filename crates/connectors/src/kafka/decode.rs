@@ -195,7 +195,7 @@ impl Decoder {
         }
         let (columns, faults) = self.rows.parse();
         let is_sound = |row| faults.range((row, 0)..(row + 1, 0)).next().is_none();
-        // As a write has them, in which 1.0 and 1.00 are one key.
+        // As a write has them, in which 0 and -0 are one key.
         let keys =
             row_keys(self.rows.replay(columns, &faults, is_sound)?.put.rows.columns(), self.rows.target().key())?;
         let sound = identified.into_iter().enumerate().filter(|&(row, _)| is_sound(row));
