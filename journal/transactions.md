@@ -39,12 +39,6 @@ has lost most often goes first in its epoch.
 
 A string larger than an eighth of the memory used to work, and can't be held. If it has only created and inserted, it commits in parts. Otherwise it is refused, as a part of it could lose data.
 
-## Statements too large for the session
-
-Settling keys in the session broke a program that had worked: `BEGIN; DELETE FROM t; COMMIT` on a large table, which is what psycopg and JDBC send by default.
-Running the same scripts on the first release showed it: with 512 MiB, an update of 50,000 rows of 500 bytes got `54000`. Such a statement now falls back to the
-second option above, under the same vote as the rest. It pays that option's price, a conflict whenever its count changes, as every block did in the first release.
-
 ## Speed
 
 Debug builds before and after in turn, three workers, a machine with a load of 70 on 32 cores. Single statements take the same path as before, and the noise is far above any difference.

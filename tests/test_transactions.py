@@ -127,56 +127,6 @@ def test_a_string_that_is_too_large_for_one_transaction_goes_on_only_if_it_destr
     assert cluster.value("SELECT count(*) FROM t") == 60000
 
 
-@pytest.fixture
-def large(launch):
-    """A cluster whose tables `t` and `u` each have more rows than a session can hold."""
-    cluster = launch(workers=2, memory="256MiB")
-    for table, key in ("t", "PRIMARY KEY"), ("u", ""):
-        cluster.sql(f"CREATE TABLE {table} (id int {key}, n int)")
-        cluster.sql(f"INSERT INTO {table} SELECT id, 1 FROM generate_series(1, 300000) id")
-    cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT n FROM u) x")
-    return cluster
-
-
-def test_updates_and_deletes_too_large_for_the_session_commit_with_the_rest_or_not_at_all(large):
-    with large.connect() as connection, connection.transaction():
-        assert connection.execute("UPDATE t SET n = n + 1").rowcount == 300000
-        connection.execute("SAVEPOINT s; DELETE FROM u; ROLLBACK TO s; UPDATE u SET n = 8 WHERE id = 1")
-        assert large.value("SELECT * FROM total") == 600000
-    for string, sqlstate in [
-        ("DELETE FROM t; DELETE FROM u; SELECT 1 / 0", "22012"),
-        ("DELETE FROM u; INSERT INTO u VALUES (1, 1); UPDATE t SET n = 1 / (id - 300000)", "22012"),
-        ("DELETE FROM t; SELECT count(*) FROM t", "54000"),
-        ("UPDATE t SET n = 0; DELETE FROM t WHERE n = 0 AND id = 1", "54000"),
-        ("UPDATE t SET n = 0; ALTER TABLE t ADD m int", "54000"),
-    ]:
-        with refused(sqlstate):
-            large.sql(string)
-        assert large.value("SELECT * FROM total") == 900007
-    large.sql("ALTER TABLE t ADD m int DEFAULT 3; UPDATE t SET n = n + m WHERE m = 3")
-    assert large.value("SELECT * FROM total") == 1800007
-    large.sql("DELETE FROM t; DELETE FROM u; INSERT INTO t VALUES (1, 2, 3); INSERT INTO u VALUES (4, 5)")
-    assert (rows(large), rows(large, "u"), rows(large, "total")) == ([(1, 2, 3)], [(4, 5)], [(7,)])
-
-
-def test_a_delete_too_large_for_the_session_commits_only_with_the_count_that_it_gave(large):
-    with large.connect() as connection:
-        connection.execute("BEGIN; DELETE FROM u; DELETE FROM t")
-        large.sql("INSERT INTO t VALUES (0, 1)")
-        with refused("40001"):
-            connection.execute("COMMIT")
-    assert large.value("SELECT * FROM total") == 600001
-
-
-def test_large_updates_that_fit_a_worker_only_apart_are_refused_together(large):
-    large.sql("ALTER TABLE t ADD note text", "ALTER TABLE u ADD note text")
-    updates = [f"UPDATE {table} SET note = repeat('x', 200) || id" for table in "tu"]
-    with refused("54000", "on a worker"):
-        large.sql("; ".join(updates))
-    assert large.value("SELECT count(note) FROM t") == 0
-    large.sql(*updates)
-
-
 @known_issue("a load that is too large for one transaction is committed in parts")
 def test_a_large_string_of_inserts_that_fails_has_written_nothing(launch):
     cluster = launch(workers=2, memory="256MiB")

@@ -26,9 +26,6 @@ pub struct Transaction {
     pub binding: Binding,
     /// Deletions that are only tried, before all else, to see that they match the promised number of rows. They find phantoms.
     pub predicates: Vec<Dml>,
-    /// Updates and deletions of more rows than a session can hold. The owners find those rows, and must count as many as were
-    /// promised. A table has one at most, and then no steps.
-    pub bulk: Vec<Dml>,
     /// What it does to the rows that it has read, in order for each table.
     pub steps: BTreeMap<RelationId, Vec<Step>>,
     /// The rows that it writes without having read them. None has a key that a step has.

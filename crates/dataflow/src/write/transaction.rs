@@ -10,7 +10,7 @@ use seamline_core::write::{Operation, RowMap, Step, Transaction};
 use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_store::{Key, Sorted, State, Trace, retry};
 
-use super::dml::{BytesTaken, make_room};
+use super::dml::make_room;
 use super::rest::Turn;
 use super::search::Searches;
 use super::{Resolved, Writer, generated};
@@ -22,10 +22,9 @@ use crate::selection::Selector;
 
 /// Each worker's share of a transaction.
 pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchange) -> Vec<Share> {
-    let Transaction { predicates, bulk, puts, postponements, .. } = transaction;
+    let Transaction { predicates, puts, postponements, .. } = transaction;
     let blank = Share {
         predicates: predicates.clone(),
-        bulk: bulk.clone(),
         has_puts: !puts.is_empty(),
         postponements: *postponements,
         ..Share::default()
@@ -37,7 +36,7 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
         (0..).zip(partitions).for_each(|(row, it)| owned.entry(exchange.ownership.owner(it)).or_default().push(row));
         Vec::from_iter(owned.into_iter().map(|(owner, own)| (owner, rows.take(&own.into()))))
     };
-    let mut row_counts = BTreeMap::from_iter(bulk.iter().map(|dml| (dml.table, dml.promised.unwrap_or(0))));
+    let mut row_counts = BTreeMap::<_, u64>::new();
     for (&table, steps) in &transaction.steps {
         for Step { rows, operation } in steps {
             *row_counts.entry(table).or_default() +=
@@ -74,30 +73,18 @@ impl Writer<'_> {
         // All are tried, so that their searches run at the same time.
         for predicate in &share.predicates {
             let changes = resolved.changes.entry(predicate.table).or_default();
-            tried = tried.and(self.dml(predicate, turn, changes, searches, BytesTaken::default()).await?.map(drop));
-        }
-        let (mut bulk, mut taken) = (BTreeMap::new(), BytesTaken { by_others: *dml_changed_bytes, own: 0 });
-        for dml in &share.bulk {
-            let changes = resolved.changes.entry(dml.table).or_default();
-            let outcome = self.dml(dml, turn, changes, searches, taken).await?;
-            tried = tried.and(outcome.map(|(_, edited)| {
-                taken.own += edited.bytes();
-                bulk.insert(dml.table, edited);
-            }));
+            tried = tried.and(self.dml(predicate, turn, changes, searches, 0).await?.map(drop));
         }
         if tried.is_err() {
             return Ok(tried);
         }
         let (so_far, partition_count) = (&*resolved, self.exchange.ownership.partition_count());
-        let latest = |table| match bulk.get(&table) {
-            Some(edited) => self.latest(table, so_far).with(edited),
-            None => self.latest(table, so_far),
-        };
-        let own = retry(|| turn.run(changes(self.host, share, latest, partition_count, taken)));
+        let (latest, earlier_bytes) = (|table| self.latest(table, so_far), *dml_changed_bytes);
+        let own = retry(|| turn.run(changes(self.host, share, latest, partition_count, earlier_bytes)));
         let own = own.await;
         let (verdict, _) = self.exchange.vote(own.as_ref().map(|_| 0).map_err(Error::clone), Vec::new()).await?;
         Ok(verdict.and(own).map(|changes| {
-            for (table, edited) in bulk.into_iter().chain(changes) {
+            for (table, edited) in changes {
                 *dml_changed_bytes += edited.bytes();
                 self.keep(table, edited, resolved.changes.entry(table).or_default());
             }
@@ -105,18 +92,18 @@ impl Writer<'_> {
     }
 }
 
-/// The changes that a share makes to each table, given the `latest` rows of each.
+/// The changes that a share makes to each table, given the `latest` rows of each and the bytes of the epoch's earlier DML statements.
 async fn changes(
     host: &Host,
     share: &Share,
     latest: impl Fn(RelationId) -> Trace,
     partition_count: usize,
-    taken: BytesTaken,
+    earlier_bytes: usize,
 ) -> Result<BTreeMap<RelationId, Sorted>> {
     let (mut changes, mut bytes) = (BTreeMap::new(), 0);
     let mut count = |rows: &Changes| {
         bytes += rows.bytes();
-        make_room(host, taken, bytes)
+        make_room(host, earlier_bytes, bytes)
     };
     for (&table, steps) in &share.steps {
         let trace = latest(table);

@@ -434,8 +434,8 @@ impl Session {
         }
         self.transaction().held.claim = claim;
         loop {
-            match interrupt.guard(self.hold_counted(&write)).await {
-                Ok(rows) => return Ok(rows),
+            match interrupt.guard(self.hold(write.clone(), false)).await {
+                Ok(rows) => return Ok(rows.num_rows() as u64),
                 // It would have to be bound again.
                 Err(error) if self.transaction().held.has_commands() => return Err(error),
                 Err(error) => self.commit_early(error, interrupt).await?,

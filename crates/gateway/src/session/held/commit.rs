@@ -263,11 +263,10 @@ async fn one_write(tables: Vec<(RelationId, WriteSet)>, predicates: Vec<Dml>, ca
 
 /// Adds each table's steps and puts to `all`. One put alone stays a put, which costs an epoch the least.
 fn combined(parts: Vec<(RelationId, Finished)>, mut all: Transaction) -> Write {
-    for (table, Finished { bulk, steps, puts }) in parts {
-        all.bulk.extend(bulk);
+    for (table, (steps, puts)) in parts {
         all.steps.extend((!steps.is_empty()).then_some((table, steps)));
         all.puts.extend(puts);
     }
-    let is_one_put = all.predicates.is_empty() && all.bulk.is_empty() && all.steps.is_empty() && all.puts.len() == 1;
+    let is_one_put = all.predicates.is_empty() && all.steps.is_empty() && all.puts.len() == 1;
     if is_one_put { Write::Put(all.puts.remove(0)) } else { Write::Transaction(all) }
 }

@@ -11,8 +11,7 @@ use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState, batches};
 use seamline_sql::{Serials, Statement};
 
-use super::bulk::repeatable_selection;
-use super::dml::{DmlExecutor, too_large};
+use super::dml::{DmlExecutor, is_volatile, too_large};
 use super::{Change, Held, refusal};
 use crate::session::{Block, Session};
 
@@ -121,17 +120,7 @@ impl Session {
         let held = &mut self.transaction().held;
         held.catalog(commit.catalog()).await?;
         held.draft.as_mut().and_then(|draft| draft.failure.take()).map_or(Ok(()), Err)?;
-        held.check_bulk_tables_unaltered()?;
         held.check_one_commit()
-    }
-
-    /// Holds a write of which the client is told only how many rows it counts.
-    pub(in crate::session) async fn hold_counted(&mut self, write: &Write) -> Result<u64> {
-        let may_be_bulk = self.transaction().held.may_be_bulk(write);
-        match (self.hold(write.clone(), false).await, may_be_bulk) {
-            (Err(error), Some(dml)) if error.message == too_large().message => self.hold_bulk(dml.clone()).await,
-            (rows, _) => Ok(rows?.num_rows() as u64),
-        }
     }
 
     /// Holds a write. Returns the rows that it counts, as it leaves them or as it deletes them. If they are to be `shown` to the
@@ -179,9 +168,6 @@ impl Session {
             Ok((effect, recomputed, rows.to_batch()))
         };
         let (effect, recomputed, rows) = self.evaluate(running).await?;
-        if effect.bytes_held() > bytes_left {
-            return Err(too_large());
-        }
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
         held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed);
@@ -189,7 +175,7 @@ impl Session {
     }
 
     /// Counts a statement that changes something. Returns how many savepoints the transaction has made.
-    pub(super) fn begin_change(&mut self) -> usize {
+    fn begin_change(&mut self) -> usize {
         let transaction = self.transaction();
         if transaction.held.is_empty() {
             transaction.held.is_implicit = transaction.block == Block::Outside;
@@ -202,7 +188,10 @@ impl Session {
 
 /// The condition that no more committed rows come to match an `UPDATE` or a `DELETE` than do at `commit`.
 async fn predicate(dml: &Dml, commit: &dyn Snapshot) -> Result<Option<Dml>> {
-    let Some(selection) = repeatable_selection(dml) else { return Ok(None) };
+    let (Action::Delete(selection) | Action::Update(selection, _)) = &dml.action else { return Ok(None) };
+    if selection.filter.as_ref().is_some_and(is_volatile) {
+        return Ok(None);
+    }
     let read = Read { relation: dml.table, selection: selection.clone(), columns: Vec::new() };
     let batches = stream::select_all(commit.read(read).await?);
     let rows = batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await?;

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use arrow::array::Decimal128Array;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
-use seamline_core::write::{Dml, HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
+use seamline_core::write::{HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
-use super::dml::{Effect, too_large};
+use super::dml::Effect;
 use super::table::{Recomputed, Table, key_columns, stored_types, upgrade};
 use crate::guard::compute;
 
@@ -23,21 +23,13 @@ const SMALL_INSERT_BYTES: usize = 1 << 20;
 /// About the bytes that an array takes beside its values.
 const BYTES_PER_ARRAY: usize = 256;
 
-/// What makes a table's writes.
-pub struct Finished {
-    pub bulk: Option<Dml>,
-    /// For the keys that were read first.
-    pub steps: Vec<Step>,
-    /// For the others.
-    pub puts: Vec<Put>,
-}
+/// What makes a table's writes: steps for the keys that were read first, and puts for the others.
+pub type Finished = (Vec<Step>, Vec<Put>);
 
 #[derive(Clone)]
 pub struct WriteSet {
     /// The table, with the columns that all these rows have.
     relation: Arc<Relation>,
-    /// A [bulk](super::bulk) statement that precedes the log, with its number of savepoints. Only insertions can follow it.
-    bulk: Option<(usize, Dml)>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
     size: Size,
@@ -74,16 +66,7 @@ struct Index {
 impl WriteSet {
     pub fn new(relation: Arc<Relation>) -> Self {
         let (log, size, index, recomputed, computed_columns) = Default::default();
-        Self { relation, bulk: None, log, size, index, recomputed, computed_columns }
-    }
-
-    /// Makes a [bulk](super::bulk) statement, which came after so many `savepoints`, the first of an empty write set.
-    pub fn begin_with(&mut self, savepoints: usize, bulk: Dml) {
-        self.bulk = Some((savepoints, bulk));
-    }
-
-    pub fn has_bulk(&self) -> bool {
-        self.bulk.is_some()
+        Self { relation, log, size, index, recomputed, computed_columns }
     }
 
     pub fn relation(&self) -> &Relation {
@@ -91,11 +74,11 @@ impl WriteSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.log.is_empty() && !self.has_bulk()
+        self.log.is_empty()
     }
 
     pub fn only_inserts(&self) -> bool {
-        self.size.dmls == 0 && !self.has_bulk()
+        self.size.dmls == 0
     }
 
     /// About the memory that it takes.
@@ -141,7 +124,6 @@ impl WriteSet {
 
     /// Forgets what came after the savepoint with this number.
     pub fn roll_back_to(&mut self, savepoint: usize) {
-        self.bulk.take_if(|(made, _)| *made >= savepoint);
         if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
             self.log.retain(|(made, _)| *made < savepoint);
             self.recount();
@@ -174,9 +156,6 @@ impl WriteSet {
 
     /// The table with these writes, over the committed rows of `stored`.
     pub async fn table(&mut self, stored: Option<RelationId>) -> Result<Table> {
-        if self.has_bulk() {
-            return Err(too_large());
-        }
         let mut index = self.take_index()?;
         if index.entries < self.log.len() {
             let (relation, entries) = (self.relation.clone(), self.log[index.entries..].to_vec());
@@ -201,13 +180,10 @@ impl WriteSet {
 
     /// What makes these writes to `table`.
     pub fn finish(mut self, table: RelationId) -> Result<Finished> {
-        if self.size.dmls == 0 {
+        if self.only_inserts() {
             let put = |(_, entry)| if let Entry::Insert(put) = entry { Some(put) } else { None };
-            let mut puts = Vec::from_iter(self.log.into_iter().filter_map(put));
-            if !puts.is_empty() {
-                puts = vec![Put { table, ..Put::concat(&puts)? }];
-            }
-            return Ok(Finished { bulk: self.bulk.map(|(_, dml)| Dml { table, ..dml }), steps: Vec::new(), puts });
+            let all = Put::concat(&Vec::from_iter(self.log.into_iter().filter_map(put)))?;
+            return Ok((Vec::new(), vec![Put { table, ..all }]));
         }
         let index = self.take_index()?;
         let unindexed = &self.log[index.entries..];
@@ -241,7 +217,7 @@ impl WriteSet {
             let fixed = Step { rows: rows.get(&rows.keys_of(&expected)?)?, operation: Operation::Put };
             steps.extend([Step { rows: expected, operation: Operation::Expect }, fixed]);
         }
-        Ok(Finished { bulk: None, steps, puts })
+        Ok((steps, puts))
     }
 
     /// All that the log does to `keys`.
@@ -259,15 +235,6 @@ impl WriteSet {
             steps.extend((!rows.is_empty()).then_some(Step { rows, operation }));
         }
         Ok(steps)
-    }
-}
-
-impl Effect {
-    /// What it adds to a write set's memory.
-    pub fn bytes_held(&self) -> usize {
-        let mut size = Size::default();
-        size.add(&Entry::Dml(self.clone()));
-        size.bytes + size.index_bytes
     }
 }
 
