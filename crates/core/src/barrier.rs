@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::Definition;
 use crate::clock::Uptime;
 use crate::index::IndexCandidate;
-use crate::{Epoch, Error, PeerAddress, RelationId};
+use crate::{Epoch, Error, PeerAddress, RelationId, Result, WorkerIndex};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Barrier {
     pub rejoining: Vec<RelationId>,
     /// What the unfinished views may take, from this barrier to the next.
     pub allowance: Allowance,
+    /// The worker that is to run a [prepared write](crate::cluster::Command::AfterWrite) in this epoch, and the write's number.
+    pub prepared: Option<(WorkerIndex, u64)>,
 }
 
 /// How much of a worker the governor gives to the unfinished views.
@@ -84,6 +86,8 @@ pub struct EpochReport {
     pub memory_used: f64,
     /// What its [steady clock](crate::clock::SteadyClock) says.
     pub time: Option<SystemTime>,
+    /// Whether the barrier's [prepared write](Barrier::prepared) was made, if it is this worker's.
+    pub verdict: Option<Result<()>>,
 }
 
 impl EpochReport {

@@ -45,11 +45,11 @@ pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) 
 }
 
 /// Makes a command's changes in a transaction's [draft](Catalog::draft), for its later statements to be bound against, and
-/// returns them. One that fails makes none. Users are left alone, as rights count only once committed.
-pub fn try_out(draft: &mut Catalog, command: Command) -> Result<Vec<Definition>> {
-    let (definitions, _) = decide(draft, command)?;
+/// returns them with its outcome. One that fails makes none. Users are left alone, as rights count only once committed.
+pub fn try_out(draft: &mut Catalog, command: Command) -> Result<(Vec<Definition>, Outcome)> {
+    let (definitions, outcome) = decide(draft, command)?;
     definitions.iter().filter(|it| !matches!(it, Definition::SetUser(..))).for_each(|it| draft.apply(it));
-    Ok(definitions)
+    Ok((definitions, outcome))
 }
 
 fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
@@ -93,7 +93,7 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             Ok((alter::alter_source(catalog, table, &old, new, slot.map(|slot| *slot))?, Outcome::default()))
         }
         Command::Bound(binding, command) => under(&binding, catalog, || decide(catalog, *command)),
-        Command::Fenced(_, command) => decide(catalog, *command),
+        Command::Fenced(_, command) | Command::AfterWrite(_, _, command) => decide(catalog, *command),
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
         Command::Rename { name, noun, if_exists, column, to } => {

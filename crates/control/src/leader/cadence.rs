@@ -74,6 +74,8 @@ pub(crate) struct Cadence {
     must_take_in: bool,
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
     must_commit: bool,
+    /// Whether barriers go at once, until there has been one that doesn't commit.
+    wants_uncommitted: bool,
     pub(crate) held: bool,
 }
 
@@ -103,6 +105,7 @@ impl Cadence {
             skips_epoch: false,
             must_take_in: false,
             must_commit: true,
+            wants_uncommitted: false,
             held: false,
             settings,
         }
@@ -143,6 +146,11 @@ impl Cadence {
         }
     }
 
+    /// Asks for a barrier that doesn't commit. A commit that is due goes first, and none can follow it until it is published.
+    pub(crate) fn force_uncommitted(&mut self) {
+        self.wants_uncommitted = true;
+    }
+
     pub(crate) fn force_commit(&mut self) {
         self.must_commit = true;
     }
@@ -179,7 +187,8 @@ impl Cadence {
     /// When the next barrier is due, unless that has to wait for the workers.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let finished_at = self.finished_at?;
-        let at_once = (self.is_commit_urgent() || self.is_asked(Need::DataEpoch)).then_some(finished_at);
+        let at_once = (self.wants_uncommitted || self.is_commit_urgent() || self.is_asked(Need::DataEpoch))
+            .then_some(finished_at);
         let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
         let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
         [at_once, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
@@ -198,6 +207,7 @@ impl Cadence {
 
         let is_regular = self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at();
         let commit = is_regular || self.is_commit_urgent();
+        self.wants_uncommitted &= commit;
         let is_wanted = if !commit {
             self.is_asked(Need::DataEpoch) || is_timed && (!early_commit || self.held)
         } else {

@@ -2,6 +2,9 @@
 //!
 //! A command is decided at once, against the catalog of the next barrier. Its answer, even a refusal, rests on
 //! definitions that a failure could still undo, so it is kept back until they are committed.
+//!
+//! A [`Command::AfterWrite`] is first only checked. Its write then runs in an epoch that doesn't commit, while other commands wait.
+//! If the workers make the write, the command's definitions go into the next barrier. So no commit has one without the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
@@ -73,6 +76,17 @@ struct Committing {
     proposed_at: Option<Duration>,
 }
 
+/// A command that waits for the workers' vote on its write.
+struct Prepared {
+    asker: Asker,
+    /// See [`Barrier::prepared`].
+    write: (WorkerIndex, u64),
+    command: Command,
+    max_catalog_bytes: usize,
+    /// Whether the running epoch has the write.
+    is_running: bool,
+}
+
 #[derive(PartialEq)]
 enum Course {
     Open,
@@ -126,6 +140,7 @@ pub(crate) struct LiveGeneration {
     objects_named: u64,
     /// Who has asked for each staging table.
     loaders: BTreeMap<RelationId, Asker>,
+    prepared: Option<Prepared>,
 }
 
 impl LiveGeneration {
@@ -159,6 +174,7 @@ impl LiveGeneration {
             sources_down: BTreeMap::new(),
             objects_named: 0,
             loaders: BTreeMap::new(),
+            prepared: None,
         }
     }
 
@@ -171,6 +187,11 @@ impl LiveGeneration {
     /// Whether there will be another barrier.
     pub(crate) fn goes_on(&self) -> bool {
         self.course != Course::Closed
+    }
+
+    /// Whether it can decide a command now. One that has been checked must still be valid after its write.
+    pub(crate) fn takes_commands(&self) -> bool {
+        self.prepared.is_none()
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -270,6 +291,7 @@ impl LiveGeneration {
     pub(crate) fn stop(self, out: &mut Vec<Action>) {
         let undone = SqlState::UNAVAILABLE.error("the cluster had to recover before the command was committed");
         out.extend(self.uncommitted.answers.into_iter().map(|(asker, _)| answer(asker, Err(undone.clone()))));
+        out.extend(self.prepared.map(|prepared| answer(prepared.asker, Err(undone))));
         out.push(Action::Send(self.links, FromLeader::Stop));
     }
 
@@ -285,8 +307,16 @@ impl LiveGeneration {
         if matches!(command.inner(), Command::Flush | Command::HoldCommits(_)) {
             self.cadence.force_data_epoch();
         }
-        if matches!(command, Command::Fenced(of, _) if of != self.terms.generation) {
+        if matches!(command, Command::Fenced(of, _) | Command::AfterWrite(of, ..) if of != self.terms.generation) {
             return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
+        }
+        if let Command::AfterWrite(_, number, command) = command {
+            let Some(worker) = self.links.iter().position(|link| *link == asker.0) else {
+                return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the worker has left the generation"))));
+            };
+            let (write, max_catalog_bytes) = ((worker, number), size::limit(roster.least_memory_bytes()));
+            self.prepared = Some(Prepared { asker, write, command: *command, max_catalog_bytes, is_running: false });
+            return self.cadence.force_uncommitted();
         }
         if let Command::HoldCommits(held) = *command.inner() {
             // A change of rights that the hold keeps from being committed must not keep it from being ended.
@@ -320,8 +350,41 @@ impl LiveGeneration {
             }
             outcome
         });
+        self.answer_at_commit(asker, outcome);
+    }
+
+    fn answer_at_commit(&mut self, asker: Asker, outcome: Result<Outcome>) {
         self.uncommitted.answers.push((asker, outcome));
         self.ask(Need::Commit, self.cadence.next_epoch());
+    }
+
+    fn decide_prepared(&self, prepared: &Prepared) -> Result<(Vec<Definition>, Outcome)> {
+        let decision = commands::accept(&self.catalog, prepared.command.clone(), prepared.max_catalog_bytes)?;
+        builds::turn_away(self.refusal.as_ref(), &decision.0).map(|()| decision)
+    }
+
+    /// The prepared write for a barrier that doesn't commit, if there is one and its command would succeed.
+    fn start_prepared(&mut self) -> Option<(WorkerIndex, u64)> {
+        let prepared = self.prepared.take()?;
+        if let Err(refusal) = self.decide_prepared(&prepared) {
+            self.answer_at_commit(prepared.asker, Err(refusal));
+            return None;
+        }
+        Some(self.prepared.insert(Prepared { is_running: true, ..prepared }).write)
+    }
+
+    /// Carries out the command of an epoch's prepared write, if the `reports` say that this was made.
+    fn finish_prepared(&mut self, reports: &[EpochReport]) {
+        let Some(prepared) = self.prepared.take_if(|prepared| prepared.is_running) else { return };
+        let withdrawn = || Err(SqlState::CANCELLED.error("the write was withdrawn"));
+        let outcome = reports[prepared.write.0].verdict.clone().unwrap_or_else(withdrawn).and_then(|()| {
+            // Only the loss of a staging table can fail it now. The next generation starts without the write.
+            let (definitions, outcome) = self.decide_prepared(&prepared).inspect_err(|_| self.abandon())?;
+            self.uncommitted.has_commands = true;
+            self.define(definitions);
+            Ok(outcome)
+        });
+        self.answer_at_commit(prepared.asker, outcome);
     }
 
     /// Notes that a node's link is lost. A member's ends the generation; any other's only ends its bulk loads.
@@ -424,6 +487,7 @@ impl LiveGeneration {
             return;
         }
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
+        self.finish_prepared(&reports);
         self.congested = reports.iter().any(EpochReport::is_congested);
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
         let (took, data_epoch) = self.cadence.finished(now);
@@ -525,7 +589,8 @@ impl LiveGeneration {
         out: &mut Vec<Action>,
     ) -> (Catalog, CommitStatus) {
         let Committing { epoch, barrier_at, catalog, mut contents, .. } = self.committing.take().expect("a proposal");
-        if (are_commands_waiting || self.uncommitted.has_commands) && !contents.flushers.is_empty() {
+        let has_commands = are_commands_waiting || self.prepared.is_some() || self.uncommitted.has_commands;
+        if has_commands && !contents.flushers.is_empty() {
             let put_off = contents.answers.extract_if(.., |(asker, _)| contents.flushers.contains(asker));
             self.uncommitted.answers.extend(put_off);
         }
@@ -582,6 +647,7 @@ impl LiveGeneration {
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };
+        let prepared = if commit { None } else { self.start_prepared() };
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
@@ -596,6 +662,7 @@ impl LiveGeneration {
             definitions,
             rejoining,
             allowance,
+            prepared,
         };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }

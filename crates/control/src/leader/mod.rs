@@ -502,9 +502,13 @@ impl Leader {
         }
         match &mut self.phase {
             Phase::Running(live) if live.goes_on() => {
-                for (_, asker, command) in take(&mut self.commands) {
+                let mut waiting = take(&mut self.commands).into_iter();
+                while live.takes_commands()
+                    && let Some((_, asker, command)) = waiting.next()
+                {
                     live.command((asker, command), &self.catalog, &self.roster, out);
                 }
+                self.commands.extend(waiting);
                 live.pause_merges(self.handover.pauses_merges());
                 out.extend(live.barrier(now, self.clock.read(now.elapsed, now.wall), &self.roster));
             }

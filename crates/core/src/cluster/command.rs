@@ -53,6 +53,9 @@ pub enum Command {
     },
     /// A connector's command, which is refused unless its generation is still the current one.
     Fenced(Generation, Box<Command>),
+    /// A command that shares its commit with the write that its sender, a member of this generation, has prepared under this number.
+    /// Both take effect, or neither.
+    AfterWrite(Generation, u64, Box<Command>),
     /// A command that is refused with `CONFLICT` unless its binding holds.
     Bound(Binding, Box<Command>),
     /// Removes a slot that no table follows.
@@ -241,6 +244,7 @@ impl Command {
             | Self::Recopy(..)
             | Self::AlterSource { .. }
             | Self::Fenced(..)
+            | Self::AfterWrite(..)
             | Self::User(..) => Role::Admin,
             Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) => Role::Admin,
         }

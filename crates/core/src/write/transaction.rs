@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::row_map::RowMap;
 use super::{ConflictUpdate, Dml, Put};
 use crate::binding::Binding;
+use crate::cluster::Command;
 use crate::expr::{Compiler, Expr};
 use crate::{Changes, Error, RelationId, Result, SqlState};
 
@@ -30,6 +31,8 @@ pub struct Transaction {
     pub steps: BTreeMap<RelationId, Vec<Step>>,
     /// The rows that it writes without having read them. None has a key that a step has.
     pub puts: Vec<Put>,
+    /// What is carried out after the writes, at the same commit. If it is refused, nothing is written.
+    pub command: Option<Box<Command>>,
     /// See [`Dml::postponements`].
     pub postponements: u32,
 }

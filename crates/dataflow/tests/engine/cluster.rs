@@ -363,6 +363,7 @@ impl Cluster {
             definitions,
             rejoining,
             allowance,
+            prepared: None,
         }
     }
 

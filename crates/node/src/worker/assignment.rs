@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::clock::WorkerClock;
 use super::exchange::{Arrivals, Arriving, Mesh};
 use super::inbox::Inbox;
+use super::prepared::Prepared;
 use super::producers::Producers;
 use super::reporter::Reporter;
 use super::{Calls, Shared};
@@ -31,6 +32,7 @@ pub(super) struct WorkerAssignment {
     pub(super) leader: Reporter,
     clock: Arc<WorkerClock>,
     pub(super) inbox: Inbox,
+    pub(super) prepared: Prepared,
     pub(super) producers: Producers,
     /// For each [`Lane`].
     pub(super) arrivals: [Arrivals; 2],
@@ -60,6 +62,7 @@ impl WorkerAssignment {
             me,
             leader,
             clock: worker.clock.clone(),
+            prepared: Prepared::default(),
             producers: Producers::default(),
             arrivals,
             scans: Mutex::default(),
@@ -170,11 +173,16 @@ impl WorkerAssignment {
             if barrier.data_epoch && !std::mem::replace(&mut has_taken_in, true) {
                 self.producers.await_resends().await;
             }
-            let sealed = dataflow.run_epoch(&barrier, self.inbox.take(&barrier)).await;
+            let own = barrier.prepared.filter(|(worker, _)| *worker == self.me);
+            let prepared = own.and_then(|(_, number)| self.prepared.take(number));
+            let has_prepared = prepared.is_some();
+            let writes = prepared.into_iter().chain(self.inbox.take(&barrier)).collect();
+            let sealed = dataflow.run_epoch(&barrier, writes).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
                 self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
             }
             let mut sealed = sealed?;
+            sealed.report.verdict = has_prepared.then(|| sealed.outcomes.remove(0).map(drop));
             if let Some(observer) = &hooks.observer {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }

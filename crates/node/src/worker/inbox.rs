@@ -158,6 +158,11 @@ impl Inbox {
         self.state.lock().as_ref().map_or(0, |state| state.commits)
     }
 
+    /// Fails if there have been more than so many `commits`.
+    pub(super) fn check_not_overtaken(&self, commits: Option<u64>) -> Result<()> {
+        check_not_overtaken(self.state.lock().as_ref(), commits)
+    }
+
     /// It is postponed if there have been more than so many `commits`.
     pub(super) fn admit_statement(
         &self,
@@ -166,9 +171,7 @@ impl Inbox {
         commits: Option<u64>,
     ) -> Result<Pending> {
         let mut state = self.state.lock();
-        if state.as_ref().zip(commits).is_some_and(|(state, commits)| state.commits > commits) {
-            return Err(SqlState::POSTPONED.error("a commit has overtaken the write"));
-        }
+        check_not_overtaken(state.as_ref(), commits)?;
         Ok(self.admit(&mut state, capacity, vec![write], |next, epoch| self.await_commit(next, epoch)))
     }
 
@@ -256,6 +259,13 @@ impl Inbox {
         self.closed.cancel();
         self.congested.send_replace(false);
     }
+}
+
+fn check_not_overtaken(state: Option<&State>, commits: Option<u64>) -> Result<()> {
+    if state.zip(commits).is_some_and(|(state, commits)| state.commits > commits) {
+        return Err(SqlState::POSTPONED.error("a commit has overtaken the write"));
+    }
+    Ok(())
 }
 
 /// The rows that a write brings, each with their table.

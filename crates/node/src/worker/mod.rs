@@ -18,6 +18,7 @@ mod inbox;
 mod lease;
 mod peers;
 mod prefetch;
+mod prepared;
 mod probes;
 mod producers;
 mod reporter;
@@ -282,7 +283,7 @@ impl Shared {
     }
 
     /// `sender` is the link to the worker that has passed the write on, if one has.
-    async fn write(&self, write: Write, sender: Option<&mut Link>) -> Result<u64> {
+    async fn write(&self, mut write: Write, sender: Option<&mut Link>) -> Result<u64> {
         let is_left_out = self.check_included().is_err() && self.assignment().is_err() && self.leader().is_ok();
         if (self.is_outsider() || is_left_out) && sender.is_none() {
             return self.pass_on(write).await;
@@ -302,6 +303,14 @@ impl Shared {
             Some(link) => Some(calls::confirm(link, &assignment).await?),
             None => None,
         };
+        if let Write::Transaction(transaction) = &mut write
+            && let Some(command) = transaction.command.take()
+        {
+            assignment.inbox.check_not_overtaken(commits)?;
+            // It has waited its turn, and an epoch takes only one such write. Streams must not wait for its commit.
+            drop(capacity);
+            return self.write_with(&assignment, write, command).await.map(|()| 0);
+        }
         let (outcome, epoch) = assignment.inbox.admit_statement(capacity, write, commits)?.receipt().await?;
         if outcome.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) || assignment.committed(epoch).await
         {

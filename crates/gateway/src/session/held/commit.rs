@@ -4,9 +4,9 @@
 //! of commands to one [`Command::Together`]. Rows that replace none, as in a table that is new or truncated, can go with
 //! the commands too: they are written to a staging table, which one of the commands loads.
 //!
-//! Other writes can't share a commit with commands, as the workers' vote can't call back what the leader has decided. A block is
-//! refused those. A string of statements gets several commits, after all its commands have been tried out: first the writes,
-//! so that nothing is dropped unless they succeed, and before them only the commands without which they can't be made.
+//! Other writes [take the commands along](Transaction::command), which then follow them at the same commit. That leaves writes to a
+//! table that must first be altered, as the workers' vote can't call back an alteration. A block is refused those. A string of
+//! statements gets two commits, after all its commands have been tried out: first the commands before its last write, then the rest.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use seamline_control::try_out;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Column, Relation};
 use seamline_core::cluster::Command;
-use seamline_core::write::{Dml, Transaction, Write};
+use seamline_core::write::{Transaction, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 use super::draft::Draft;
@@ -48,12 +48,11 @@ impl Held {
             return Ok(());
         };
         let mut routes = self.write_sets.iter().map(|(&key, writes)| (self.route(draft, key, writes), writes));
-        match routes.find(|(route, _)| matches!(route, Route::Direct | Route::AfterAltering)) {
+        match routes.find(|(route, _)| *route == Route::AfterAltering) {
             None => Ok(()),
-            Some((_, writes)) => Err(refusal(&format!(
-                "both change definitions and write to \"{}\", which it has neither created nor truncated",
-                writes.relation().name
-            ))),
+            Some((_, writes)) => {
+                Err(refusal(&format!("write to \"{}\" after it has altered its columns", writes.relation().name)))
+            }
         }
     }
 
@@ -133,7 +132,8 @@ impl Session {
         held.changes.drain(..).for_each(|(_, change)| binding.merge(change.into_command().binding()));
         binding.check(&committed)?;
         let tables = take(&mut held.write_sets).into_iter().map(|((table, _), writes)| (table, writes)).collect();
-        let write = interrupt.guard(one_write(tables, take(&mut held.predicates), committed)).await?;
+        let rest = Transaction { predicates: take(&mut held.predicates), ..Transaction::default() };
+        let write = interrupt.guard(one_write(tables, rest, committed)).await?;
         self.apply_write(write.bound(binding), interrupt).await.map(drop)
     }
 
@@ -159,17 +159,20 @@ impl Session {
                 Route::Direct | Route::AfterAltering => direct.push((table, writes)),
             }
         }
+        let mut notices = Vec::new();
         if !direct.is_empty() {
             let (all, mut draft) = (self.with_rights(Command::Together(commands.clone())), committed.draft());
-            interrupt.guard(compute(move || try_out(&mut draft, all))).await?;
+            notices = interrupt.guard(compute(move || try_out(&mut draft, all))).await?.1.notices;
         }
         for (staging, load) in interrupt.guard(try_join_all(loaded)).await? {
             held.staging.push(staging);
             commands.push(load);
         }
         if !staged.is_empty() {
-            let writing =
-                async { Staging::write(&*self.cluster, one_write(staged, Vec::new(), committed.clone()).await?).await };
+            let writing = async {
+                Staging::write(&*self.cluster, one_write(staged, Transaction::default(), committed.clone()).await?)
+                    .await
+            };
             interrupt.guard(writing).await?;
         }
         if !direct.is_empty() {
@@ -178,7 +181,9 @@ impl Session {
                 let count = held.changes.iter().rposition(|(_, it)| matches!(it, Change::Write(_))).expect("a write");
                 let changes = held.changes.drain(..count).map(|(_, change)| change).collect();
                 let draft = interrupt.guard(compute(move || Draft::new(committed).extended(changes))).await?;
-                self.command(Command::Together(commands.drain(..=count).collect()), interrupt).await?;
+                let (cluster, first) =
+                    (self.cluster.clone(), self.with_rights(Command::Together(commands.drain(..=count).collect())));
+                self.apply(cluster.command(first), interrupt).await?;
                 committed = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
                 let renumber = real_ids(&draft, &committed);
                 commands.iter_mut().for_each(|command| command.renumber(&renumber));
@@ -190,10 +195,12 @@ impl Session {
                 predicates.retain(|predicate| predicate.binding.check(&committed).is_ok());
             }
             let binding = direct.iter().flat_map(|&(table, _)| premises(&committed, table)).collect();
-            let write = interrupt.guard(one_write(direct, predicates, committed)).await?;
+            let command = (!commands.is_empty()).then(|| Box::new(self.with_rights(Command::Together(commands))));
+            let rest = Transaction { predicates, command, ..Transaction::default() };
+            let write = interrupt.guard(one_write(direct, rest, committed)).await?;
             self.apply_write(write.bound(binding), interrupt).await?;
-        }
-        if !commands.is_empty() {
+            notices.into_iter().for_each(|notice| self.notice(notice));
+        } else {
             self.command(Command::Together(commands), interrupt).await?;
         }
         Ok(())
@@ -247,16 +254,16 @@ fn real_ids(draft: &Draft, committed: &Catalog) -> impl Fn(&mut RelationId) + us
     }
 }
 
-/// The write of some write sets, each to a table of `catalog`.
-async fn one_write(tables: Vec<(RelationId, WriteSet)>, predicates: Vec<Dml>, catalog: Arc<Catalog>) -> Result<Write> {
+/// The write of some write sets, each to a table of `catalog`, and of the `rest` of their transaction.
+async fn one_write(tables: Vec<(RelationId, WriteSet)>, mut rest: Transaction, catalog: Arc<Catalog>) -> Result<Write> {
     compute(move || {
-        let (mut binding, mut parts) = (Binding::default(), Vec::new());
-        predicates.iter().for_each(|predicate| binding.merge(predicate.binding.clone()));
+        let mut parts = Vec::new();
+        rest.predicates.iter().for_each(|predicate| rest.binding.merge(predicate.binding.clone()));
         for (table, mut writes) in tables {
             writes.upgrade(catalog.get(table).expect("its binding names it"));
             parts.push((table, writes.finish(table)?));
         }
-        Ok(combined(parts, Transaction { binding, predicates, ..Transaction::default() }))
+        Ok(combined(parts, rest))
     })
     .await
 }
@@ -267,6 +274,6 @@ fn combined(parts: Vec<(RelationId, Finished)>, mut all: Transaction) -> Write {
         all.steps.extend((!steps.is_empty()).then_some((table, steps)));
         all.puts.extend(puts);
     }
-    let is_one_put = all.predicates.is_empty() && all.steps.is_empty() && all.puts.len() == 1;
+    let is_one_put = all.command.is_none() && all.predicates.is_empty() && all.steps.is_empty() && all.puts.len() == 1;
     if is_one_put { Write::Put(all.puts.remove(0)) } else { Write::Transaction(all) }
 }

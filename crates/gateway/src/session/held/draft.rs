@@ -67,7 +67,7 @@ impl Draft {
             // A draft lacks the users that its transaction has created.
             let is_of_user = matches!(command.inner(), Command::User(..));
             match try_out(Arc::make_mut(&mut self.catalog), command) {
-                Ok(definitions) => definitions.iter().for_each(|definition| self.note(definition)),
+                Ok((definitions, _)) => definitions.iter().for_each(|definition| self.note(definition)),
                 Err(error) if [SqlState::CONFLICT, SqlState::UNAVAILABLE].contains(&error.state) => return Err(error),
                 Err(error) => self.failure = (!is_of_user).then_some(error),
             }
