@@ -74,16 +74,17 @@ async fn owned<'a>(id: RelationId, catalog: &'a Catalog, vault: &Vault) -> Resul
     Ok(table.ok_or_else(|| SqlState::NOT_READY.error("the source belongs to another cluster"))?)
 }
 
-/// Gives a sink the destination that its options describe, and prepares that.
+/// Gives a sink the destination that its options describe, and prepares that. A dry run only checks that it could.
 pub async fn define_sink(
     sink: &mut Relation,
     options: Vec<(String, Secret)>,
     catalog: &Catalog,
     vault: &Vault,
+    is_dry_run: bool,
 ) -> Result<()> {
     let mut options = Options::new(options)?;
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
-        Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, catalog, vault).await,
+        Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, catalog, vault, is_dry_run).await,
         Some(_) => Err(SqlState::NOT_SUPPORTED.error("a sink to Kafka is not supported")),
         None => Err(options::missing("connector")),
     }

@@ -80,6 +80,7 @@ impl Session {
         let table = catalog.get(id).expect("bound in this catalog");
         interrupt.guard(self.cluster.await_admission()).await?;
         let command = interrupt.guard(seamline_connectors::refresh(id, catalog, &self.vault)).await?;
+        self.transaction().held.commit_first("refresh a table")?;
         self.command(command.bound(binding), interrupt).await?;
         self.await_change(id, &table.name, interrupt).await
     }
@@ -95,6 +96,7 @@ impl Session {
     ) -> Result<()> {
         let Altered { command, notices } =
             interrupt.guard(seamline_connectors::alter(id, changes, catalog, &self.vault)).await?;
+        self.transaction().held.commit_first("change the options of a source")?;
         self.command(command.bound(binding), interrupt).await?;
         notices.into_iter().for_each(|notice| self.notice(notice));
         self.await_change(id, &catalog.get(id).expect("bound in this catalog").name, interrupt).await

@@ -332,10 +332,18 @@ impl Session {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
                 interrupt.guard(self.cluster.await_admission()).await?;
+                let is_dry_run = self.transaction().held.has_dropped_sink();
                 interrupt
-                    .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault))
+                    .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault, is_dry_run))
                     .await?;
-                self.command(Command::Create { relation, if_not_exists: false }.bound(binding), interrupt).await?;
+                let command = Command::Create { relation, if_not_exists: false }.bound(binding);
+                if is_dry_run {
+                    self.transaction().held.commit_first("create a sink")?;
+                } else if is_held {
+                    interrupt.guard(self.hold_change(Change::Command(command))).await?;
+                } else {
+                    self.command(command, interrupt).await?;
+                }
             }
             Statement::CreateTableAs(table, query) => {
                 let (staging, rows, command) = self.stage_query(table, query, snapshot, interrupt).await?;

@@ -27,8 +27,15 @@ use crate::vault::Vault;
 
 const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
 
-/// Gives a sink its destination. It creates the receiving table, unless that exists and is empty.
-pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<()> {
+/// Gives a sink its destination. It creates the receiving table, unless that exists and is empty. A dry run leaves the
+/// receiver as it is, and a sink that `catalog` lacks undisturbed.
+pub async fn define(
+    sink: &mut Relation,
+    mut options: Options,
+    catalog: &Catalog,
+    vault: &Vault,
+    is_dry_run: bool,
+) -> Result<()> {
     // With a `primary_key`, an epoch that removes a row needn't scan the receiving table; the gain was not measured.
     // Off because the columns must be unique in the rows that are sent. Give it whenever some are, above all for a
     // large table. No journal entry covers it; the nearest is journal/sinks.md, and docs/streams.md describes it.
@@ -54,9 +61,10 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
         let sealed = vault.seal(&settings, settings.database.has_password())?;
         connection.query(&statements::begin_claim(&settings, sink, &key)).await?;
         check_trusted(&mut connection, &settings).await?;
-        claim(&mut connection, &settings, sink, &others, &owner).await?;
+        claim(&mut connection, &settings, sink, &others, &owner, is_dry_run).await?;
         Layout::read(&mut connection, &settings.table, sink, catalog).await?;
-        connection.query(&statements::commit_claim(&settings)).await.map(|_| sealed)
+        let end = if is_dry_run { "ROLLBACK".into() } else { statements::commit_claim(&settings) };
+        connection.query(&end).await.map(|_| sealed)
     };
     // The receiver's own SQLSTATE would seem to the client to be about its session here.
     let settings = within(TIMEOUT, prepare).await.map_err(|error| invalid(error.message))?;
@@ -71,6 +79,7 @@ async fn claim(
     sink: &Relation,
     others: &[(&str, Settings)],
     owner: &str,
+    is_dry_run: bool,
 ) -> Result<()> {
     let Settings { table, positions, .. } = settings;
     if connection.query(&statements::has_all_columns(positions)).await?.is_empty() {
@@ -80,11 +89,13 @@ async fn claim(
     if let Some((name, _)) = others.iter().find(|(_, other)| holders.contains(&other.id)) {
         return Err(invalid(format!("the sink \"{name}\" already writes to {table}")));
     }
-    let spared = Vec::from_iter(others.iter().map(|(_, other)| &*other.session));
-    for process in connection.column(&statements::dropped_sessions(table, &session_prefix(owner), &spared)).await? {
-        connection.query(&statements::end_session(&process)).await?;
+    if !is_dry_run {
+        let spared = Vec::from_iter(others.iter().map(|(_, other)| &*other.session));
+        for process in connection.column(&statements::dropped_sessions(table, &session_prefix(owner), &spared)).await? {
+            connection.query(&statements::end_session(&process)).await?;
+        }
+        lock(connection, table).await?;
     }
-    lock(connection, table).await?;
     let columns = Vec::from_iter(sink.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
     if !connection.query(&on_trusted_path(table, &format!("SELECT {columns} FROM {table} LIMIT 1"))).await?.is_empty() {
         return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));

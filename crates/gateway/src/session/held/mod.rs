@@ -71,6 +71,18 @@ impl Held {
         self.commands > 0
     }
 
+    /// Whether it has dropped a sink, which keeps its receiving table until the commit.
+    pub fn has_dropped_sink(&self) -> bool {
+        let has =
+            |draft: &Draft| draft.base.iter().any(|(id, it)| it.sink.is_some() && draft.catalog.get(id).is_none());
+        self.draft.as_ref().is_some_and(has)
+    }
+
+    /// Has a statement that takes a commit of its own run again, once any changes before it are committed.
+    pub fn commit_first(&self, what: &str) -> Result<()> {
+        if self.is_empty() { Ok(()) } else { Err(SqlState::POSTPONED.error(what)) }
+    }
+
     /// The catalog that the next statement is bound against, given the `committed` one.
     pub async fn catalog(&mut self, committed: &Arc<Catalog>) -> Result<Arc<Catalog>> {
         if self.commands == 0 {

@@ -36,14 +36,7 @@ impl Held {
             Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return self.admit(rows, catalog),
             Statement::Command(
                 Command::Flush | Command::HoldCommits(_) | Command::Refresh(_) | Command::AdoptSources,
-            )
-            | Statement::CreateSink(..)
-            | Statement::AlterSource(..)
-            | Statement::RefreshTable(_)
-                if self.is_implicit =>
-            {
-                "wait for a commit"
-            }
+            ) if self.is_implicit => "wait for a commit",
             Statement::CreateView(_) => "create a materialized view or an index after another change",
             _ if has_view && !(statement.only_reads() && statement.relations().is_empty()) => {
                 "read or change anything after it has created a materialized view or an index"
