@@ -155,6 +155,7 @@ impl Arrived {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Share {
     pub predicates: Vec<Dml>,
+    pub bulk: Vec<Dml>,
     /// The steps, each with just the keys that this worker owns.
     pub steps: BTreeMap<RelationId, Vec<Step>>,
     /// Its keys of the puts that have generated ones: see `write::generated`.

@@ -44,8 +44,8 @@ impl Write {
         match self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => vec![put.table],
             Self::Dml(dml) => vec![dml.table],
-            Self::Transaction(Transaction { predicates, steps, puts, .. }) => {
-                let others = predicates.iter().map(|dml| dml.table).chain(puts.iter().map(|put| put.table));
+            Self::Transaction(Transaction { predicates, bulk, steps, puts, .. }) => {
+                let others = predicates.iter().chain(bulk).map(|dml| dml.table).chain(puts.iter().map(|put| put.table));
                 steps.keys().copied().chain(others).collect()
             }
         }

@@ -27,6 +27,8 @@ pub struct Transaction {
     pub binding: Binding,
     /// Deletions that are only tried, before all else, to see that they match the promised number of rows. They find phantoms.
     pub predicates: Vec<Dml>,
+    /// Statements with too many rows for their session to hold. They run whole and in order, before the steps and the puts.
+    pub bulk: Vec<Dml>,
     /// What it does to the rows that it has read, in order for each table.
     pub steps: BTreeMap<RelationId, Vec<Step>>,
     /// The rows that it writes without having read them. None has a key that a step has.

@@ -528,8 +528,11 @@ impl<'a> Writer<'a> {
                     frames.iter_mut().for_each(|frame| frame.dmls.push(dml.clone()));
                 }
                 // Nothing can refuse it any more.
-                Write::Transaction(Transaction { predicates, steps, puts, .. })
-                    if predicates.is_empty() && steps.is_empty() && puts.iter().all(|put| put.generated.is_empty()) =>
+                Write::Transaction(Transaction { predicates, bulk, steps, puts, .. })
+                    if predicates.is_empty()
+                        && bulk.is_empty()
+                        && steps.is_empty()
+                        && puts.iter().all(|put| put.generated.is_empty()) =>
                 {
                     outcomes.push(Ok(0));
                     puts.iter().for_each(&mut demand);

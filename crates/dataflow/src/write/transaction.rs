@@ -22,9 +22,10 @@ use crate::selection::Selector;
 
 /// Each worker's share of a transaction.
 pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchange) -> Vec<Share> {
-    let Transaction { predicates, puts, postponements, .. } = transaction;
+    let Transaction { predicates, bulk, puts, postponements, .. } = transaction;
     let blank = Share {
         predicates: predicates.clone(),
+        bulk: bulk.clone(),
         has_puts: !puts.is_empty(),
         postponements: *postponements,
         ..Share::default()
@@ -37,6 +38,7 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
         Vec::from_iter(owned.into_iter().map(|(owner, own)| (owner, rows.take(&own.into()))))
     };
     let mut row_counts = BTreeMap::<_, u64>::new();
+    bulk.iter().for_each(|dml| *row_counts.entry(dml.table).or_default() += dml.promised.unwrap_or(0));
     for (&table, steps) in &transaction.steps {
         for Step { rows, operation } in steps {
             *row_counts.entry(table).or_default() +=
@@ -60,7 +62,7 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
 }
 
 impl Writer<'_> {
-    /// Has all workers vote on a transaction. If it passes, keeps its steps' changes, and adds their size to `dml_changed_bytes`.
+    /// Has all workers vote on a transaction. If it passes, keeps its changes, and adds their size to `dml_changed_bytes`.
     pub(super) async fn transact(
         &self,
         share: &Share,
@@ -78,6 +80,41 @@ impl Writer<'_> {
         if tried.is_err() {
             return Ok(tried);
         }
+        // Each bulk statement adds one part to its table's changes, which the rest of the transaction reads.
+        let (mut parts, mut bytes) = (Vec::new(), 0);
+        for dml in &share.bulk {
+            let changes = resolved.changes.entry(dml.table).or_default();
+            let outcome = match self.exchange.vote(make_room(self.host, 0, bytes).map(|()| 0), Vec::new()).await?.0 {
+                Ok(_) => self.dml(dml, turn, changes, searches, *dml_changed_bytes).await?,
+                Err(error) => Err(error),
+            };
+            tried = outcome.map(|(_, edited)| {
+                bytes += edited.bytes();
+                changes.held.push(edited);
+                parts.push(dml.table);
+            });
+            if tried.is_err() {
+                break;
+            }
+        }
+        if tried.is_ok() {
+            tried = self.run_steps(share, turn, resolved, dml_changed_bytes).await?;
+        }
+        match tried {
+            Ok(()) => *dml_changed_bytes += bytes,
+            Err(_) => parts.into_iter().for_each(|table| drop(resolved.changes.entry(table).or_default().held.pop())),
+        }
+        Ok(tried)
+    }
+
+    /// Has all workers vote on a transaction's steps, and keeps their changes if they pass.
+    async fn run_steps(
+        &self,
+        share: &Share,
+        turn: Turn,
+        resolved: &mut Resolved,
+        dml_changed_bytes: &mut usize,
+    ) -> Result<Result<()>> {
         let (so_far, partition_count) = (&*resolved, self.exchange.ownership.partition_count());
         let (latest, earlier_bytes) = (|table| self.latest(table, so_far), *dml_changed_bytes);
         let own = retry(|| turn.run(changes(self.host, share, latest, partition_count, earlier_bytes)));

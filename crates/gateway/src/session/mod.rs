@@ -442,8 +442,8 @@ impl Session {
         }
         self.transaction().held.claim = claim;
         loop {
-            match interrupt.guard(self.hold(write.clone(), false)).await {
-                Ok(rows) => return Ok(rows.num_rows() as u64),
+            match interrupt.guard(self.hold_unseen(&write)).await {
+                Ok(rows) => return Ok(rows),
                 // It would have to be bound again.
                 Err(error) if self.transaction().held.has_commands() => return Err(error),
                 Err(error) => self.commit_early(error, interrupt).await?,

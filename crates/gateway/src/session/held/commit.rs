@@ -19,6 +19,7 @@ use seamline_core::cluster::Command;
 use seamline_core::write::{Transaction, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
+use super::dml::too_large;
 use super::draft::Draft;
 use super::write_set::{Finished, WriteSet};
 use super::{Change, Held, refusal};
@@ -44,12 +45,13 @@ enum Route {
 impl Held {
     /// Fails for a block whose changes can't all be made at one commit.
     pub(super) fn check_one_commit(&self) -> Result<()> {
-        let Some(draft) = self.draft.as_ref().filter(|draft| draft.has_effect && !self.is_implicit) else {
-            return Ok(());
-        };
-        let mut routes = self.write_sets.iter().map(|(&key, writes)| (self.route(draft, key, writes), writes));
+        let Some(draft) = self.draft.as_ref().filter(|draft| draft.has_effect) else { return Ok(()) };
+        // A bulk statement was planned for the old columns.
+        let checked = self.write_sets.iter().filter(|(_, writes)| !self.is_implicit || !writes.bulk.is_empty());
+        let mut routes = checked.map(|(&key, writes)| (self.route(draft, key, writes), writes));
         match routes.find(|(route, _)| *route == Route::AfterAltering) {
             None => Ok(()),
+            Some(_) if self.is_implicit => Err(too_large()),
             Some((_, writes)) => {
                 Err(refusal(&format!("write to \"{}\" after it has altered its columns", writes.relation().name)))
             }
@@ -258,11 +260,12 @@ fn real_ids(draft: &Draft, committed: &Catalog) -> impl Fn(&mut RelationId) + us
 async fn one_write(tables: Vec<(RelationId, WriteSet)>, mut rest: Transaction, catalog: Arc<Catalog>) -> Result<Write> {
     compute(move || {
         let mut parts = Vec::new();
-        rest.predicates.iter().for_each(|predicate| rest.binding.merge(predicate.binding.clone()));
         for (table, mut writes) in tables {
             writes.upgrade(catalog.get(table).expect("its binding names it"));
+            rest.bulk.append(&mut writes.bulk);
             parts.push((table, writes.finish(table)?));
         }
+        rest.predicates.iter().chain(&rest.bulk).for_each(|dml| rest.binding.merge(dml.binding.clone()));
         Ok(combined(parts, rest))
     })
     .await
@@ -274,6 +277,10 @@ fn combined(parts: Vec<(RelationId, Finished)>, mut all: Transaction) -> Write {
         all.steps.extend((!steps.is_empty()).then_some((table, steps)));
         all.puts.extend(puts);
     }
-    let is_one_put = all.command.is_none() && all.predicates.is_empty() && all.steps.is_empty() && all.puts.len() == 1;
+    let is_one_put = all.command.is_none()
+        && all.bulk.is_empty()
+        && all.predicates.is_empty()
+        && all.steps.is_empty()
+        && all.puts.len() == 1;
     if is_one_put { Write::Put(all.puts.remove(0)) } else { Write::Transaction(all) }
 }

@@ -38,6 +38,10 @@ pub fn too_large() -> Error {
     ))
 }
 
+pub fn is_too_large(error: &Error) -> bool {
+    error.message == too_large().message
+}
+
 /// Runs one DML statement.
 pub struct DmlExecutor<'a> {
     pub table: &'a Table,

@@ -4,6 +4,7 @@
 //! [`write_set`]. At the [`commit`], all their [bindings](seamline_core::binding) must still hold, and so must all that the client
 //! has been told of the rows that it wrote.
 
+mod bulk;
 mod commit;
 mod dml;
 mod draft;

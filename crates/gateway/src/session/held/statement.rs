@@ -11,7 +11,8 @@ use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState, batches};
 use seamline_sql::{Serials, Statement};
 
-use super::dml::{DmlExecutor, is_volatile, too_large};
+use super::dml::{DmlExecutor, is_too_large, is_volatile};
+use super::write_set::WriteSet;
 use super::{Change, Held, refusal};
 use crate::session::{Block, Session};
 
@@ -63,7 +64,7 @@ impl Held {
     /// Whether a statement that has failed with `error` is to run again once these changes are committed. That goes for a load
     /// that is too large for one transaction as well, if a failure half way would destroy nothing.
     pub fn must_commit_for(&self, error: &Error) -> bool {
-        let is_large_load = || error.message == too_large().message && self.only_adds();
+        let is_large_load = || is_too_large(error) && self.only_adds();
         self.is_implicit && !self.is_empty() && (error.state == SqlState::POSTPONED || is_large_load())
     }
 }
@@ -116,6 +117,14 @@ impl Session {
         held.check_one_commit()
     }
 
+    /// Holds a write whose rows are not shown to the client, and returns their count.
+    pub(in crate::session) async fn hold_unseen(&mut self, write: &Write) -> Result<u64> {
+        match (self.hold(write.clone(), false).await, write) {
+            (Err(error), Write::Dml(dml)) if is_too_large(&error) => self.hold_bulk(dml.clone()).await,
+            (rows, _) => Ok(rows?.num_rows() as u64),
+        }
+    }
+
     /// Holds a write. Returns the rows that it counts, as it leaves them or as it deletes them. If they are to be `shown` to the
     /// client, they will be committed with just those values.
     pub(in crate::session) async fn hold(&mut self, write: Write, shown: bool) -> Result<RecordBatch> {
@@ -161,10 +170,11 @@ impl Session {
             Ok((effect, recomputed, rows.to_batch()))
         };
         let (effect, recomputed, rows) = self.evaluate(running).await?;
+        self.transaction().held.reserve(WriteSet::bytes_of(&effect)).await?;
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
         held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed);
-        held.reserve(0).await.map(|()| rows)
+        Ok(rows)
     }
 
     /// Counts a statement that changes something. Returns how many savepoints the transaction has made.

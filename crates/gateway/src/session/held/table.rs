@@ -13,7 +13,7 @@ use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::memory::metered;
-use seamline_core::write::{HIDDEN_KEY, RowKey, RowMap, passing};
+use seamline_core::write::{Dml, HIDDEN_KEY, RowKey, RowMap, passing};
 use seamline_core::{Changes, RelationId, Result};
 use seamline_sql::SqlCompiler;
 
@@ -27,6 +27,8 @@ pub struct Table {
     pub relation: Arc<Relation>,
     /// The table that has its committed rows, unless the transaction has created it empty or truncated it.
     pub stored: Option<RelationId>,
+    /// The [bulk](super::bulk) statements that the transaction has run on those.
+    pub bulk: Vec<Dml>,
     /// What the transaction has written.
     pub own: Arc<RowMap>,
     pub recomputed: Recomputed,
@@ -45,20 +47,24 @@ impl Table {
         let Some(stored) = self.stored else { return Ok(Vec::new()) };
         let committed = snapshot.catalog().get(stored).unwrap_or(&self.relation);
         let (key, is_altered) = (key_columns(&self.relation), stored_types(committed) != stored_types(&self.relation));
+        self.bulk.iter().try_for_each(|dml| dml.binding.check(snapshot.catalog()))?;
+        let needs_whole_rows = is_altered || !self.bulk.is_empty();
         // The owners know nothing of the transaction's columns, and their filter might fail on a row that it has replaced.
         let filter = match is_altered {
             true => std::mem::take(&mut selection).filter,
+            false if needs_whole_rows => self.before_bulk(&mut selection),
             false => selection.filter.take_if(|filter| filter.can_fail() && !self.own.is_empty()),
         };
-        let fetched = match is_altered {
+        let fetched = match needs_whole_rows {
             true => all_columns(committed),
             false => [&columns[..], &key, filter.as_ref().map_or(&[][..], Expr::columns)].concat(),
         };
         let fetched = Vec::from_iter(BTreeSet::from_iter(fetched));
-        let place = |column| if is_altered { column } else { fetched.partition_point(|&other| other < column) };
+        let place = |column| if needs_whole_rows { column } else { fetched.partition_point(|&other| other < column) };
         let [key, columns] = [key, columns].map(|columns| Vec::from_iter(columns.into_iter().map(place)));
         let (filter, this) = (filter.map(|filter| filter.moved(place)), self.clone());
         let sift = Arc::new(move |rows: Changes| {
+            let rows = this.after_bulk(rows)?;
             let rows = if is_altered { upgrade(&this.relation, &rows) } else { rows };
             let keys = this.own.encode_keys(&rows.project(&key))?;
             let rows = rows.filter(&keys.iter().map(|key| !this.own.knows(key)).collect());

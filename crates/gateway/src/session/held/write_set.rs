@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::Decimal128Array;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
-use seamline_core::write::{HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
+use seamline_core::write::{Dml, HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
 use super::dml::Effect;
@@ -30,6 +30,8 @@ pub type Finished = (Vec<Step>, Vec<Put>);
 pub struct WriteSet {
     /// The table, with the columns that all these rows have.
     relation: Arc<Relation>,
+    /// The [bulk](super::bulk) statements, which precede the log and all savepoints.
+    pub bulk: Vec<Dml>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
     size: Size,
@@ -65,8 +67,8 @@ struct Index {
 
 impl WriteSet {
     pub fn new(relation: Arc<Relation>) -> Self {
-        let (log, size, index, recomputed, computed_columns) = Default::default();
-        Self { relation, log, size, index, recomputed, computed_columns }
+        let (bulk, log, size, index, recomputed, computed_columns) = Default::default();
+        Self { relation, bulk, log, size, index, recomputed, computed_columns }
     }
 
     pub fn relation(&self) -> &Relation {
@@ -74,11 +76,15 @@ impl WriteSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.log.is_empty()
+        self.log.is_empty() && self.bulk.is_empty()
+    }
+
+    pub fn has_rows(&self) -> bool {
+        !self.log.is_empty()
     }
 
     pub fn only_inserts(&self) -> bool {
-        self.size.dmls == 0
+        self.size.dmls == 0 && self.bulk.is_empty()
     }
 
     /// About the memory that it takes.
@@ -88,7 +94,14 @@ impl WriteSet {
 
     /// The memory that it would take on top of that, once it is read.
     pub fn bytes_to_index(&self) -> usize {
-        if self.index.is_none() && self.only_inserts() { self.size.index_bytes } else { 0 }
+        if self.index.is_none() && self.size.dmls == 0 { self.size.index_bytes } else { 0 }
+    }
+
+    /// About the memory that a DML statement's effect would add to it.
+    pub fn bytes_of(effect: &Effect) -> usize {
+        let mut size = Size::default();
+        size.add(&Entry::Dml(effect.clone()));
+        size.bytes + size.index_bytes
     }
 
     /// Adds an insertion, which came after so many `savepoints`.
@@ -164,6 +177,7 @@ impl WriteSet {
         Ok(Table {
             relation: self.relation.clone(),
             stored,
+            bulk: self.bulk.clone(),
             own: self.index.insert(index).rows.clone(),
             recomputed: self.recomputed.clone(),
             computed_columns: self.computed_columns.clone(),
@@ -180,7 +194,9 @@ impl WriteSet {
 
     /// What makes these writes to `table`.
     pub fn finish(mut self, table: RelationId) -> Result<Finished> {
-        if self.only_inserts() {
+        if !self.has_rows() {
+            return Ok(Finished::default());
+        } else if self.size.dmls == 0 {
             let put = |(_, entry)| if let Entry::Insert(put) = entry { Some(put) } else { None };
             let all = Put::concat(&Vec::from_iter(self.log.into_iter().filter_map(put)))?;
             return Ok((Vec::new(), vec![Put { table, ..all }]));
