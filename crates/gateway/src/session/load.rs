@@ -13,7 +13,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::write::{Put, Write};
-use seamline_core::{Error, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::Query;
 
 use super::recovery::persist;
@@ -41,6 +41,11 @@ impl Staging {
             Ok(Self { cluster, id: outcome.relations[0] })
         });
         crate::guard::joined(creating.await)
+    }
+
+    /// Fails if a recovery has dropped it from the `committed` catalog.
+    pub fn check(&self, committed: &Catalog) -> Result<()> {
+        committed.get(self.id).map(drop).ok_or_else(lost)
     }
 
     /// Makes a write to staging tables, and returns its count.
@@ -103,8 +108,11 @@ fn gathered(batches: BoxStream<'static, Result<RecordBatch>>) -> impl Stream<Ite
 /// What a failure means for a load that has yet to touch its target: whatever became of the staging table, nothing happened.
 fn interrupted(error: Error) -> Error {
     match error.state {
-        SqlState::OUTCOME_UNKNOWN | SqlState::UNDEFINED_RELATION => SqlState::UNAVAILABLE
-            .error("the cluster had to recover during the load, which has changed nothing; try again"),
+        SqlState::OUTCOME_UNKNOWN | SqlState::UNDEFINED_RELATION => lost(),
         _ => error,
     }
+}
+
+fn lost() -> Error {
+    SqlState::UNAVAILABLE.error("the cluster had to recover during the load, which has changed nothing; try again")
 }

@@ -241,6 +241,7 @@ impl Session {
                 Err(error) if may_retry && error.state == SqlState::CONFLICT && replans < MAX_REPLANS => {
                     (self.transaction().held, replans) = (Default::default(), replans + 1);
                 }
+                Err(error) if self.spill_for(&error, interrupt).await? => {}
                 Err(error) => self.commit_early(error, interrupt).await?,
                 Ok(Response::Rows(rows)) => {
                     return check_fields(described, &rows.fields).map(|()| Response::Rows(rows));
@@ -444,6 +445,7 @@ impl Session {
         loop {
             match interrupt.guard(self.hold_unseen(&write)).await {
                 Ok(rows) => return Ok(rows),
+                Err(error) if self.spill_for(&error, interrupt).await? => {}
                 // It would have to be bound again.
                 Err(error) if self.transaction().held.has_commands() => return Err(error),
                 Err(error) => self.commit_early(error, interrupt).await?,

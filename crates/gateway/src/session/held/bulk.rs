@@ -30,7 +30,7 @@ impl Session {
         let held = &mut transaction.held;
         let catalog = held.catalog(commit.catalog()).await?;
         dml.binding.check(&catalog)?;
-        let has_rows = held.write_sets.get(&(id, 0)).is_some_and(WriteSet::has_rows);
+        let has_rows = held.write_sets.get(&(id, 0)).is_some_and(WriteSet::has_rows) || held.spilled(id).is_some();
         if !is_plain_string || has_rows || held.has_redefined(id) {
             return Err(too_large());
         }

@@ -63,6 +63,9 @@ impl Held {
         if draft.catalog.get(table).is_none() || origin.since != since {
             return Route::Discarded;
         }
+        if let (None, Some(staging)) = (origin.stored, self.spilled(table)) {
+            return Route::Staged(staging);
+        }
         let appends = draft.has_effect && writes.relation().key().is_empty() && writes.only_inserts();
         let Some(stored) = origin.stored.filter(|_| !appends) else { return Route::Loaded };
         let domain = |column: &Column| (column.sql_type.clone(), column.not_null);
@@ -156,7 +159,7 @@ impl Session {
             alters_first |= route == Route::AfterAltering;
             match route {
                 Route::Discarded => {}
-                Route::Loaded => loaded.push(self.stage(table, writes, &catalog)),
+                Route::Loaded => loaded.push(self.stage(table, writes, None, &catalog)),
                 Route::Staged(staging) => staged.push((staging, writes)),
                 Route::Direct | Route::AfterAltering => direct.push((table, writes)),
             }
@@ -169,6 +172,10 @@ impl Session {
         for (staging, load) in interrupt.guard(try_join_all(loaded)).await? {
             held.staging.push(staging);
             commands.push(load);
+        }
+        for (&(table, since), staging) in &held.spills {
+            let relation = catalog.get(table).filter(|_| held.origin(table).since == since);
+            commands.extend(relation.map(|relation| load(staging.id, table, relation.name.clone())));
         }
         if !staged.is_empty() {
             let writing = async {
@@ -208,27 +215,37 @@ impl Session {
         Ok(())
     }
 
-    /// Writes the new rows of a table of the draft `catalog` to a staging table. Returns that, and the command that loads it.
+    /// Writes the new rows of a table of the draft `catalog` to a `staging` table, or else to a new one. Returns that, and the
+    /// command that loads it.
     fn stage(
         &self,
         table: RelationId,
         mut writes: WriteSet,
+        staging: Option<Staging>,
         catalog: &Catalog,
     ) -> impl Future<Output = Result<(Staging, Command)>> + use<> {
         let (cluster, relation) = (self.cluster.clone(), catalog.get(table).expect("it is not dropped").clone());
         async move {
-            let staging = Staging::create(&cluster, &relation, true).await?;
+            let staging = match staging {
+                Some(staging) => staging,
+                None => Staging::create(&cluster, &relation, true).await?,
+            };
             let (id, name) = (staging.id, relation.name.clone());
             let finishing = compute(move || {
                 writes.upgrade(&relation);
                 writes.finish(id)
             });
             Staging::write(&*cluster, combined(vec![(id, finishing.await?)], Transaction::default())).await?;
-            // Another session may have created the table that a `CREATE TABLE IF NOT EXISTS` took for missing.
-            let is_same = Binding::from_iter([Premise::Named(table, name.clone())]);
-            Ok((staging, Command::Load { staging: id, table: name }.bound(is_same)))
+            Ok((staging, load(id, table, name)))
         }
     }
+}
+
+/// The command that moves the rows of `staging` into a table of a draft.
+fn load(staging: RelationId, table: RelationId, name: String) -> Command {
+    // Another session may have created the table that a `CREATE TABLE IF NOT EXISTS` took for missing.
+    let is_same = Binding::from_iter([Premise::Named(table, name.clone())]);
+    Command::Load { staging, table: name }.bound(is_same)
 }
 
 /// That a table keeps its name, its columns and its serial numbers.

@@ -9,6 +9,7 @@ mod commit;
 mod dml;
 mod draft;
 mod overlay;
+mod spill;
 mod statement;
 mod table;
 mod write_set;
@@ -42,6 +43,8 @@ pub struct Held {
     draft: Option<Draft>,
     /// By table and [`Origin::since`]. Those from before a truncation are kept for a rollback to a savepoint.
     write_sets: BTreeMap<(RelationId, usize), WriteSet>,
+    /// By the same keys, the tables that have the rows that it has had to [`spill`].
+    spills: BTreeMap<(RelationId, usize), Staging>,
     /// See [`seamline_core::write::Transaction::predicates`].
     predicates: Vec<Dml>,
     /// The tables that have the rows of its `CREATE TABLE AS`.
@@ -89,6 +92,7 @@ impl Held {
         if self.commands == 0 {
             return Ok(committed.clone());
         }
+        self.spills.values().try_for_each(|staging| staging.check(committed))?;
         let kept = self.draft.take().filter(|draft| Arc::ptr_eq(&draft.base, committed));
         let mut draft = kept.unwrap_or_else(|| Draft::new(committed.clone()));
         if draft.changes < self.changes.len() {
@@ -118,7 +122,7 @@ impl Held {
         // Only the search for free serial numbers reads it, and that knows the transaction's keys.
         if let Some(id) = written.filter(|&id| self.has_redefined(id)) {
             let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
-            tables.insert(id, nothing.table(self.origin(id).stored).await?);
+            tables.insert(id, nothing.table(self.origin(id).stored.or(self.spilled(id))).await?);
         }
         for &id in read {
             if self.has_changed(id) {
@@ -131,8 +135,9 @@ impl Held {
     /// A table of the latest [`Self::catalog`], as the transaction sees it.
     async fn table(&mut self, catalog: &Catalog, id: RelationId) -> Result<Table> {
         let (relation, Origin { since, stored }) = (catalog.get(id).expect("bound there"), self.origin(id));
+        let (stored, appended) = (stored.or(self.spilled(id)), stored.and(self.spilled(id)));
         self.reserve(self.write_sets.get(&(id, since)).map_or(0, WriteSet::bytes_to_index)).await?;
-        match self.write_sets.get_mut(&(id, since)) {
+        let table = match self.write_sets.get_mut(&(id, since)) {
             None => WriteSet::new(relation.clone()).table(stored).await,
             Some(writes) if stored_types(writes.relation()) == stored_types(relation) => writes.table(stored).await,
             // The rows keep their old columns until more are written, so that they can be committed before the alteration.
@@ -141,7 +146,8 @@ impl Held {
                 writes.upgrade(relation);
                 writes.table(stored).await
             }
-        }
+        };
+        Ok(Table { appended, ..table? })
     }
 
     /// The write set for a statement with this `binding`, after so many `savepoints`.
@@ -189,7 +195,7 @@ impl Held {
 
     /// Whether it sees other rows in a table than are committed.
     fn has_changed(&self, table: RelationId) -> bool {
-        self.has_redefined(table) || self.write_sets.contains_key(&(table, 0))
+        self.has_redefined(table) || self.write_sets.contains_key(&(table, 0)) || self.spilled(table).is_some()
     }
 
     /// Whether it has only created relations and inserted rows.

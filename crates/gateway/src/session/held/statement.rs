@@ -11,7 +11,7 @@ use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState, batches};
 use seamline_sql::{Serials, Statement};
 
-use super::dml::{DmlExecutor, is_too_large, is_volatile};
+use super::dml::{DmlExecutor, is_too_large, is_volatile, too_large};
 use super::write_set::WriteSet;
 use super::{Change, Held, refusal};
 use crate::session::{Block, Session};
@@ -34,6 +34,12 @@ impl Held {
         let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
         let what = match statement {
             _ if self.is_empty() => return Ok(()),
+            // A staging table must keep the columns of its target.
+            Statement::Command(Command::AlterTable { name, .. } | Command::Rename { name, column: Some(_), .. })
+                if catalog.find(name).is_some_and(|(table, _)| self.spilled(table).is_some()) =>
+            {
+                return Err(too_large());
+            }
             Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return self.admit(rows, catalog),
             Statement::Command(
                 Command::Flush | Command::HoldCommits(_) | Command::Refresh(_) | Command::AdoptSources,
@@ -158,6 +164,10 @@ impl Session {
         let is_isolated = self.transaction().is_isolated();
         let held = &mut self.transaction().held;
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
+        if table.appended.is_some() {
+            // Its steps would have to go to two tables.
+            return Err(too_large());
+        }
         if is_isolated && !held.has_redefined(dml.table) {
             held.predicates.extend(predicate(&dml, &*commit).await?);
         }

@@ -29,6 +29,8 @@ pub struct Table {
     pub stored: Option<RelationId>,
     /// The [bulk](super::bulk) statements that the transaction has run on those.
     pub bulk: Vec<Dml>,
+    /// The staging table that has the rows that the transaction has [spilled](super::spill), unless that is `stored`.
+    pub appended: Option<RelationId>,
     /// What the transaction has written.
     pub own: Arc<RowMap>,
     pub recomputed: Recomputed,
@@ -70,7 +72,12 @@ impl Table {
             let rows = rows.filter(&keys.iter().map(|key| !this.own.knows(key)).collect());
             Ok(metered(|| passing(&rows, filter.as_ref(), &SqlCompiler))??.project(&columns))
         });
-        let streams = snapshot.read(Read { relation: stored, selection, columns: fetched }).await?;
+        let mut streams = Vec::new();
+        for relation in [stored].into_iter().chain(self.appended) {
+            streams.extend(
+                snapshot.read(Read { relation, selection: selection.clone(), columns: fetched.clone() }).await?,
+            );
+        }
         let sifted = streams.into_iter().map(|stream| {
             let sift = sift.clone();
             stream.map(move |batch| sift(Changes::of(&batch?, 1))).boxed()

@@ -177,6 +177,7 @@ impl WriteSet {
         Ok(Table {
             relation: self.relation.clone(),
             stored,
+            appended: None,
             bulk: self.bulk.clone(),
             own: self.index.insert(index).rows.clone(),
             recomputed: self.recomputed.clone(),
