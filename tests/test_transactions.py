@@ -2,6 +2,8 @@
 
 import itertools
 import random
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -9,7 +11,7 @@ import pytest
 import sqlalchemy
 from sqlalchemy import orm
 
-from harness import in_background, known_issue, outcome, refused, until
+from harness import Upstream, in_background, known_issue, outcome, patiently, refused, until
 
 TABLES = """CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE log (id int);
     INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO log VALUES (0)"""
@@ -20,6 +22,15 @@ COLUMNS = "SELECT table_name, column_name FROM information_schema.columns WHERE 
 
 def rows(cluster, table="t"):
     return cluster.sql(f"SELECT * FROM {table} ORDER BY 1")
+
+
+def answers(database, string):
+    """The rows of each statement, or else its command tag."""
+    with database.connect() as connection:
+        cursor, found = connection.execute(string), []
+        while not found or cursor.nextset():
+            found.append(cursor.fetchall() if cursor.description else cursor.statusmessage)
+        return found
 
 
 # Strings and pipelines
@@ -121,22 +132,46 @@ def test_clients_that_each_create_a_table_if_it_is_missing_and_fill_it_all_succe
 
 def test_a_string_that_is_too_large_for_one_transaction_goes_on_only_if_it_destroys_nothing(launch):
     cluster = launch(workers=2, memory="256MiB")
-    cluster.sql(f"CREATE TABLE t (note text); {LARGE_LOAD}")
+    cluster.sql("CREATE TABLE t (note text, id serial PRIMARY KEY)", "CREATE TABLE log AS SELECT 1", LARGE_LOAD)
     with refused("54000", "atomic_blocks"):
-        cluster.sql(f"TRUNCATE t; {LARGE_LOAD}")
-    assert cluster.value("SELECT count(*) FROM t") == 60000
+        cluster.sql(f"TRUNCATE log; {LARGE_LOAD}")
+    assert (cluster.value("SELECT count(*) FROM t"), rows(cluster, "log")) == (60000, [(1,)])
 
 
-@known_issue("a load that is too large for one transaction is committed in parts")
-def test_a_large_string_of_inserts_that_fails_has_written_nothing(launch):
+@known_issue("a load into an existing table with a primary key is committed in parts, if it is too large to hold")
+def test_a_large_string_of_inserts_by_key_that_fails_has_written_nothing(launch):
     cluster = launch(workers=2, memory="256MiB")
-    cluster.sql("CREATE TABLE t (note text)")
+    cluster.sql("CREATE TABLE t (note text, id serial PRIMARY KEY)")
     with refused("22012"):
         cluster.sql(f"{LARGE_LOAD} SELECT 1 / 0")
     assert cluster.value("SELECT count(*) FROM t") == 0
 
 
-@known_issue("CREATE SINK first commits what precedes it")
+def test_a_large_string_of_inserts_that_fails_has_written_nothing(launch):
+    cluster = launch(workers=2, memory="256MiB")
+    cluster.sql("CREATE TABLE t (note text)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    with refused("22012"):
+        cluster.sql(f"{LARGE_LOAD} SELECT 1 / 0")
+    assert cluster.value("SELECT count(*) FROM t") == 0
+    cluster.sql("INSERT INTO t VALUES ('old')")
+    assert answers(cluster, f"{LARGE_LOAD} SELECT count(*) FROM t")[-1] == rows(cluster, "v") == [(60001,)]
+    cluster.sql(f"{LARGE_LOAD} DELETE FROM t WHERE note = 'old'; {LARGE_LOAD} ALTER TABLE t ADD n int")
+    assert rows(cluster, "v") == [(180000,)]
+
+
+@pytest.mark.parametrize("empty", ["TRUNCATE t", "DROP TABLE t; CREATE TABLE t (note text, id serial PRIMARY KEY)"])
+def test_a_string_replaces_a_tables_rows_by_more_than_it_can_hold(launch, empty):
+    cluster = launch(workers=2, memory="256MiB")
+    cluster.sql("CREATE TABLE t (note text, id serial PRIMARY KEY)", "INSERT INTO t VALUES ('old', 0)")
+    string = f"""{empty}; INSERT INTO t VALUES ('a', -1), ('b', -2), ('c', -3); {LARGE_LOAD}
+        INSERT INTO t VALUES ('d', -1); UPDATE t SET note = note || 'e' WHERE id = -2; DELETE FROM t WHERE id = -3;"""
+    summary = "SELECT count(*), string_agg(note, ' ' ORDER BY id) FILTER (WHERE id <= 0) FROM t"
+    with refused("22012"):
+        cluster.sql(f"{string} SELECT 1 / 0")
+    assert rows(cluster) == [("old", 0)]
+    assert answers(cluster, string + summary)[-1] == cluster.sql(summary) == [(60002, "be d")]
+
+
 def test_a_string_whose_sink_is_refused_has_deleted_nothing(cluster):
     cluster.sql(TABLES)
     with pytest.raises(psycopg.Error):
@@ -144,13 +179,137 @@ def test_a_string_whose_sink_is_refused_has_deleted_nothing(cluster):
     assert rows(cluster, "log") == [(0,)]
 
 
-@known_issue("a string that truncates one table and updates another takes two commits")
-def test_a_truncation_and_an_update_in_one_string_share_a_commit(launch):
+def test_a_string_creates_and_replaces_a_sink_only_if_its_receiver_agrees(cluster):
+    with Upstream() as receiver:
+        receiver.sql("CREATE TABLE taken AS SELECT 1 AS id, 1 AS n")
+        cluster.sql(f"{TABLES}; CREATE SINK s FROM t {receiver.source('first')}; UPDATE t SET n = 1")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+        for string in [
+            f"DELETE FROM t; CREATE SINK other FROM v {receiver.source('taken')}",
+            f"DELETE FROM t; CREATE SINK other FROM t {receiver.source('second')}; SELECT 1 / 0",
+            f"DELETE FROM t; DROP SINK s; CREATE SINK s FROM t {receiver.source('taken')}",
+        ]:
+            with pytest.raises(psycopg.DataError):
+                cluster.sql(string)
+            assert (cluster.sql("SELECT name FROM seamline.sinks"), len(rows(cluster))) == ([("s",)], 2), string
+        until(lambda: rows(receiver, "first") == [(1, 1), (2, 1)], "the first sink has written")
+        cluster.sql(f"UPDATE t SET n = 2; DROP SINK s; CREATE SINK s FROM v {receiver.source('second')}")
+        until(lambda: rows(receiver, "second") == [(1, 2), (2, 2)], "the second sink has written")
+
+
+def test_a_string_whose_change_of_a_source_is_refused_has_deleted_nothing(cluster):
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE f (id int PRIMARY KEY)")
+        cluster.sql(TABLES, f"CREATE TABLE f {upstream.source('f')}")
+        with refused("22023"):
+            cluster.sql("DELETE FROM log; ALTER TABLE f SET (unknown = 'option')")
+        assert rows(cluster, "log") == [(0,)]
+        cluster.sql("DELETE FROM log; REFRESH TABLE f")
+        upstream.sql("DROP TABLE f")
+        with pytest.raises(psycopg.Error):
+            cluster.sql("INSERT INTO log VALUES (1); REFRESH TABLE f")
+        assert rows(cluster, "log") == []
+
+
+@pytest.mark.parametrize("form", ["{}", "BEGIN; {}; COMMIT"])
+def test_a_truncation_and_an_update_in_one_string_share_a_commit(launch, form):
     cluster = launch(workers=2, early_commit="off")
     cluster.sql(TABLES)
-    string = in_background(cluster.sql, "TRUNCATE log; UPDATE t SET n = 1")
+    string = in_background(cluster.sql, form.format("TRUNCATE log; UPDATE t SET n = 1"))
     while not string.done():
         assert cluster.value("SELECT (SELECT count(*) FROM log) + (SELECT max(n) FROM t)") == 1
+    string.result()
+    assert (rows(cluster), rows(cluster, "log")) == ([(1, 1), (2, 1)], [])
+
+
+@known_issue("a string that alters a table's columns and then updates it takes two commits")
+def test_a_new_column_and_its_update_in_one_string_share_a_commit(launch):
+    cluster = launch(workers=2, early_commit="off")
+    cluster.sql(TABLES)
+    string = in_background(cluster.sql, "ALTER TABLE t ADD m int; UPDATE t SET m = 1")
+    while not string.done():
+        assert rows(cluster)[0] in [(1, 0), (1, 0, 1)]
+
+
+def test_definitions_and_updates_stay_together_while_nodes_fail(launch):
+    cluster = launch(workers=3)
+    cluster.sql(TABLES, "CREATE TABLE copy (id int PRIMARY KEY)", "INSERT INTO copy VALUES (0)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT n FROM t UNION ALL SELECT id FROM log")
+    string = """UPDATE t SET n = {0}; TRUNCATE log; INSERT INTO log VALUES ({0});
+        DROP TABLE copy; CREATE TABLE copy (id int PRIMARY KEY); INSERT INTO copy VALUES ({0})"""
+    everywhere = "SELECT n FROM t UNION ALL SELECT * FROM log UNION ALL SELECT * FROM copy UNION ALL SELECT * FROM v"
+    numbers, outcomes, seen = itertools.count(1), {0: None}, set()
+
+    def fail():
+        for kills_leader in [False, True] * 4:
+            enough = list(outcomes.values()).count(None) + 3
+            until(lambda enough=enough: list(outcomes.values()).count(None) >= enough, "more strings have committed")
+            time.sleep(random.random() / 4)
+            node = cluster.leader() if kills_leader else cluster.workers[2]
+            cluster.stop(node, signal.SIGKILL)
+            cluster.revive(node)
+
+    def write(worker):
+        with cluster.connect(worker) as connection:
+            while not faults.done():
+                number = next(numbers)
+                outcomes[number] = outcome(connection, string.format(number)).sqlstate
+
+    faults = in_background(fail)
+    writers = [in_background(write, worker) for worker in range(2)]
+    while not all(writer.done() for writer in writers):
+        found = [n for [n] in patiently(cluster.sql, everywhere)]
+        assert found == found[:1] * 7
+        seen.add(found[0])
+    for task in [faults, *writers]:
+        task.result()
+    assert {outcomes[number] for number in seen} <= {None, "40003"}
+
+
+LARGE_TABLE = "INSERT INTO t SELECT generate_series(1, 200000), 0"
+SUMS = "SELECT count(*), sum(id), sum(n) FROM t"
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_a_string_changes_more_rows_than_it_can_hold_as_postgresql_does(launch, key):
+    cluster = launch(workers=2, memory="256MiB")
+    with Upstream() as postgres:
+        for database in [cluster, postgres]:
+            database.sql(f"CREATE TABLE t (id int {key}, n int); CREATE TABLE log (id int); {LARGE_TABLE}")
+        cluster.sql(f"CREATE MATERIALIZED VIEW v (a, b, c) AS {SUMS}")
+        for string in [
+            "SET application_name = 'a'; UPDATE t SET n = id % 7; SELECT n FROM t WHERE id = 5 AND n = 5",
+            "UPDATE t SET n = n + 1; DELETE FROM t WHERE n = 3 AND id < 50; UPDATE t SET n = n * 2 WHERE n > 0",
+            "UPDATE t SET n = 1 WHERE id < 90000; UPDATE t SET n = n + 1 WHERE id < 150000; TRUNCATE log",
+            "INSERT INTO t VALUES (0, 5); UPDATE t SET n = n + 1; UPDATE t SET n = -n WHERE id < 3 RETURNING 1",
+            "UPDATE t SET n = n + 1; ALTER TABLE t ADD m int; SELECT * FROM t WHERE id = 7",
+            "INSERT INTO t VALUES (-1, 1), (-2, 2); DELETE FROM t WHERE id > -2; INSERT INTO t VALUES (1, 1)",
+            f"DELETE FROM t; {LARGE_TABLE}",
+            "DELETE FROM t; INSERT INTO t VALUES (1, 1)",
+        ]:
+            with refused("22012"):
+                cluster.sql(f"{string}; SELECT 1 / 0")
+            assert cluster.sql(SUMS) == postgres.sql(SUMS), string
+            assert answers(cluster, f"{string}; {SUMS}") == answers(postgres, f"{string}; {SUMS}"), string
+            assert cluster.sql(SUMS) == rows(cluster, "v") == postgres.sql(SUMS), string
+
+
+def test_a_large_update_that_fails_at_its_owners_undoes_its_whole_string(launch):
+    cluster = launch(workers=2, memory="256MiB")
+    cluster.sql(TABLES, LARGE_TABLE)
+    with refused("22012"):
+        cluster.sql("TRUNCATE log; UPDATE t SET n = 1; UPDATE t SET n = 1 / (id - 150000); INSERT INTO t VALUES (0, 1)")
+    assert (cluster.value("SELECT sum(n) FROM t"), rows(cluster, "log")) == (0, [(0,)])
+    assert answers(cluster, "INSERT INTO t VALUES (1, 7); UPDATE t SET n = n + 1") == ["INSERT 0 1", "UPDATE 200000"]
+    assert cluster.value("SELECT sum(n) FROM t") == 200007
+
+
+@known_issue("a string holds the rows of an UPDATE that is random or changes keys, and those of ON CONFLICT")
+def test_a_string_gives_random_values_to_more_rows_than_it_can_hold(launch):
+    cluster = launch(workers=2, memory="256MiB")
+    cluster.sql(TABLES, LARGE_TABLE)
+    with cluster.connect() as connection:
+        assert outcome(connection, "UPDATE t SET n = random() * 9; SELECT 1").sqlstate is None
 
 
 def test_a_statement_before_a_flush_is_not_held_to_a_transactions_size(launch):
@@ -250,6 +409,18 @@ def test_a_block_commits_just_if_what_it_was_told_still_holds(cluster):
             cluster.sql(other, worker=1)
             wanted = (None, expected, [(1,), (2,)]) if expected else ("40001", rows(cluster), [(0,)])
             assert (outcome(connection, "COMMIT").sqlstate, rows(cluster), rows(cluster, "log")) == wanted, block
+
+
+@pytest.mark.parametrize(
+    ("other", "sqlstate"), [("DELETE FROM t WHERE id = 2", "40001"), ("CREATE VIEW v AS SELECT * FROM log", "2BP01")]
+)
+def test_a_block_whose_write_or_definition_is_refused_has_made_neither(cluster, other, sqlstate):
+    cluster.sql(TABLES)
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; UPDATE t SET n = 1; DROP TABLE log")
+        cluster.sql(other, worker=1)
+        assert outcome(connection, "COMMIT").sqlstate == sqlstate
+    assert (rows(cluster)[0], rows(cluster, "log")) == ((1, 0), [(0,)])
 
 
 def test_a_serial_number_that_another_row_takes_fails_the_whole_block(cluster):

@@ -8,57 +8,80 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use seamline_core::binding::{Binding, Premise};
+use seamline_core::cluster::Snapshot;
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::memory::metered;
 use seamline_core::write::{Action, Dml, Operation};
-use seamline_core::{Changes, Result};
+use seamline_core::{Catalog, Changes, Result};
 use seamline_sql::SqlCompiler;
 
-use super::dml::{is_volatile, too_large};
+use super::dml::{DmlExecutor, is_volatile, too_large};
 use super::table::Table;
 use super::write_set::WriteSet;
 use crate::session::{Block, Session};
 
 impl Session {
-    /// Holds a statement without its rows, and returns their count. It must give the same rows each time that it is applied, keep their
-    /// keys, and come before any row of its table that the transaction holds.
+    /// A statement as its owners would run it, if it can be held so. It must be a string's, give the same rows each time that it is
+    /// applied, and keep their keys.
+    pub(super) fn bulk_form(&mut self, dml: &Dml, committed: &Catalog) -> Option<Dml> {
+        let (table, transaction) = (committed.get(dml.table)?, self.transaction());
+        if transaction.block != Block::Outside || transaction.is_isolated() || transaction.held.has_redefined(dml.table)
+        {
+            return None;
+        }
+        let keeps_keys = |row: &[Expr]| table.key().iter().all(|&column| row[column] == Expr::Column(column));
+        let (selection, row) = match &dml.action {
+            Action::Delete(selection) => (selection, &[][..]),
+            Action::Update(selection, row) if keeps_keys(row) => (selection, &row[..]),
+            _ => return None,
+        };
+        let (is_repeatable, columns) =
+            (!selection.filter.iter().chain(row).any(is_volatile), Premise::columns(dml.table, table));
+        is_repeatable.then(|| Dml::new(dml.table, Binding::from_iter([columns]), dml.action.clone()))
+    }
+
+    /// Holds a statement without its committed rows, and returns its count. It runs first at the commit, so it can't follow a
+    /// statement that has read a committed row of its table.
     pub(super) async fn hold_bulk(&mut self, dml: Dml) -> Result<u64> {
         let (commit, id) = (self.snapshot().await?, dml.table);
         self.recent = None;
-        let transaction = self.transaction();
-        let is_plain_string = transaction.block == Block::Outside && !transaction.is_isolated();
-        let held = &mut transaction.held;
-        let catalog = held.catalog(commit.catalog()).await?;
+        let catalog = self.transaction().held.catalog(commit.catalog()).await?;
         dml.binding.check(&catalog)?;
-        let has_rows = held.write_sets.get(&(id, 0)).is_some_and(WriteSet::has_rows) || held.spilled(id).is_some();
-        if !is_plain_string || has_rows || held.has_redefined(id) {
+        let bulk = self.bulk_form(&dml, commit.catalog()).ok_or_else(too_large)?;
+        let held = &mut self.transaction().held;
+        if held.write_sets.get(&(id, 0)).is_some_and(WriteSet::has_read) || held.spilled(id).is_some() {
             return Err(too_large());
         }
-        let committed = Arc::clone(commit.catalog().get(id).expect("the transaction has not created it"));
-        let keeps_keys = |row: &[Expr]| committed.key().iter().all(|&column| row[column] == Expr::Column(column));
-        let selection = match &dml.action {
-            Action::Delete(selection) => selection.clone(),
-            Action::Update(selection, row) if keeps_keys(row) && !row.iter().any(is_volatile) => selection.clone(),
-            _ => return Err(too_large()),
+        let (table, bytes_left) = (held.table(&catalog, id).await?, held.bytes_left().unwrap_or(0));
+        let running = async move {
+            // The owners also count the rows that the transaction's inserts then replace.
+            let promised =
+                Table { own: Arc::new(table.own.blank()), ..table.clone() }.count(&*commit, &dml.action).await?;
+            let committed = if table.own.is_empty() { promised } else { table.count(&*commit, &dml.action).await? };
+            let table = &Table { stored: None, ..table };
+            let (effect, own) = DmlExecutor { table, snapshot: &*commit, bytes_left }.run(dml.action).await?;
+            Ok((promised, committed + own.len() as u64, (!own.is_empty()).then_some(effect)))
         };
-        if selection.filter.as_ref().is_some_and(is_volatile) {
-            return Err(too_large());
-        }
-        let table = held.table(&catalog, id).await?;
-        let counting = async move {
-            let parts = stream::select_all(table.committed_rows(&*commit, selection, Vec::new()).await?);
-            parts.try_fold(0, async |rows, part| Ok(rows + part.len() as u64)).await
-        };
-        let rows = self.evaluate(counting).await?;
-        let bulk = Dml::new(id, Binding::from_iter([Premise::columns(id, &committed)]), dml.action);
+        let (promised, rows, effect) = self.evaluate(running).await?;
+        self.transaction().held.reserve(effect.as_ref().map_or(0, WriteSet::bytes_of)).await?;
         let savepoints = self.begin_change();
         let writes = self.transaction().held.write_set(&catalog, id, dml.binding, savepoints);
-        writes.bulk.push(Dml { promised: Some(rows), ..bulk });
+        writes.bulk.push(Dml { promised: Some(promised), ..bulk });
+        if let Some(effect) = effect {
+            writes.dml(savepoints, effect, Vec::new(), None);
+        }
         Ok(rows)
     }
 }
 
 impl Table {
+    /// How many of its committed rows an `UPDATE` or a `DELETE` selects.
+    async fn count(&self, commit: &dyn Snapshot, action: &Action) -> Result<u64> {
+        let (Action::Delete(selection) | Action::Update(selection, _)) = action else { return Ok(0) };
+        let parts = stream::select_all(self.committed_rows(commit, selection.clone(), Vec::new()).await?);
+        parts.try_fold(0, async |rows, part| Ok(rows + part.len() as u64)).await
+    }
+
     /// What its bulk statements make of some committed `rows`.
     pub(super) fn after_bulk(&self, mut rows: Changes) -> Result<Changes> {
         for dml in &self.bulk {

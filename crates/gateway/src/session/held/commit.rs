@@ -217,7 +217,7 @@ impl Session {
 
     /// Writes the new rows of a table of the draft `catalog` to a `staging` table, or else to a new one. Returns that, and the
     /// command that loads it.
-    fn stage(
+    pub(super) fn stage(
         &self,
         table: RelationId,
         mut writes: WriteSet,

@@ -1,7 +1,9 @@
 //! Moving a string's inserted rows out of its session's memory, into staging tables that its commit loads.
 //!
 //! A load replaces no rows. So this is for tables without a primary key, and for those that the string has created or truncated.
+//! The rows of its `UPDATE`s and `DELETE`s are dropped instead, where [bulk](super::bulk) statements can stand for them.
 
+use seamline_core::binding::{Binding, Premise};
 use seamline_core::cluster::Command;
 use seamline_core::{Error, RelationId, Result};
 
@@ -32,6 +34,7 @@ impl Session {
         self.recent = None;
         let held = &mut self.transaction().held;
         let catalog = held.catalog(commit.catalog()).await?;
+        let turned = held.write_sets.values_mut().map(WriteSet::turn_into_bulk).filter(|has| *has).count();
         let can_spill = |&(&(table, since), writes): &(&(RelationId, usize), &WriteSet)| {
             let origin = held.origin(table);
             let replaces_nothing = origin.stored.is_none() || writes.relation().key().is_empty();
@@ -45,10 +48,12 @@ impl Session {
         }
         for &key in &keys {
             let held = &mut self.transaction().held;
+            let columns = Premise::columns(key.0, catalog.get(key.0).expect("it is not dropped"));
+            held.changes.push((0, Change::Write(Binding::from_iter([columns]))));
             let (writes, staging) = (held.write_sets.remove(&key).expect("just listed"), held.spills.remove(&key));
             let (staging, _) = self.stage(key.0, writes, staging, &catalog).await?;
             self.transaction().held.spills.insert(key, staging);
         }
-        Ok(!keys.is_empty())
+        Ok(turned + keys.len() > 0)
     }
 }

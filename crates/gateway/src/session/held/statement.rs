@@ -161,6 +161,7 @@ impl Session {
         commit: Arc<dyn Snapshot>,
     ) -> Result<RecordBatch> {
         self.recent = None;
+        let bulk = self.bulk_form(&dml, commit.catalog()).filter(|_| !shown);
         let is_isolated = self.transaction().is_isolated();
         let held = &mut self.transaction().held;
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
@@ -183,12 +184,13 @@ impl Session {
         self.transaction().held.reserve(WriteSet::bytes_of(&effect)).await?;
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
-        held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed);
+        let bulk = bulk.map(|bulk| Dml { promised: Some(rows.num_rows() as u64), ..bulk });
+        held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed, bulk);
         Ok(rows)
     }
 
     /// Counts a statement that changes something. Returns how many savepoints the transaction has made.
-    fn begin_change(&mut self) -> usize {
+    pub(super) fn begin_change(&mut self) -> usize {
         let transaction = self.transaction();
         if transaction.held.is_empty() {
             transaction.held.is_implicit = transaction.block == Block::Outside;

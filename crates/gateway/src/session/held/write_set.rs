@@ -18,6 +18,8 @@ use crate::guard::compute;
 /// The most statements on one table that are run again at the commit, where an epoch waits for them. A transaction with more
 /// sends its resulting rows instead, on condition that the old ones are unchanged.
 const MAX_STEPS: usize = 4096;
+/// The most statements of a log that are turned into bulk statements. Each may cost the commit a scan.
+const MAX_BULK_FORMS: usize = 64;
 /// The size up to which consecutive inserts are joined into one batch, in bytes.
 const SMALL_INSERT_BYTES: usize = 1 << 20;
 /// About the bytes that an array takes beside its values.
@@ -34,6 +36,8 @@ pub struct WriteSet {
     pub bulk: Vec<Dml>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
+    /// The log's statements as bulk statements, as long as all have such a form.
+    bulk_forms: Vec<Dml>,
     size: Size,
     index: Option<Index>,
     recomputed: Recomputed,
@@ -67,8 +71,8 @@ struct Index {
 
 impl WriteSet {
     pub fn new(relation: Arc<Relation>) -> Self {
-        let (bulk, log, size, index, recomputed, computed_columns) = Default::default();
-        Self { relation, bulk, log, size, index, recomputed, computed_columns }
+        let (bulk, log, bulk_forms, size, index, recomputed, computed_columns) = Default::default();
+        Self { relation, bulk, log, bulk_forms, size, index, recomputed, computed_columns }
     }
 
     pub fn relation(&self) -> &Relation {
@@ -79,8 +83,18 @@ impl WriteSet {
         self.log.is_empty() && self.bulk.is_empty()
     }
 
-    pub fn has_rows(&self) -> bool {
-        !self.log.is_empty()
+    /// Whether any of its rows rests on what the commit had for that key.
+    pub fn has_read(&self) -> bool {
+        self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect) if !effect.read.is_empty()))
+    }
+
+    /// Lets go of its rows if bulk statements can stand for them, and says whether it has.
+    pub fn turn_into_bulk(&mut self) -> bool {
+        let can = !self.log.is_empty() && self.bulk_forms.len() == self.log.len();
+        if can {
+            *self = Self { bulk: [&self.bulk[..], &self.bulk_forms].concat(), ..Self::new(self.relation.clone()) };
+        }
+        can
     }
 
     pub fn only_inserts(&self) -> bool {
@@ -121,8 +135,11 @@ impl WriteSet {
         Ok(())
     }
 
-    /// The same for a DML statement, with the keys that it has made [`Recomputed`].
-    pub fn dml(&mut self, savepoints: usize, effect: Effect, recomputed: Vec<RowKey>) {
+    /// The same for a DML statement, with the keys that it has made [`Recomputed`], and its `bulk` form if it has one.
+    pub fn dml(&mut self, savepoints: usize, effect: Effect, recomputed: Vec<RowKey>, bulk: Option<Dml>) {
+        if self.bulk_forms.len() == self.log.len() && self.log.len() < MAX_BULK_FORMS {
+            self.bulk_forms.extend(bulk);
+        }
         self.recomputed.lock().extend(recomputed);
         let is_computed = |&column: &usize| match effect.step.as_ref().map(|step| &step.operation) {
             _ if self.relation.key().contains(&column) => false,
@@ -139,6 +156,7 @@ impl WriteSet {
     pub fn roll_back_to(&mut self, savepoint: usize) {
         if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
             self.log.retain(|(made, _)| *made < savepoint);
+            self.bulk_forms.truncate(self.log.len());
             self.recount();
         }
     }
@@ -195,7 +213,7 @@ impl WriteSet {
 
     /// What makes these writes to `table`.
     pub fn finish(mut self, table: RelationId) -> Result<Finished> {
-        if !self.has_rows() {
+        if self.log.is_empty() {
             return Ok(Finished::default());
         } else if self.size.dmls == 0 {
             let put = |(_, entry)| if let Entry::Insert(put) = entry { Some(put) } else { None };
