@@ -285,6 +285,9 @@ def test_a_string_changes_more_rows_than_it_can_hold_as_postgresql_does(launch, 
             "UPDATE t SET n = n + 1; ALTER TABLE t ADD m int; SELECT * FROM t WHERE id = 7",
             "INSERT INTO t VALUES (-1, 1), (-2, 2); DELETE FROM t WHERE id > -2; INSERT INTO t VALUES (1, 1)",
             f"DELETE FROM t; {LARGE_TABLE}",
+            "ALTER TABLE t ADD k int DEFAULT 3; UPDATE t SET n = n + k WHERE k = 3; SELECT * FROM t WHERE id = 7",
+            "CREATE TABLE u AS SELECT * FROM t; UPDATE u SET n = id; DELETE FROM u WHERE n > 9; SELECT sum(n) FROM u",
+            "UPDATE t SET n = 5 WHERE n = 4; UPDATE t SET n = 4; UPDATE t SET n = n + 2; SELECT sum(n) FROM u",
             "DELETE FROM t; INSERT INTO t VALUES (1, 1)",
         ]:
             with refused("22012"):
@@ -294,22 +297,70 @@ def test_a_string_changes_more_rows_than_it_can_hold_as_postgresql_does(launch, 
             assert cluster.sql(SUMS) == rows(cluster, "v") == postgres.sql(SUMS), string
 
 
-def test_a_large_update_that_fails_at_its_owners_undoes_its_whole_string(launch):
+@pytest.fixture
+def large(launch):
+    """A cluster whose tables `t` and `u` each have more rows than a session can hold."""
     cluster = launch(workers=2, memory="256MiB")
-    cluster.sql(TABLES, LARGE_TABLE)
-    with refused("22012"):
-        cluster.sql("TRUNCATE log; UPDATE t SET n = 1; UPDATE t SET n = 1 / (id - 150000); INSERT INTO t VALUES (0, 1)")
-    assert (cluster.value("SELECT sum(n) FROM t"), rows(cluster, "log")) == (0, [(0,)])
-    assert answers(cluster, "INSERT INTO t VALUES (1, 7); UPDATE t SET n = n + 1") == ["INSERT 0 1", "UPDATE 200000"]
-    assert cluster.value("SELECT sum(n) FROM t") == 200007
+    for table, key in ("t", "PRIMARY KEY"), ("u", ""):
+        cluster.sql(f"CREATE TABLE {table} (id int {key}, n int)")
+        cluster.sql(f"INSERT INTO {table} SELECT id, 1 FROM generate_series(1, 300000) id")
+    cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT n FROM u) x")
+    return cluster
 
 
-@known_issue("a string holds the rows of an UPDATE that is random or changes keys, and those of ON CONFLICT")
-def test_a_string_gives_random_values_to_more_rows_than_it_can_hold(launch):
-    cluster = launch(workers=2, memory="256MiB")
-    cluster.sql(TABLES, LARGE_TABLE)
-    with cluster.connect() as connection:
-        assert outcome(connection, "UPDATE t SET n = random() * 9; SELECT 1").sqlstate is None
+def test_bulk_statements_commit_with_the_rest_of_their_string_or_not_at_all(large):
+    for string, sqlstate in [
+        ("DELETE FROM t; DELETE FROM u; SELECT 1 / 0", "22012"),
+        ("DELETE FROM u; INSERT INTO u VALUES (1, 1); UPDATE t SET n = 1 / (id - 300000)", "22012"),
+        ("ALTER TABLE t ADD m int; UPDATE t SET m = 1 / (id - 300000)", "22012"),
+        # Only the owners find these, after they have run the first statement.
+        ("DELETE FROM u; UPDATE t SET id = greatest(id, 2)", "23505"),
+        ("TRUNCATE u; UPDATE t SET id = greatest(id, 2)", "23505"),
+    ]:
+        with refused(sqlstate):
+            large.sql(string)
+        assert large.sql("SELECT * FROM total, t WHERE id = 1") == [(600000, 1, 1)], string
+    assert answers(large, "INSERT INTO t VALUES (1, 7); UPDATE t SET n = n + 1") == ["INSERT 0 1", "UPDATE 300000"]
+    assert large.value("SELECT * FROM total") == 900006
+    large.sql("UPDATE t SET id = -id; INSERT INTO t VALUES (1, 4); UPDATE u SET n = 3 + floor(random())")
+    assert large.sql("SELECT * FROM total, t WHERE id >= -1 ORDER BY id") == [(1500010, -1, 8), (1500010, 1, 4)]
+
+
+def test_a_block_holds_bulk_statements_and_rolls_them_back_to_a_savepoint(large):
+    with large.connect() as connection, connection.transaction():
+        assert connection.execute("UPDATE t SET n = n + 1").rowcount == 300000
+        connection.execute("SAVEPOINT s; DELETE FROM u WHERE id > 2")
+        assert connection.execute("SELECT count(*) FROM u").fetchall() == [(2,)]
+        assert outcome(connection, "SELECT n FROM t WHERE id = 1").sqlstate == "54000"
+        connection.execute("ROLLBACK TO s; UPDATE u SET n = 8 WHERE id = 3")
+        assert connection.execute("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n").fetchall() == [(3,)]
+        assert large.value("SELECT * FROM total") == 600000
+    assert large.value("SELECT * FROM total") == 900008
+
+
+def test_a_bulk_statement_commits_only_with_the_count_that_it_gave(large):
+    with large.connect() as connection:
+        connection.execute("BEGIN; DELETE FROM u; DELETE FROM t")
+        large.sql("INSERT INTO t VALUES (0, 1)")
+        with refused("40001"):
+            connection.execute("COMMIT")
+    assert large.value("SELECT * FROM total") == 600001
+
+
+def test_bulk_statements_that_fit_a_worker_only_apart_are_refused_together(large):
+    large.sql("ALTER TABLE t ADD note text", "ALTER TABLE u ADD note text")
+    updates = [f"UPDATE {table} SET note = repeat('x', 200) || id" for table in "tu"]
+    with refused("54000", "on a worker"):
+        large.sql("; ".join(updates))
+    assert large.value("SELECT count(note) FROM t") == 0
+    large.sql(*updates)
+
+
+@known_issue("a string is refused if it must hold more rows than fit, as for ON CONFLICT")
+def test_a_string_upserts_more_rows_than_it_can_hold(large):
+    with large.connect() as connection:
+        string = "INSERT INTO t SELECT * FROM u ON CONFLICT (id) DO UPDATE SET n = 2; SELECT 1"
+        assert outcome(connection, string).sqlstate is None
 
 
 def test_a_statement_before_a_flush_is_not_held_to_a_transactions_size(launch):

@@ -33,8 +33,15 @@ pub(super) struct DmlExecutor<'a> {
     /// What finds the rows of an `UPDATE` or a `DELETE`. No row is found by two.
     pub selectors: Vec<Selector>,
     pub turn: Turn,
-    /// The size of the changes that earlier DML statements have made here in this epoch.
-    pub earlier_bytes: usize,
+    pub taken: BytesTaken,
+}
+
+/// The size of the changes that earlier DML statements have made here in this epoch.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BytesTaken {
+    pub by_others: usize,
+    /// By those of the same transaction, which would take as much in any other epoch.
+    pub own: usize,
 }
 
 /// One worker's part of a statement.
@@ -116,7 +123,7 @@ impl DmlExecutor<'_> {
     }
 
     fn make_room(&self, bytes: usize) -> Result<()> {
-        make_room(self.host, self.earlier_bytes, bytes)
+        make_room(self.host, self.taken, bytes)
     }
 
     /// The rows that go, and those that come.
@@ -208,11 +215,11 @@ impl DmlExecutor<'_> {
     }
 }
 
-/// Fails unless a DML statement's changes may take `bytes` on this worker, where the epoch's earlier DML statements have taken `earlier_bytes`.
-pub(super) fn make_room(host: &Host, earlier_bytes: usize, bytes: usize) -> Result<()> {
-    if bytes > host.tuning.dml_bytes {
+/// Fails unless a DML statement's changes may take `bytes` on this worker, beside those that are `taken`.
+pub(super) fn make_room(host: &Host, taken: BytesTaken, bytes: usize) -> Result<()> {
+    if taken.own + bytes > host.tuning.dml_bytes {
         return Err(too_many_rows(host));
-    } else if earlier_bytes + bytes > host.tuning.dml_bytes {
+    } else if taken.by_others + taken.own + bytes > host.tuning.dml_bytes {
         return Err(SqlState::POSTPONED.error("the statement waits for an epoch with room for it"));
     }
     Ok(())

@@ -31,7 +31,7 @@ use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Res
 use seamline_store::{Sorted, State, Trace, retry};
 use tokio::time::Instant;
 
-use self::dml::DmlExecutor;
+use self::dml::{BytesTaken, DmlExecutor};
 use self::outbox::{Outbox, Pass};
 pub(crate) use self::rest::Rest;
 use self::rest::Turn;
@@ -155,13 +155,13 @@ impl<'a> Writer<'a> {
             match voted {
                 Voted::Dml(dml) => {
                     let changes = resolved.changes.entry(dml.table).or_default();
-                    let outcome =
-                        self.dml(&dml, turn, changes, searches, dml_changed_bytes).await?.map(|(rows, edited)| {
-                            dml_changed_bytes += edited.bytes();
-                            self.keep(dml.table, edited, changes);
-                            demands.push(Demand { table: dml.table, rows, largest: rows });
-                            rows
-                        });
+                    let taken = BytesTaken { by_others: dml_changed_bytes, own: 0 };
+                    let outcome = self.dml(&dml, turn, changes, searches, taken).await?.map(|(rows, edited)| {
+                        dml_changed_bytes += edited.bytes();
+                        self.keep(dml.table, edited, changes);
+                        demands.push(Demand { table: dml.table, rows, largest: rows });
+                        rows
+                    });
                     if is_own {
                         outcomes[dml_places[index]] = outcome;
                     }
@@ -424,12 +424,12 @@ impl<'a> Writer<'a> {
         turn: Turn,
         changes: &Changed,
         searches: &mut Searches,
-        earlier_bytes: usize,
+        taken: BytesTaken,
     ) -> Result<Result<(u64, Sorted)>> {
         let executor = |selectors| DmlExecutor {
             turn,
             selectors,
-            earlier_bytes,
+            taken,
             host: self.host,
             exchange: self.exchange,
             table: self.catalog.get(dml.table).expect("checked by its sender"),

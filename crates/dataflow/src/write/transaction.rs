@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use seamline_core::memory::metered;
-use seamline_core::write::{Operation, RowMap, Step, Transaction};
+use seamline_core::write::{Action, Operation, RowMap, Step, Transaction};
 use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_store::{Key, Sorted, State, Trace, retry};
 
-use super::dml::make_room;
+use super::dml::{BytesTaken, make_room};
 use super::rest::Turn;
 use super::search::Searches;
 use super::{Resolved, Writer, generated};
@@ -75,21 +75,17 @@ impl Writer<'_> {
         // All are tried, so that their searches run at the same time.
         for predicate in &share.predicates {
             let changes = resolved.changes.entry(predicate.table).or_default();
-            tried = tried.and(self.dml(predicate, turn, changes, searches, 0).await?.map(drop));
+            tried = tried.and(self.dml(predicate, turn, changes, searches, BytesTaken::default()).await?.map(drop));
         }
         if tried.is_err() {
             return Ok(tried);
         }
         // Each bulk statement adds one part to its table's changes, which the rest of the transaction reads.
-        let (mut parts, mut bytes) = (Vec::new(), 0);
+        let (mut parts, mut taken) = (Vec::new(), BytesTaken { by_others: *dml_changed_bytes, own: 0 });
         for dml in &share.bulk {
             let changes = resolved.changes.entry(dml.table).or_default();
-            let outcome = match self.exchange.vote(make_room(self.host, 0, bytes).map(|()| 0), Vec::new()).await?.0 {
-                Ok(_) => self.dml(dml, turn, changes, searches, *dml_changed_bytes).await?,
-                Err(error) => Err(error),
-            };
-            tried = outcome.map(|(_, edited)| {
-                bytes += edited.bytes();
+            tried = self.dml(dml, turn, changes, searches, taken).await?.map(|(_, edited)| {
+                taken.own += edited.bytes();
                 changes.held.push(edited);
                 parts.push(dml.table);
             });
@@ -98,49 +94,56 @@ impl Writer<'_> {
             }
         }
         if tried.is_ok() {
-            tried = self.run_steps(share, turn, resolved, dml_changed_bytes).await?;
+            let outcome = self.run_steps(share, turn, resolved, taken).await?;
+            tried = outcome.map(|bytes| *dml_changed_bytes += taken.own + bytes);
         }
-        match tried {
-            Ok(()) => *dml_changed_bytes += bytes,
-            Err(_) => parts.into_iter().for_each(|table| drop(resolved.changes.entry(table).or_default().held.pop())),
+        if tried.is_err() {
+            parts.into_iter().for_each(|table| drop(resolved.changes.entry(table).or_default().held.pop()));
+            // A postponed transaction needs its finished searches again, however long the others take.
+            for dml in &share.bulk {
+                if let Action::Delete(selection) | Action::Update(selection, _) = &dml.action {
+                    searches.conclude(dml.table, &selection.filter, &tried, self.barrier.at);
+                }
+            }
         }
         Ok(tried)
     }
 
-    /// Has all workers vote on a transaction's steps, and keeps their changes if they pass.
+    /// Has all workers vote on a transaction's steps. If they pass, keeps their changes and returns the size of those.
     async fn run_steps(
         &self,
         share: &Share,
         turn: Turn,
         resolved: &mut Resolved,
-        dml_changed_bytes: &mut usize,
-    ) -> Result<Result<()>> {
+        taken: BytesTaken,
+    ) -> Result<Result<usize>> {
         let (so_far, partition_count) = (&*resolved, self.exchange.ownership.partition_count());
-        let (latest, earlier_bytes) = (|table| self.latest(table, so_far), *dml_changed_bytes);
-        let own = retry(|| turn.run(changes(self.host, share, latest, partition_count, earlier_bytes)));
+        let latest = |table| self.latest(table, so_far);
+        let own = retry(|| turn.run(changes(self.host, share, latest, partition_count, taken)));
         let own = own.await;
         let (verdict, _) = self.exchange.vote(own.as_ref().map(|_| 0).map_err(Error::clone), Vec::new()).await?;
         Ok(verdict.and(own).map(|changes| {
+            let bytes = changes.values().map(Sorted::bytes).sum();
             for (table, edited) in changes {
-                *dml_changed_bytes += edited.bytes();
                 self.keep(table, edited, resolved.changes.entry(table).or_default());
             }
+            bytes
         }))
     }
 }
 
-/// The changes that a share makes to each table, given the `latest` rows of each and the bytes of the epoch's earlier DML statements.
+/// The changes that a share makes to each table, given the `latest` rows of each.
 async fn changes(
     host: &Host,
     share: &Share,
     latest: impl Fn(RelationId) -> Trace,
     partition_count: usize,
-    earlier_bytes: usize,
+    taken: BytesTaken,
 ) -> Result<BTreeMap<RelationId, Sorted>> {
     let (mut changes, mut bytes) = (BTreeMap::new(), 0);
     let mut count = |rows: &Changes| {
         bytes += rows.bytes();
-        make_room(host, earlier_bytes, bytes)
+        make_room(host, taken, bytes)
     };
     for (&table, steps) in &share.steps {
         let trace = latest(table);

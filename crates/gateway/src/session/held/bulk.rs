@@ -1,13 +1,16 @@
-//! A string's `UPDATE` or `DELETE` with more rows than its session can hold.
+//! A *bulk* statement: an `UPDATE` or a `DELETE` with more rows than its session can hold.
 //!
-//! The session only counts the rows, and keeps the statement. It applies that to whatever the transaction later reads of the table.
-//! At the commit the rows' owners [run it whole](seamline_core::write::Transaction::bulk), and must come to the same count.
+//! The session only tries and counts the rows, and keeps the statement. It applies that to whatever the transaction later reads of the
+//! table. At the commit the rows' owners [run it whole](seamline_core::write::Transaction::bulk), and must come to the same count.
+//!
+//! > A table's bulk statements precede every statement that holds a committed row of it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use seamline_core::binding::{Binding, Premise};
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::memory::metered;
@@ -15,49 +18,76 @@ use seamline_core::write::{Action, Dml, Operation};
 use seamline_core::{Catalog, Changes, Result};
 use seamline_sql::SqlCompiler;
 
-use super::dml::{DmlExecutor, is_volatile, too_large};
-use super::table::Table;
+use super::dml::{DmlExecutor, NEW_ROWS_AT_ONCE, is_volatile, too_large};
+use super::table::{Table, all_columns, stored_types, upgrade};
 use super::write_set::WriteSet;
-use crate::session::{Block, Session};
+use crate::session::Session;
 
-impl Session {
-    /// A statement as its owners would run it, if it can be held so. It must be a string's, give the same rows each time that it is
-    /// applied, and keep their keys.
-    pub(super) fn bulk_form(&mut self, dml: &Dml, committed: &Catalog) -> Option<Dml> {
-        let (table, transaction) = (committed.get(dml.table)?, self.transaction());
-        if transaction.block != Block::Outside || transaction.is_isolated() || transaction.held.has_redefined(dml.table)
-        {
-            return None;
-        }
-        let keeps_keys = |row: &[Expr]| table.key().iter().all(|&column| row[column] == Expr::Column(column));
-        let (selection, row) = match &dml.action {
-            Action::Delete(selection) => (selection, &[][..]),
-            Action::Update(selection, row) if keeps_keys(row) => (selection, &row[..]),
+#[derive(Clone)]
+pub struct Bulk {
+    /// The statement, bound to the columns of the committed table that has its rows.
+    pub dml: Dml,
+    /// The table, with the columns that the statement was planned for.
+    pub relation: Arc<Relation>,
+    /// What does the same to any part of the rows. A statement that is random or changes keys has none, so nothing can read its rows.
+    operation: Option<Operation>,
+}
+
+impl Bulk {
+    /// A statement's bulk form, if the owners can come to its count.
+    pub fn new(action: &Action, table: &Table, committed: &Catalog) -> Option<Self> {
+        let is_repeatable = |row: &[Expr]| {
+            !row.iter().any(is_volatile) && table.relation.key().iter().all(|&key| row[key] == Expr::Column(key))
+        };
+        let (selection, operation) = match action {
+            Action::Delete(selection) => (selection, Some(Operation::Delete(selection.filter.clone()))),
+            Action::Update(selection, row) => {
+                (selection, is_repeatable(row).then(|| Operation::Update(selection.filter.clone(), row.clone())))
+            }
             _ => return None,
         };
-        let (is_repeatable, columns) =
-            (!selection.filter.iter().chain(row).any(is_volatile), Premise::columns(dml.table, table));
-        is_repeatable.then(|| Dml::new(dml.table, Binding::from_iter([columns]), dml.action.clone()))
+        let stored = table.stored.filter(|_| table.appended.is_none() && !selection.filter.iter().any(is_volatile))?;
+        let binding = Binding::from_iter([Premise::columns(stored, committed.get(stored)?)]);
+        Some(Self { dml: Dml::new(stored, binding, action.clone()), relation: table.relation.clone(), operation })
     }
 
-    /// Holds a statement without its committed rows, and returns its count. It runs first at the commit, so it can't follow a
-    /// statement that has read a committed row of its table.
+    /// The same, with the count that its client has been told.
+    pub fn counting(self, rows: u64) -> Self {
+        Self { dml: Dml { promised: Some(rows), ..self.dml }, ..self }
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.operation.is_some()
+    }
+
+    pub fn is_update(&self) -> bool {
+        matches!(self.dml.action, Action::Update(..))
+    }
+}
+
+impl Session {
+    /// Holds a statement without its committed rows, and returns its count.
     pub(super) async fn hold_bulk(&mut self, dml: Dml) -> Result<u64> {
         let (commit, id) = (self.snapshot().await?, dml.table);
         self.recent = None;
-        let catalog = self.transaction().held.catalog(commit.catalog()).await?;
-        dml.binding.check(&catalog)?;
-        let bulk = self.bulk_form(&dml, commit.catalog()).ok_or_else(too_large)?;
         let held = &mut self.transaction().held;
-        if held.write_sets.get(&(id, 0)).is_some_and(WriteSet::has_read) || held.spilled(id).is_some() {
-            return Err(too_large());
-        }
+        let catalog = held.catalog(commit.catalog()).await?;
+        dml.binding.check(&catalog)?;
+        held.check_bulk_columns(&catalog, id)?;
         let (table, bytes_left) = (held.table(&catalog, id).await?, held.bytes_left().unwrap_or(0));
+        let has_read = held.write_sets.get(&(id, held.origin(id).since)).is_some_and(WriteSet::has_read);
+        let bulk = Bulk::new(&dml.action, &table, commit.catalog())
+            .filter(|bulk| !has_read && (bulk.is_readable() || table.own.is_empty()))
+            .ok_or_else(too_large)?;
         let running = async move {
+            let committed = table.try_out(&*commit, &dml.action).await?;
             // The owners also count the rows that the transaction's inserts then replace.
-            let promised =
-                Table { own: Arc::new(table.own.blank()), ..table.clone() }.count(&*commit, &dml.action).await?;
-            let committed = if table.own.is_empty() { promised } else { table.count(&*commit, &dml.action).await? };
+            let promised = match table.own.is_empty() {
+                true => committed,
+                false => {
+                    Table { own: Arc::new(table.own.blank()), ..table.clone() }.try_out(&*commit, &dml.action).await?
+                }
+            };
             let table = &Table { stored: None, ..table };
             let (effect, own) = DmlExecutor { table, snapshot: &*commit, bytes_left }.run(dml.action).await?;
             Ok((promised, committed + own.len() as u64, (!own.is_empty()).then_some(effect)))
@@ -65,31 +95,45 @@ impl Session {
         let (promised, rows, effect) = self.evaluate(running).await?;
         self.transaction().held.reserve(effect.as_ref().map_or(0, WriteSet::bytes_of)).await?;
         let savepoints = self.begin_change();
-        let writes = self.transaction().held.write_set(&catalog, id, dml.binding, savepoints);
-        writes.bulk.push(Dml { promised: Some(promised), ..bulk });
+        let held = &mut self.transaction().held;
+        let writes = held.write_set(&catalog, id, dml.binding, savepoints);
+        writes.add_bulk(savepoints, bulk.counting(promised));
         if let Some(effect) = effect {
             writes.dml(savepoints, effect, Vec::new(), None);
         }
-        Ok(rows)
+        held.check_one_commit().map(|()| rows)
     }
 }
 
 impl Table {
-    /// How many of its committed rows an `UPDATE` or a `DELETE` selects.
-    async fn count(&self, commit: &dyn Snapshot, action: &Action) -> Result<u64> {
-        let (Action::Delete(selection) | Action::Update(selection, _)) = action else { return Ok(0) };
-        let parts = stream::select_all(self.committed_rows(commit, selection.clone(), Vec::new()).await?);
-        parts.try_fold(0, async |rows, part| Ok(rows + part.len() as u64)).await
+    /// Counts the committed rows that an `UPDATE` or a `DELETE` selects, and fails if it would on any of them.
+    async fn try_out(&self, commit: &dyn Snapshot, action: &Action) -> Result<u64> {
+        let (selection, columns, operation) = match action {
+            Action::Delete(selection) => (selection, Vec::new(), Operation::Delete(None)),
+            Action::Update(selection, row) => {
+                (selection, all_columns(&self.relation), Operation::Update(None, row.clone()))
+            }
+            _ => unreachable!("no other statement has a bulk form"),
+        };
+        let (mut parts, mut count) =
+            (stream::select_all(self.committed_rows(commit, selection.clone(), columns).await?), 0);
+        while let Some(part) = parts.try_next().await? {
+            for start in (0..part.len()).step_by(NEW_ROWS_AT_ONCE) {
+                let rows = part.slice(start..part.len().min(start + NEW_ROWS_AT_ONCE));
+                metered(|| operation.results(&rows, &rows, &SqlCompiler))??;
+            }
+            count += part.len() as u64;
+        }
+        Ok(count)
     }
 
-    /// What its bulk statements make of some committed `rows`.
-    pub(super) fn after_bulk(&self, mut rows: Changes) -> Result<Changes> {
-        for dml in &self.bulk {
-            let operation = match dml.action.clone() {
-                Action::Delete(selection) => Operation::Delete(selection.filter),
-                Action::Update(selection, row) => Operation::Update(selection.filter, row),
-                _ => unreachable!("no other statement is held so"),
-            };
+    /// What its bulk statements make of some `rows` of the `committed` table.
+    pub(super) fn after_bulk(&self, committed: &Relation, mut rows: Changes) -> Result<Changes> {
+        for Bulk { relation, operation, .. } in &self.bulk {
+            if stored_types(relation) != stored_types(committed) {
+                rows = upgrade(relation, &rows);
+            }
+            let operation = operation.as_ref().expect("checked before the read");
             let (old, new) = metered(|| operation.results(&rows, &rows, &SqlCompiler))??;
             let key = if self.relation.key().is_empty() { &[rows.columns.len() - 1] } else { self.relation.key() };
             let written = BTreeSet::from_iter(self.own.encode_keys(&old.project(key))?);

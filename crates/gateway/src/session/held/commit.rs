@@ -45,17 +45,21 @@ enum Route {
 impl Held {
     /// Fails for a block whose changes can't all be made at one commit.
     pub(super) fn check_one_commit(&self) -> Result<()> {
-        let Some(draft) = self.draft.as_ref().filter(|draft| draft.has_effect) else { return Ok(()) };
-        // A bulk statement was planned for the old columns.
-        let checked = self.write_sets.iter().filter(|(_, writes)| !self.is_implicit || !writes.bulk.is_empty());
-        let mut routes = checked.map(|(&key, writes)| (self.route(draft, key, writes), writes));
-        match routes.find(|(route, _)| *route == Route::AfterAltering) {
+        let Some(draft) = self.draft.as_ref().filter(|draft| draft.has_effect && !self.is_implicit) else {
+            return Ok(());
+        };
+        match self.write_sets.iter().find(|&(&key, writes)| self.route(draft, key, writes) == Route::AfterAltering) {
             None => Ok(()),
-            Some(_) if self.is_implicit => Err(too_large()),
             Some((_, writes)) => {
                 Err(refusal(&format!("write to \"{}\" after it has altered its columns", writes.relation().name)))
             }
         }
+    }
+
+    /// Fails if a table of the draft `catalog` can't be written, because it has been altered since a bulk statement.
+    pub(super) fn check_bulk_columns(&self, catalog: &Catalog, table: RelationId) -> Result<()> {
+        let writes = self.write_sets.get(&(table, self.origin(table).since));
+        writes.zip(catalog.get(table)).map_or(Ok(()), |(writes, table)| check_planned_for(writes, table))
     }
 
     fn route(&self, draft: &Draft, (table, since): (RelationId, usize), writes: &WriteSet) -> Route {
@@ -68,10 +72,8 @@ impl Held {
         }
         let appends = draft.has_effect && writes.relation().key().is_empty() && writes.only_inserts();
         let Some(stored) = origin.stored.filter(|_| !appends) else { return Route::Loaded };
-        let domain = |column: &Column| (column.sql_type.clone(), column.not_null);
-        let domains = |table: &Relation| Vec::from_iter(table.columns.iter().map(domain));
         match draft.base.get(stored) {
-            Some(committed) if domains(committed) != domains(writes.relation()) => Route::AfterAltering,
+            Some(committed) if !has_same_domains(committed, writes.relation()) => Route::AfterAltering,
             _ if stored != table => Route::Staged(stored),
             _ => Route::Direct,
         }
@@ -115,6 +117,11 @@ impl Session {
         }
         let applied = self.transaction().applied;
         let committed = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
+        for (key, writes) in &held.write_sets {
+            if held.origin(key.0).since == key.1 {
+                writes.bulk().try_for_each(|bulk| bulk.dml.binding.check(&committed))?;
+            }
+        }
         let outcome = match &held.changes[..] {
             [(_, Change::CreateView(command))] => self.create_view(command.clone(), interrupt).await,
             _ if held.commands == 0 => self.release_writes(&mut held, committed, interrupt).await,
@@ -190,6 +197,9 @@ impl Session {
                 let count = held.changes.iter().rposition(|(_, it)| matches!(it, Change::Write(_))).expect("a write");
                 let changes = held.changes.drain(..count).map(|(_, change)| change).collect();
                 let draft = interrupt.guard(compute(move || Draft::new(committed).extended(changes))).await?;
+                for (table, writes) in &direct {
+                    check_planned_for(writes, draft.catalog.get(*table).expect("it had been written by then"))?;
+                }
                 let (cluster, first) =
                     (self.cluster.clone(), self.with_rights(Command::Together(commands.drain(..=count).collect())));
                 self.apply(cluster.command(first), interrupt).await?;
@@ -241,6 +251,17 @@ impl Session {
     }
 }
 
+/// Whether two versions of a table take the same rows.
+fn has_same_domains(one: &Relation, other: &Relation) -> bool {
+    let domain = |column: &Column| (column.sql_type.clone(), column.not_null);
+    one.columns.iter().map(domain).eq(other.columns.iter().map(domain))
+}
+
+/// Fails unless the bulk statements of `writes` can run on this version of their `table`.
+fn check_planned_for(writes: &WriteSet, table: &Relation) -> Result<()> {
+    if writes.bulk().all(|bulk| has_same_domains(&bulk.relation, table)) { Ok(()) } else { Err(too_large()) }
+}
+
 /// The command that moves the rows of `staging` into a table of a draft.
 fn load(staging: RelationId, table: RelationId, name: String) -> Command {
     // Another session may have created the table that a `CREATE TABLE IF NOT EXISTS` took for missing.
@@ -279,7 +300,8 @@ async fn one_write(tables: Vec<(RelationId, WriteSet)>, mut rest: Transaction, c
         let mut parts = Vec::new();
         for (table, mut writes) in tables {
             writes.upgrade(catalog.get(table).expect("its binding names it"));
-            rest.bulk.append(&mut writes.bulk);
+            let binding = Binding::from_iter([Premise::columns(table, writes.relation())]);
+            rest.bulk.extend(writes.bulk().map(|bulk| Dml { table, binding: binding.clone(), ..bulk.dml.clone() }));
             parts.push((table, writes.finish(table)?));
         }
         rest.predicates.iter().chain(&rest.bulk).for_each(|dml| rest.binding.merge(dml.binding.clone()));

@@ -16,7 +16,7 @@ use super::table::{Table, all_columns, key_columns};
 /// The most keys that one read looks up. For a key of several columns, it looks up every combination of their values.
 const MAX_LOOKUP_KEYS: f64 = 16384.0;
 /// How many new rows are computed before their size is checked, as each may be far larger than the old.
-const NEW_ROWS_AT_ONCE: usize = 4096;
+pub const NEW_ROWS_AT_ONCE: usize = 4096;
 
 /// What a DML statement has done to its transaction's view of a table.
 #[derive(Clone)]

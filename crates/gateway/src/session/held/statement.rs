@@ -11,6 +11,7 @@ use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState, batches};
 use seamline_sql::{Serials, Statement};
 
+use super::bulk::Bulk;
 use super::dml::{DmlExecutor, is_too_large, is_volatile, too_large};
 use super::write_set::WriteSet;
 use super::{Change, Held, refusal};
@@ -91,11 +92,18 @@ impl Session {
         statement: &Statement,
         commit: Arc<dyn Snapshot>,
     ) -> Result<Arc<dyn Snapshot>> {
-        let held = &mut self.transaction().held;
-        if held.is_empty() {
+        let transaction = self.transaction();
+        if transaction.held.is_empty() {
             return Ok(commit);
         }
-        Ok(Arc::new(held.overlay(commit, &Vec::from_iter(statement.relations()), statement.written_table()).await?))
+        let read = Vec::from_iter(statement.relations());
+        let overlay = transaction.held.overlay(commit, &read, statement.written_table()).await?;
+        // The client may act on the values of rows that it has updated, and the commit can't check those of a bulk statement.
+        let must_check = transaction.block != Block::Outside || transaction.is_isolated();
+        if must_check && overlay.tables.values().flat_map(|table| &table.bulk).any(Bulk::is_update) {
+            return Err(too_large());
+        }
+        Ok(Arc::new(overlay))
     }
 
     /// The write of a `COPY`'s rows, with numbers in its serial columns.
@@ -137,6 +145,7 @@ impl Session {
         let commit = self.snapshot().await?;
         let catalog = self.transaction().held.catalog(commit.catalog()).await?;
         write.binding().check(&catalog)?;
+        write.tables().into_iter().try_for_each(|table| self.transaction().held.check_bulk_columns(&catalog, table))?;
         let rows = match write {
             Write::Put(put) => self.hold_put(put, &catalog).await?,
             Write::Dml(dml) => self.hold_edit(dml, shown, &catalog, commit).await?,
@@ -161,7 +170,6 @@ impl Session {
         commit: Arc<dyn Snapshot>,
     ) -> Result<RecordBatch> {
         self.recent = None;
-        let bulk = self.bulk_form(&dml, commit.catalog()).filter(|_| !shown);
         let is_isolated = self.transaction().is_isolated();
         let held = &mut self.transaction().held;
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
@@ -169,6 +177,8 @@ impl Session {
             // Its steps would have to go to two tables.
             return Err(too_large());
         }
+        let bulk =
+            Bulk::new(&dml.action, &table, commit.catalog()).filter(|it| it.is_readable() && !shown && !is_isolated);
         if is_isolated && !held.has_redefined(dml.table) {
             held.predicates.extend(predicate(&dml, &*commit).await?);
         }
@@ -184,7 +194,7 @@ impl Session {
         self.transaction().held.reserve(WriteSet::bytes_of(&effect)).await?;
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
-        let bulk = bulk.map(|bulk| Dml { promised: Some(rows.num_rows() as u64), ..bulk });
+        let bulk = bulk.map(|bulk| bulk.counting(rows.num_rows() as u64));
         held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed, bulk);
         Ok(rows)
     }

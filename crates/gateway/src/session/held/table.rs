@@ -13,9 +13,12 @@ use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::memory::metered;
-use seamline_core::write::{Dml, HIDDEN_KEY, RowKey, RowMap, passing};
+use seamline_core::write::{HIDDEN_KEY, RowKey, RowMap, passing};
 use seamline_core::{Changes, RelationId, Result};
 use seamline_sql::SqlCompiler;
+
+use super::bulk::Bulk;
+use super::dml::too_large;
 
 /// The keys whose rows will be computed again at the commit, from whatever they have by then. A key leaves this set once its new
 /// values have been shown to the client, or have decided anything. The commit then demands that its old row is unchanged.
@@ -28,7 +31,7 @@ pub struct Table {
     /// The table that has its committed rows, unless the transaction has created it empty or truncated it.
     pub stored: Option<RelationId>,
     /// The [bulk](super::bulk) statements that the transaction has run on those.
-    pub bulk: Vec<Dml>,
+    pub bulk: Vec<Bulk>,
     /// The staging table that has the rows that the transaction has [spilled](super::spill), unless that is `stored`.
     pub appended: Option<RelationId>,
     /// What the transaction has written.
@@ -49,7 +52,10 @@ impl Table {
         let Some(stored) = self.stored else { return Ok(Vec::new()) };
         let committed = snapshot.catalog().get(stored).unwrap_or(&self.relation);
         let (key, is_altered) = (key_columns(&self.relation), stored_types(committed) != stored_types(&self.relation));
-        self.bulk.iter().try_for_each(|dml| dml.binding.check(snapshot.catalog()))?;
+        if !self.bulk.iter().all(Bulk::is_readable) {
+            return Err(too_large());
+        }
+        self.bulk.iter().try_for_each(|bulk| bulk.dml.binding.check(snapshot.catalog()))?;
         let needs_whole_rows = is_altered || !self.bulk.is_empty();
         // The owners know nothing of the transaction's columns, and their filter might fail on a row that it has replaced.
         let filter = match is_altered {
@@ -64,9 +70,9 @@ impl Table {
         let fetched = Vec::from_iter(BTreeSet::from_iter(fetched));
         let place = |column| if needs_whole_rows { column } else { fetched.partition_point(|&other| other < column) };
         let [key, columns] = [key, columns].map(|columns| Vec::from_iter(columns.into_iter().map(place)));
-        let (filter, this) = (filter.map(|filter| filter.moved(place)), self.clone());
+        let (filter, this, committed) = (filter.map(|filter| filter.moved(place)), self.clone(), committed.clone());
         let sift = Arc::new(move |rows: Changes| {
-            let rows = this.after_bulk(rows)?;
+            let rows = this.after_bulk(&committed, rows)?;
             let rows = if is_altered { upgrade(&this.relation, &rows) } else { rows };
             let keys = this.own.encode_keys(&rows.project(&key))?;
             let rows = rows.filter(&keys.iter().map(|key| !this.own.knows(key)).collect());

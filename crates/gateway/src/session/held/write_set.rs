@@ -8,9 +8,10 @@ use std::sync::Arc;
 use arrow::array::Decimal128Array;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
-use seamline_core::write::{Dml, HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
+use seamline_core::write::{HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
+use super::bulk::Bulk;
 use super::dml::Effect;
 use super::table::{Recomputed, Table, key_columns, stored_types, upgrade};
 use crate::guard::compute;
@@ -32,12 +33,12 @@ pub type Finished = (Vec<Step>, Vec<Put>);
 pub struct WriteSet {
     /// The table, with the columns that all these rows have.
     relation: Arc<Relation>,
-    /// The [bulk](super::bulk) statements, which precede the log and all savepoints.
-    pub bulk: Vec<Dml>,
+    /// The [bulk](super::bulk) statements, which run before the log. They are numbered like its entries.
+    bulk: Vec<(usize, Bulk)>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
     /// The log's statements as bulk statements, as long as all have such a form.
-    bulk_forms: Vec<Dml>,
+    bulk_forms: Vec<(usize, Bulk)>,
     size: Size,
     index: Option<Index>,
     recomputed: Recomputed,
@@ -88,6 +89,16 @@ impl WriteSet {
         self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect) if !effect.read.is_empty()))
     }
 
+    pub fn bulk(&self) -> impl Iterator<Item = &Bulk> {
+        self.bulk.iter().map(|(_, bulk)| bulk)
+    }
+
+    /// Adds a bulk statement, which came after so many `savepoints`. It runs before the log, which so can't be turned into others.
+    pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk) {
+        self.bulk.push((savepoints, bulk));
+        self.bulk_forms.clear();
+    }
+
     /// Lets go of its rows if bulk statements can stand for them, and says whether it has.
     pub fn turn_into_bulk(&mut self) -> bool {
         let can = !self.log.is_empty() && self.bulk_forms.len() == self.log.len();
@@ -136,9 +147,9 @@ impl WriteSet {
     }
 
     /// The same for a DML statement, with the keys that it has made [`Recomputed`], and its `bulk` form if it has one.
-    pub fn dml(&mut self, savepoints: usize, effect: Effect, recomputed: Vec<RowKey>, bulk: Option<Dml>) {
+    pub fn dml(&mut self, savepoints: usize, effect: Effect, recomputed: Vec<RowKey>, bulk: Option<Bulk>) {
         if self.bulk_forms.len() == self.log.len() && self.log.len() < MAX_BULK_FORMS {
-            self.bulk_forms.extend(bulk);
+            self.bulk_forms.extend(bulk.map(|bulk| (savepoints, bulk)));
         }
         self.recomputed.lock().extend(recomputed);
         let is_computed = |&column: &usize| match effect.step.as_ref().map(|step| &step.operation) {
@@ -154,6 +165,7 @@ impl WriteSet {
 
     /// Forgets what came after the savepoint with this number.
     pub fn roll_back_to(&mut self, savepoint: usize) {
+        self.bulk.retain(|(made, _)| *made < savepoint);
         if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
             self.log.retain(|(made, _)| *made < savepoint);
             self.bulk_forms.truncate(self.log.len());
@@ -196,7 +208,7 @@ impl WriteSet {
             relation: self.relation.clone(),
             stored,
             appended: None,
-            bulk: self.bulk.clone(),
+            bulk: self.bulk().cloned().collect(),
             own: self.index.insert(index).rows.clone(),
             recomputed: self.recomputed.clone(),
             computed_columns: self.computed_columns.clone(),
