@@ -39,8 +39,6 @@ def test_rows_appear_at_the_commit_and_a_rollback_or_an_error_undoes_them(cluste
 def test_what_cannot_be_honoured_is_refused_with_nothing_applied(cluster, block):
     cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t")
     for first, second in [
-        ("DROP TABLE u; ALTER TABLE t ADD m int", "UPDATE t SET n = n - 1"),
-        ("CREATE TABLE w (k int); ALTER TABLE t ADD m int", "INSERT INTO t VALUES (2, 0)"),
         ("INSERT INTO t VALUES (2, 0)", "SELECT * FROM total"),
         ("CREATE MATERIALIZED VIEW v AS SELECT 1", "DELETE FROM t"),
         ("DROP TABLE u", "CREATE MATERIALIZED VIEW v AS SELECT 1"),

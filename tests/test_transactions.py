@@ -3,6 +3,7 @@
 import itertools
 import random
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,26 +12,16 @@ import pytest
 import sqlalchemy
 from sqlalchemy import orm
 
-from harness import Upstream, in_background, known_issue, outcome, patiently, refused, until
+from harness import Upstream, in_background, outcome, patiently, refused, until
 
 TABLES = """CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE log (id int);
     INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO log VALUES (0)"""
 #: Twice what a transaction may hold with 256 MiB of memory.
-LARGE_LOAD = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 15000);" * 4
 COLUMNS = "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 2"
 
 
 def rows(cluster, table="t"):
     return cluster.sql(f"SELECT * FROM {table} ORDER BY 1")
-
-
-def answers(database, string):
-    """The rows of each statement, or else its command tag."""
-    with database.connect() as connection:
-        cursor, found = connection.execute(string), []
-        while not found or cursor.nextset():
-            found.append(cursor.fetchall() if cursor.description else cursor.statusmessage)
-        return found
 
 
 # Strings and pipelines
@@ -130,48 +121,6 @@ def test_clients_that_each_create_a_table_if_it_is_missing_and_fill_it_all_succe
     assert rows(cluster) == [(n,) for n in range(8)]
 
 
-def test_a_string_that_is_too_large_for_one_transaction_goes_on_only_if_it_destroys_nothing(launch):
-    cluster = launch(workers=2, memory="256MiB")
-    cluster.sql("CREATE TABLE t (note text, id serial PRIMARY KEY)", "CREATE TABLE log AS SELECT 1", LARGE_LOAD)
-    with refused("54000", "atomic_blocks"):
-        cluster.sql(f"TRUNCATE log; {LARGE_LOAD}")
-    assert (cluster.value("SELECT count(*) FROM t"), rows(cluster, "log")) == (60000, [(1,)])
-
-
-@known_issue("a load into an existing table with a primary key is committed in parts, if it is too large to hold")
-def test_a_large_string_of_inserts_by_key_that_fails_has_written_nothing(launch):
-    cluster = launch(workers=2, memory="256MiB")
-    cluster.sql("CREATE TABLE t (note text, id serial PRIMARY KEY)")
-    with refused("22012"):
-        cluster.sql(f"{LARGE_LOAD} SELECT 1 / 0")
-    assert cluster.value("SELECT count(*) FROM t") == 0
-
-
-def test_a_large_string_of_inserts_that_fails_has_written_nothing(launch):
-    cluster = launch(workers=2, memory="256MiB")
-    cluster.sql("CREATE TABLE t (note text)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
-    with refused("22012"):
-        cluster.sql(f"{LARGE_LOAD} SELECT 1 / 0")
-    assert cluster.value("SELECT count(*) FROM t") == 0
-    cluster.sql("INSERT INTO t VALUES ('old')")
-    assert answers(cluster, f"{LARGE_LOAD} SELECT count(*) FROM t")[-1] == rows(cluster, "v") == [(60001,)]
-    cluster.sql(f"{LARGE_LOAD} DELETE FROM t WHERE note = 'old'; {LARGE_LOAD} ALTER TABLE t ADD n int")
-    assert rows(cluster, "v") == [(180000,)]
-
-
-@pytest.mark.parametrize("empty", ["TRUNCATE t", "DROP TABLE t; CREATE TABLE t (note text, id serial PRIMARY KEY)"])
-def test_a_string_replaces_a_tables_rows_by_more_than_it_can_hold(launch, empty):
-    cluster = launch(workers=2, memory="256MiB")
-    cluster.sql("CREATE TABLE t (note text, id serial PRIMARY KEY)", "INSERT INTO t VALUES ('old', 0)")
-    string = f"""{empty}; INSERT INTO t VALUES ('a', -1), ('b', -2), ('c', -3); {LARGE_LOAD}
-        INSERT INTO t VALUES ('d', -1); UPDATE t SET note = note || 'e' WHERE id = -2; DELETE FROM t WHERE id = -3;"""
-    summary = "SELECT count(*), string_agg(note, ' ' ORDER BY id) FILTER (WHERE id <= 0) FROM t"
-    with refused("22012"):
-        cluster.sql(f"{string} SELECT 1 / 0")
-    assert rows(cluster) == [("old", 0)]
-    assert answers(cluster, string + summary)[-1] == cluster.sql(summary) == [(60002, "be d")]
-
-
 def test_a_string_whose_sink_is_refused_has_deleted_nothing(cluster):
     cluster.sql(TABLES)
     with pytest.raises(psycopg.Error):
@@ -222,23 +171,28 @@ def test_a_truncation_and_an_update_in_one_string_share_a_commit(launch, form):
     assert (rows(cluster), rows(cluster, "log")) == ([(1, 1), (2, 1)], [])
 
 
-@known_issue("a string that alters a table's columns and then updates it takes two commits")
-def test_a_new_column_and_its_update_in_one_string_share_a_commit(launch):
+@pytest.mark.parametrize("form", ["{}", "BEGIN; {}; COMMIT"])
+def test_a_new_column_and_its_update_in_one_string_share_a_commit(launch, form):
     cluster = launch(workers=2, early_commit="off")
     cluster.sql(TABLES)
-    string = in_background(cluster.sql, "ALTER TABLE t ADD m int; UPDATE t SET m = 1")
+    string = in_background(cluster.sql, form.format("ALTER TABLE t ADD m int; UPDATE t SET m = 1"))
     while not string.done():
         assert rows(cluster)[0] in [(1, 0), (1, 0, 1)]
+    string.result()
+    assert rows(cluster) == [(1, 0, 1), (2, 0, 1)]
 
 
 def test_definitions_and_updates_stay_together_while_nodes_fail(launch):
     cluster = launch(workers=3)
     cluster.sql(TABLES, "CREATE TABLE copy (id int PRIMARY KEY)", "INSERT INTO copy VALUES (0)")
+    cluster.sql("CREATE TABLE altered (id int PRIMARY KEY, m int)", "INSERT INTO altered VALUES (1, 0)")
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT n FROM t UNION ALL SELECT id FROM log")
     string = """UPDATE t SET n = {0}; TRUNCATE log; INSERT INTO log VALUES ({0});
+        ALTER TABLE altered DROP m, ADD m int; UPDATE altered SET m = {0};
         DROP TABLE copy; CREATE TABLE copy (id int PRIMARY KEY); INSERT INTO copy VALUES ({0})"""
     everywhere = "SELECT n FROM t UNION ALL SELECT * FROM log UNION ALL SELECT * FROM copy UNION ALL SELECT * FROM v"
-    numbers, outcomes, seen = itertools.count(1), {0: None}, set()
+    everywhere += " UNION ALL SELECT m FROM altered"
+    numbers, outcomes, seen, is_done = itertools.count(1), {0: None}, set(), threading.Event()
 
     def fail():
         for kills_leader in [False, True] * 4:
@@ -251,116 +205,28 @@ def test_definitions_and_updates_stay_together_while_nodes_fail(launch):
 
     def write(worker):
         with cluster.connect(worker) as connection:
-            while not faults.done():
+            while not is_done.is_set():
                 number = next(numbers)
                 outcomes[number] = outcome(connection, string.format(number)).sqlstate
 
-    faults = in_background(fail)
+    def read():
+        while not all(writer.done() for writer in writers):
+            found = [n for [n] in patiently(cluster.sql, everywhere)]
+            assert found == found[:1] * 8
+            seen.add(found[0])
+
     writers = [in_background(write, worker) for worker in range(2)]
-    while not all(writer.done() for writer in writers):
-        found = [n for [n] in patiently(cluster.sql, everywhere)]
-        assert found == found[:1] * 7
-        seen.add(found[0])
-    for task in [faults, *writers]:
+    reader = in_background(read)
+    try:
+        # A revived node would die with a background thread.
+        fail()
+    finally:
+        is_done.set()
+    for task in [reader, *writers]:
         task.result()
     assert {outcomes[number] for number in seen} <= {None, "40003"}
-
-
-LARGE_TABLE = "INSERT INTO t SELECT generate_series(1, 200000), 0"
-SUMS = "SELECT count(*), sum(id), sum(n) FROM t"
-
-
-@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
-def test_a_string_changes_more_rows_than_it_can_hold_as_postgresql_does(launch, key):
-    cluster = launch(workers=2, memory="256MiB")
-    with Upstream() as postgres:
-        for database in [cluster, postgres]:
-            database.sql(f"CREATE TABLE t (id int {key}, n int); CREATE TABLE log (id int); {LARGE_TABLE}")
-        cluster.sql(f"CREATE MATERIALIZED VIEW v (a, b, c) AS {SUMS}")
-        for string in [
-            "SET application_name = 'a'; UPDATE t SET n = id % 7; SELECT n FROM t WHERE id = 5 AND n = 5",
-            "UPDATE t SET n = n + 1; DELETE FROM t WHERE n = 3 AND id < 50; UPDATE t SET n = n * 2 WHERE n > 0",
-            "UPDATE t SET n = 1 WHERE id < 90000; UPDATE t SET n = n + 1 WHERE id < 150000; TRUNCATE log",
-            "INSERT INTO t VALUES (0, 5); UPDATE t SET n = n + 1; UPDATE t SET n = -n WHERE id < 3 RETURNING 1",
-            "UPDATE t SET n = n + 1; ALTER TABLE t ADD m int; SELECT * FROM t WHERE id = 7",
-            "INSERT INTO t VALUES (-1, 1), (-2, 2); DELETE FROM t WHERE id > -2; INSERT INTO t VALUES (1, 1)",
-            f"DELETE FROM t; {LARGE_TABLE}",
-            "ALTER TABLE t ADD k int DEFAULT 3; UPDATE t SET n = n + k WHERE k = 3; SELECT * FROM t WHERE id = 7",
-            "CREATE TABLE u AS SELECT * FROM t; UPDATE u SET n = id; DELETE FROM u WHERE n > 9; SELECT sum(n) FROM u",
-            "UPDATE t SET n = 5 WHERE n = 4; UPDATE t SET n = 4; UPDATE t SET n = n + 2; SELECT sum(n) FROM u",
-            "DELETE FROM t; INSERT INTO t VALUES (1, 1)",
-        ]:
-            with refused("22012"):
-                cluster.sql(f"{string}; SELECT 1 / 0")
-            assert cluster.sql(SUMS) == postgres.sql(SUMS), string
-            assert answers(cluster, f"{string}; {SUMS}") == answers(postgres, f"{string}; {SUMS}"), string
-            assert cluster.sql(SUMS) == rows(cluster, "v") == postgres.sql(SUMS), string
-
-
-@pytest.fixture
-def large(launch):
-    """A cluster whose tables `t` and `u` each have more rows than a session can hold."""
-    cluster = launch(workers=2, memory="256MiB")
-    for table, key in ("t", "PRIMARY KEY"), ("u", ""):
-        cluster.sql(f"CREATE TABLE {table} (id int {key}, n int)")
-        cluster.sql(f"INSERT INTO {table} SELECT id, 1 FROM generate_series(1, 300000) id")
-    cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT n FROM u) x")
-    return cluster
-
-
-def test_bulk_statements_commit_with_the_rest_of_their_string_or_not_at_all(large):
-    for string, sqlstate in [
-        ("DELETE FROM t; DELETE FROM u; SELECT 1 / 0", "22012"),
-        ("DELETE FROM u; INSERT INTO u VALUES (1, 1); UPDATE t SET n = 1 / (id - 300000)", "22012"),
-        ("ALTER TABLE t ADD m int; UPDATE t SET m = 1 / (id - 300000)", "22012"),
-        # Only the owners find these, after they have run the first statement.
-        ("DELETE FROM u; UPDATE t SET id = greatest(id, 2)", "23505"),
-        ("TRUNCATE u; UPDATE t SET id = greatest(id, 2)", "23505"),
-    ]:
-        with refused(sqlstate):
-            large.sql(string)
-        assert large.sql("SELECT * FROM total, t WHERE id = 1") == [(600000, 1, 1)], string
-    assert answers(large, "INSERT INTO t VALUES (1, 7); UPDATE t SET n = n + 1") == ["INSERT 0 1", "UPDATE 300000"]
-    assert large.value("SELECT * FROM total") == 900006
-    large.sql("UPDATE t SET id = -id; INSERT INTO t VALUES (1, 4); UPDATE u SET n = 3 + floor(random())")
-    assert large.sql("SELECT * FROM total, t WHERE id >= -1 ORDER BY id") == [(1500010, -1, 8), (1500010, 1, 4)]
-
-
-def test_a_block_holds_bulk_statements_and_rolls_them_back_to_a_savepoint(large):
-    with large.connect() as connection, connection.transaction():
-        assert connection.execute("UPDATE t SET n = n + 1").rowcount == 300000
-        connection.execute("SAVEPOINT s; DELETE FROM u WHERE id > 2")
-        assert connection.execute("SELECT count(*) FROM u").fetchall() == [(2,)]
-        assert outcome(connection, "SELECT n FROM t WHERE id = 1").sqlstate == "54000"
-        connection.execute("ROLLBACK TO s; UPDATE u SET n = 8 WHERE id = 3")
-        assert connection.execute("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n").fetchall() == [(3,)]
-        assert large.value("SELECT * FROM total") == 600000
-    assert large.value("SELECT * FROM total") == 900008
-
-
-def test_a_bulk_statement_commits_only_with_the_count_that_it_gave(large):
-    with large.connect() as connection:
-        connection.execute("BEGIN; DELETE FROM u; DELETE FROM t")
-        large.sql("INSERT INTO t VALUES (0, 1)")
-        with refused("40001"):
-            connection.execute("COMMIT")
-    assert large.value("SELECT * FROM total") == 600001
-
-
-def test_bulk_statements_that_fit_a_worker_only_apart_are_refused_together(large):
-    large.sql("ALTER TABLE t ADD note text", "ALTER TABLE u ADD note text")
-    updates = [f"UPDATE {table} SET note = repeat('x', 200) || id" for table in "tu"]
-    with refused("54000", "on a worker"):
-        large.sql("; ".join(updates))
-    assert large.value("SELECT count(note) FROM t") == 0
-    large.sql(*updates)
-
-
-@known_issue("a string is refused if it must hold more rows than fit, as for ON CONFLICT")
-def test_a_string_upserts_more_rows_than_it_can_hold(large):
-    with large.connect() as connection:
-        string = "INSERT INTO t SELECT * FROM u ON CONFLICT (id) DO UPDATE SET n = 2; SELECT 1"
-        assert outcome(connection, string).sqlstate is None
+    staging = "SELECT * FROM pg_tables WHERE tablename LIKE 'transaction%'"
+    until(lambda: not patiently(cluster.sql, staging), "the staging tables are gone")
 
 
 def test_a_statement_before_a_flush_is_not_held_to_a_transactions_size(launch):

@@ -33,6 +33,7 @@ pub struct Barrier {
     /// What the unfinished views may take, from this barrier to the next.
     pub allowance: Allowance,
     /// The worker that is to run a [prepared write](crate::cluster::Command::AfterWrite) in this epoch, and the write's number.
+    /// The epoch then has no other writes.
     pub prepared: Option<(WorkerIndex, u64)>,
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use seamline_core::write::{Dml, Step};
+use seamline_core::write::{BulkWrite, Dml, Step};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
 use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
@@ -155,7 +155,7 @@ impl Arrived {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Share {
     pub predicates: Vec<Dml>,
-    pub bulk: Vec<Dml>,
+    pub bulk: Vec<BulkWrite>,
     /// The steps, each with just the keys that this worker owns.
     pub steps: BTreeMap<RelationId, Vec<Step>>,
     /// Its keys of the puts that have generated ones: see `write::generated`.

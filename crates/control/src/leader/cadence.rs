@@ -74,8 +74,8 @@ pub(crate) struct Cadence {
     must_take_in: bool,
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
     must_commit: bool,
-    /// Whether barriers go at once, until there has been one that doesn't commit.
-    wants_uncommitted: bool,
+    /// Whether barriers go at once, until one has begun a [reserved](Self::reserve_epoch) epoch.
+    wants_reserved: bool,
     pub(crate) held: bool,
 }
 
@@ -105,7 +105,7 @@ impl Cadence {
             skips_epoch: false,
             must_take_in: false,
             must_commit: true,
-            wants_uncommitted: false,
+            wants_reserved: false,
             held: false,
             settings,
         }
@@ -146,9 +146,9 @@ impl Cadence {
         }
     }
 
-    /// Asks for a barrier that doesn't commit. A commit that is due goes first, and none can follow it until it is published.
-    pub(crate) fn force_uncommitted(&mut self) {
-        self.wants_uncommitted = true;
+    /// Asks for an epoch that neither commits nor takes data. A commit that is due goes first, and none can follow it until it is published.
+    pub(crate) fn reserve_epoch(&mut self) {
+        self.wants_reserved = true;
     }
 
     pub(crate) fn force_commit(&mut self) {
@@ -187,8 +187,8 @@ impl Cadence {
     /// When the next barrier is due, unless that has to wait for the workers.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let finished_at = self.finished_at?;
-        let at_once = (self.wants_uncommitted || self.is_commit_urgent() || self.is_asked(Need::DataEpoch))
-            .then_some(finished_at);
+        let at_once =
+            (self.wants_reserved || self.is_commit_urgent() || self.is_asked(Need::DataEpoch)).then_some(finished_at);
         let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
         let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
         [at_once, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
@@ -207,7 +207,7 @@ impl Cadence {
 
         let is_regular = self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at();
         let commit = is_regular || self.is_commit_urgent();
-        self.wants_uncommitted &= commit;
+        let is_reserved = !commit && std::mem::take(&mut self.wants_reserved);
         let is_wanted = if !commit {
             self.is_asked(Need::DataEpoch) || is_timed && (!early_commit || self.held)
         } else {
@@ -219,7 +219,7 @@ impl Cadence {
                 false => self.must_commit || is_regular && !(early_commit && is_recent),
             }
         };
-        let data_epoch = std::mem::take(&mut self.must_take_in) || is_wanted;
+        let data_epoch = !is_reserved && (std::mem::take(&mut self.must_take_in) || is_wanted);
 
         if std::mem::take(&mut self.skips_epoch) {
             self.last.epoch = self.next_epoch();

@@ -3,7 +3,7 @@
 //! A command is decided at once, against the catalog of the next barrier. Its answer, even a refusal, rests on
 //! definitions that a failure could still undo, so it is kept back until they are committed.
 //!
-//! A [`Command::AfterWrite`] is first only checked. Its write then runs in an epoch that doesn't commit, while other commands wait.
+//! A [`Command::AfterWrite`] is first only checked. Its write then runs alone in an epoch that doesn't commit, while other commands wait.
 //! If the workers make the write, the command's definitions go into the next barrier. So no commit has one without the other.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -316,7 +316,7 @@ impl LiveGeneration {
             };
             let (write, max_catalog_bytes) = ((worker, number), size::limit(roster.least_memory_bytes()));
             self.prepared = Some(Prepared { asker, write, command: *command, max_catalog_bytes, is_running: false });
-            return self.cadence.force_uncommitted();
+            return self.cadence.reserve_epoch();
         }
         if let Command::HoldCommits(held) = *command.inner() {
             // A change of rights that the hold keeps from being committed must not keep it from being ended.

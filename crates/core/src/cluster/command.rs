@@ -199,7 +199,7 @@ impl Command {
     }
 
     /// Changes each id in it that may be provisional.
-    pub fn renumber(&mut self, renumber: &impl Fn(&mut RelationId)) {
+    fn renumber(&mut self, renumber: &impl Fn(&mut RelationId)) {
         match self {
             Self::Together(commands) => commands.iter_mut().for_each(|command| command.renumber(renumber)),
             Self::Bound(binding, command) => {

@@ -16,7 +16,7 @@ use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
 pub use self::row_map::{RowKey, RowMap};
-pub use self::transaction::{Operation, Step, Transaction, passing};
+pub use self::transaction::{BulkWrite, Layer, Operation, Step, Transaction, passing};
 use crate::binding::Binding;
 use crate::catalog::Relation;
 use crate::expr::{Expr, Selection};
@@ -45,8 +45,8 @@ impl Write {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => vec![put.table],
             Self::Dml(dml) => vec![dml.table],
             Self::Transaction(Transaction { predicates, bulk, steps, puts, .. }) => {
-                let others = predicates.iter().chain(bulk).map(|dml| dml.table).chain(puts.iter().map(|put| put.table));
-                steps.keys().copied().chain(others).collect()
+                let others = predicates.iter().map(|dml| dml.table).chain(puts.iter().map(|put| put.table));
+                steps.keys().copied().chain(others).chain(bulk.iter().map(BulkWrite::table)).collect()
             }
         }
     }

@@ -27,8 +27,8 @@ pub struct Transaction {
     pub binding: Binding,
     /// Deletions that are only tried, before all else, to see that they match the promised number of rows. They find phantoms.
     pub predicates: Vec<Dml>,
-    /// Statements with too many rows for their session to hold. They run whole and in order, before the steps and the puts.
-    pub bulk: Vec<Dml>,
+    /// What has too many rows for its session to hold. These run in order, before the steps and the puts.
+    pub bulk: Vec<BulkWrite>,
     /// What it does to the rows that it has read, in order for each table.
     pub steps: BTreeMap<RelationId, Vec<Step>>,
     /// The rows that it writes without having read them. None has a key that a step has.
@@ -37,6 +37,37 @@ pub struct Transaction {
     pub command: Option<Box<Command>>,
     /// See [`Dml::postponements`].
     pub postponements: u32,
+}
+
+/// A part of a transaction whose rows the owners find themselves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BulkWrite {
+    /// An `UPDATE` or a `DELETE`, which must count the promised number of rows.
+    Dml(Box<Dml>),
+    /// The insertion of all of a table's rows.
+    Layer(Layer),
+}
+
+impl BulkWrite {
+    /// The table that it writes to.
+    pub fn table(&self) -> RelationId {
+        match self {
+            Self::Dml(dml) => dml.table,
+            Self::Layer(layer) => layer.delta,
+        }
+    }
+}
+
+/// A table whose rows a transaction sees in an empty staging table, its *delta*, as if it had put them there. The delta then gets
+/// only the difference that the transaction makes. The transaction's command must load it into the table that has all its layers' rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layer {
+    /// The staging table, which may have the columns of a later version of `table`.
+    pub delta: RelationId,
+    /// The table with the rows.
+    pub table: RelationId,
+    /// Whether any key is [generated](Put::generated). The transaction then fails if the layer replaces a row.
+    pub has_generated_keys: bool,
 }
 
 /// What one statement does to some keys.

@@ -11,6 +11,7 @@ pub mod offsets;
 
 mod dml;
 mod generated;
+mod layers;
 mod outbox;
 mod put;
 mod replay;
@@ -381,7 +382,11 @@ impl<'a> Writer<'a> {
         changes: &Changed,
         searches: &mut Searches,
     ) -> Result<Result<Vec<Selector>>> {
-        let (table, before) = (dml.table, self.state.trace(rows_of(dml.table)).plus(&changes.spilled));
+        // A search takes all of a delta's layers, as it may serve statements on any number of them.
+        let (table, before) =
+            (dml.table, self.state.trace(rows_of(dml.table)).plus(&changes.spilled).plus(&changes.layers.traces));
+        let base =
+            changes.layers.tables.first().map(|&base| (base, self.state.trace(rows_of(base)).layout().key_columns()));
         let (layout, partition_count) = (before.layout().clone(), self.exchange.ownership.partition_count());
         if let Action::DeleteAmong { keys, selection } = &dml.action {
             let selector = Selector::new(selection, &layout, partition_count);
@@ -394,9 +399,14 @@ impl<'a> Writer<'a> {
         if selector.keys.is_some() {
             return Ok(Ok(vec![selector]));
         }
-        let is_large = before.stored_rows() > self.host.tuning.search_rows;
-        let is_found =
-            if is_large { searches.is_finished(self.host, (table, before), filter, self.barrier.at) } else { Ok(true) };
+        // A prepared write spills the same changes at each attempt, and no search can follow those.
+        let can_search = self.barrier.prepared.is_none() || changes.spilled.is_empty();
+        let is_large = can_search && before.stored_rows() > self.host.tuning.search_rows;
+        let is_found = if is_large {
+            searches.is_finished(self.host, (table, before), base, filter, self.barrier.at)
+        } else {
+            Ok(true)
+        };
         let must_wait = is_found.map(|is_found| u64::from(!is_found || turn == Turn::Postponed));
         Ok(match self.exchange.vote(must_wait, Vec::new()).await?.0 {
             Ok(0) => match is_large

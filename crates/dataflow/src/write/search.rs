@@ -15,6 +15,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use arrow::compute::cast;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -47,6 +48,8 @@ pub(crate) struct Searches(Vec<Search>);
 
 struct Search {
     table: RelationId,
+    /// The lowest of a delta's [layers](super::layers), which others may write meanwhile, and the columns of its key.
+    base: Option<(RelationId, Vec<usize>)>,
     sieve: Sieve,
     scan: Shared<BoxFuture<'static, Result<()>>>,
     awaited_at: SystemTime,
@@ -76,6 +79,7 @@ impl Searches {
         &mut self,
         host: &Host,
         (table, before): (RelationId, Trace),
+        base: Option<(RelationId, Vec<usize>)>,
         filter: &Option<Expr>,
         now: SystemTime,
     ) -> Result<bool> {
@@ -84,7 +88,7 @@ impl Searches {
             let sieve =
                 Sieve { layout: before.layout().clone(), filter: filter.clone(), is_volatile, keys: Arc::default() };
             let scan = run_on(&host.background, sieve.clone().scan(host.in_background(), before)).boxed().shared();
-            self.0.push(Search { table, sieve, scan, awaited_at: now, commits_since: 0 });
+            self.0.push(Search { table, base, sieve, scan, awaited_at: now, commits_since: 0 });
             return Ok(false);
         };
         Ok(search.scan.clone().now_or_never().transpose()?.is_some())
@@ -103,7 +107,7 @@ impl Searches {
 
     /// Forgets the searches of a table whose layout or rows have changed in a way that [`Self::follow`] is not shown.
     pub fn forget_table(&mut self, table: RelationId) {
-        self.0.retain(|search| search.table != table);
+        self.0.retain(|search| search.table != table && search.base.as_ref().is_none_or(|(base, _)| *base != table));
     }
 
     /// The same for each table with bulk changes among `changes`.
@@ -143,7 +147,11 @@ impl Searches {
             let is_recent = barrier.at.duration_since(search.awaited_at).is_ok_and(|age| age < KEPT_FOR);
             is_recent || search.commits_since <= KEPT_COMMITS
         });
-        for Search { table, sieve, .. } in &self.0 {
+        for Search { table, base, sieve, .. } in &self.0 {
+            if let Some((base, key)) = base {
+                let parts = changes.get(base).into_iter().flat_map(|changed| &changed.held);
+                parts.for_each(|part| sieve.add_untested(&part.changes().project(key).added()));
+            }
             let held = changes.get(table).map_or(&[][..], |changed| &changed.held);
             sieve.keys_within(host, held, MAX_EPOCH_WORK / self.0.len()).into_iter().for_each(|keys| sieve.add(keys));
         }
@@ -182,6 +190,15 @@ impl Sieve {
 
     fn add(&self, keys: Changes) {
         self.keys.lock().extend((!keys.is_empty()).then_some(keys));
+    }
+
+    /// Adds some `keys` of an earlier version of the table, whose rows the filter can't be given.
+    fn add_untested(&self, keys: &Changes) {
+        let widened = |(values, column): (_, usize)| {
+            cast(values, &self.layout.types()[column]).expect("the same type, or a wider one")
+        };
+        let columns = keys.columns.iter().map(AsRef::as_ref).zip(self.layout.key_columns()).map(widened).collect();
+        self.add(Changes { columns, weights: vec![UNTESTED; keys.len()].into() });
     }
 
     /// The keys of the new rows that may pass. Once the filter has done this much `work`, that is all the rest; and a

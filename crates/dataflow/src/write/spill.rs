@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use seamline_core::{Partition, RelationId, Result};
 use seamline_store::{Block, Bulk, Layout, RunWriter, Sorted, State, Trace};
 
+use super::layers::Layers;
 use crate::Host;
 use crate::graph::rows_of;
 use crate::host::run_on;
@@ -34,13 +35,17 @@ pub(crate) struct Changed {
     pub truncates: bool,
     /// Whether the table's [stage](super::staging) comes with them.
     pub releases: bool,
+    /// What a transaction sees beneath the table.
+    pub layers: Layers,
 }
 
 impl Changed {
     /// The table after these changes.
     pub fn applied_to(&self, before: &Trace) -> Trace {
         let before = if self.truncates { &before.blank() } else { before };
-        self.held.iter().fold(before.plus(&self.spilled), |trace, rows| trace.with(rows))
+        self.held
+            .iter()
+            .fold(before.plus(&[self.layers.added(), &self.spilled].concat()), |trace, rows| trace.with(rows))
     }
 
     /// Whether the table's readers can't be given them in an epoch.

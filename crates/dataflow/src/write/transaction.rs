@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, Operation, RowMap, Step, Transaction};
+use seamline_core::write::{Action, BulkWrite, Operation, RowMap, Step, Transaction};
 use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_store::{Key, Sorted, State, Trace, retry};
 
@@ -38,7 +38,11 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
         Vec::from_iter(owned.into_iter().map(|(owner, own)| (owner, rows.take(&own.into()))))
     };
     let mut row_counts = BTreeMap::<_, u64>::new();
-    bulk.iter().for_each(|dml| *row_counts.entry(dml.table).or_default() += dml.promised.unwrap_or(0));
+    for write in bulk {
+        if let BulkWrite::Dml(dml) = write {
+            *row_counts.entry(dml.table).or_default() += dml.promised.unwrap_or(0);
+        }
+    }
     for (&table, steps) in &transaction.steps {
         for Step { rows, operation } in steps {
             *row_counts.entry(table).or_default() +=
@@ -82,13 +86,23 @@ impl Writer<'_> {
         }
         // Each bulk statement adds one part to its table's changes, which the rest of the transaction reads.
         let (mut parts, mut taken) = (Vec::new(), BytesTaken { by_others: *dml_changed_bytes, own: 0 });
-        for dml in &share.bulk {
-            let changes = resolved.changes.entry(dml.table).or_default();
-            tried = self.dml(dml, turn, changes, searches, taken).await?.map(|(_, edited)| {
-                taken.own += edited.bytes();
-                changes.held.push(edited);
-                parts.push(dml.table);
-            });
+        for write in &share.bulk {
+            if let BulkWrite::Layer(layer) = write {
+                self.expect_layer(layer, resolved);
+            }
+        }
+        for write in &share.bulk {
+            tried = match write {
+                BulkWrite::Layer(layer) => self.add_layer(layer, resolved).await?,
+                BulkWrite::Dml(dml) => {
+                    let changes = resolved.changes.entry(dml.table).or_default();
+                    self.dml(dml, turn, changes, searches, taken).await?.map(|(_, edited)| {
+                        taken.own += edited.bytes();
+                        changes.held.push(edited);
+                        parts.push(dml.table);
+                    })
+                }
+            };
             if tried.is_err() {
                 break;
             }
@@ -97,13 +111,21 @@ impl Writer<'_> {
             let outcome = self.run_steps(share, turn, resolved, taken).await?;
             tried = outcome.map(|bytes| *dml_changed_bytes += taken.own + bytes);
         }
-        if tried.is_err() {
+        if tried.is_ok() {
+            return Ok(tried);
+        }
+        if self.barrier.prepared.is_some() {
+            // It is its epoch's only write, and its layers may have had any of its changes spilled.
+            resolved.changes.clear();
+        } else {
             parts.into_iter().for_each(|table| drop(resolved.changes.entry(table).or_default().held.pop()));
-            // A postponed transaction needs its finished searches again, however long the others take.
-            for dml in &share.bulk {
-                if let Action::Delete(selection) | Action::Update(selection, _) = &dml.action {
-                    searches.conclude(dml.table, &selection.filter, &tried, self.barrier.at);
-                }
+        }
+        // A postponed transaction needs its finished searches again, however long the others take.
+        for write in &share.bulk {
+            if let BulkWrite::Dml(dml) = write
+                && let Action::Delete(selection) | Action::Update(selection, _) = &dml.action
+            {
+                searches.conclude(dml.table, &selection.filter, &tried, self.barrier.at);
             }
         }
         Ok(tried)

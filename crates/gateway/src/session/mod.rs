@@ -446,9 +446,7 @@ impl Session {
             match interrupt.guard(self.hold_unseen(&write)).await {
                 Ok(rows) => return Ok(rows),
                 Err(error) if self.spill_for(&error, interrupt).await? => {}
-                // It would have to be bound again.
-                Err(error) if self.transaction().held.has_commands() => return Err(error),
-                Err(error) => self.commit_early(error, interrupt).await?,
+                Err(error) => return Err(error),
             }
         }
     }

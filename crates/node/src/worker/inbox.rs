@@ -225,7 +225,7 @@ impl Inbox {
     /// The writes of the barrier's epoch. Those admitted from now on are a later one's.
     pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
-        let is_due = barrier.data_epoch || state.next.is_awaited;
+        let is_due = barrier.data_epoch || state.next.is_awaited && barrier.prepared.is_none();
         let Admitted { mut writes, writers, offsets, permits, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
         state.oversize = permits.into_iter().map(|capacity| capacity.rows).find(|rows| rows.is_oversize);

@@ -14,7 +14,7 @@ use seamline_core::catalog::{ColumnChange, Constant, Definition, Expiry, Kind, R
 use seamline_core::cluster::{Cluster, Command, Outcome, Read};
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::plan::{Aggregate, Plan};
-use seamline_core::write::{Action, Dml, Put, Write};
+use seamline_core::write::{Action, Dml, Put, Transaction, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_model::{Op, Row, rows_of};
 use tokio::time::sleep;
@@ -49,15 +49,17 @@ impl Session {
         outcome.map(|_| Mark::Truncated.hit())
     }
 
-    /// To the ledger it is one more insert.
+    /// To the ledger it is one more insert. The last rows of a larger one are written to the table itself, at the same commit.
     pub(super) async fn load(&self) -> Result<()> {
-        let (_, table) = self.table(Table::Heap)?;
+        let (id, table) = self.table(Table::Heap)?;
         let index = self.world.audit().ledger.inserts.len();
         let row = |_| [Some(-1 - index as i64)].into_iter().chain(table.columns[1..].iter().map(|_| random_value()));
         let rows: Vec<Row> = (0..dice::within(1..8)).map(row).map(Vec::from_iter).collect();
         self.world.audit().ledger.inserts.push((rows.clone(), Fate::Open));
         let load = |staging| Command::Load { staging, table: table.name.clone() };
-        self.settle_insert(index, self.stage(&table, &rows, load).await).map(|()| Mark::Loaded.hit())
+        let (staged, written) = rows.split_at(rows.len().min(4));
+        let put = (!written.is_empty()).then(|| Put::new(id, self.typed(written, &table.columns)));
+        self.settle_insert(index, self.stage(&table, staged, put, load).await).map(|()| Mark::Loaded.hit())
     }
 
     /// The copy is in the ledger like a view, so views are built on it, and it is dropped with them. Some are made up instead, with one
@@ -83,7 +85,7 @@ impl Session {
         self.world.audit().ledger.copies.insert(name.clone(), rows.clone());
         let create = Command::Create { relation: table.clone(), if_not_exists: false };
         let load = |staging| Command::Together(vec![create, Command::Load { staging, table: name.clone() }]);
-        self.settle_creation(&name, self.stage(&table, &rows, load).await)?;
+        self.settle_creation(&name, self.stage(&table, &rows, None, load).await)?;
         Mark::TableCopied.hit();
         let latest = self.latest()?;
         match latest.catalog.find(&name).filter(|(_, it)| is_skewed && self.world.audit().ledger.is_alive(it)) {
@@ -92,8 +94,14 @@ impl Session {
         }
     }
 
-    /// Writes `rows` to a staging table that is like `table`, and then sends the command that is to `move_them`.
-    async fn stage(&self, table: &Relation, rows: &[Row], move_them: impl FnOnce(RelationId) -> Command) -> Result<()> {
+    /// Writes `rows` to a staging table that is like `table`, and then sends the command that is to `move_them`, with any `put`.
+    async fn stage(
+        &self,
+        table: &Relation,
+        rows: &[Row],
+        put: Option<Put>,
+        move_them: impl FnOnce(RelationId) -> Command,
+    ) -> Result<()> {
         // Whatever becomes of the staging table, the target is untouched.
         let untouched = |error: seamline_core::Error| match error.state {
             SqlState::OUTCOME_UNKNOWN => SqlState::UNAVAILABLE.error(error.message),
@@ -102,6 +110,11 @@ impl Session {
         let staging = self.worker.command(Command::Stage(table.clone().into())).await.map_err(untouched)?.relations[0];
         let write = |rows| self.write(Write::Put(Put::new(staging, self.typed(rows, &table.columns))));
         let outcome = match futures::future::try_join_all(rows.chunks(5).map(write)).await {
+            Ok(_) if put.is_some() => {
+                let (puts, command) = (Vec::from_iter(put), Some(move_them(staging).into()));
+                let write = Write::Transaction(Transaction { puts, command, ..Transaction::default() });
+                self.write(write).await.map(drop).map_err(lost_race)
+            }
             Ok(_) => self.worker.command(move_them(staging)).await.map(drop).map_err(lost_race),
             Err(error) => Err(untouched(error)),
         };

@@ -25,8 +25,10 @@ use crate::session::Session;
 
 #[derive(Clone)]
 pub struct Bulk {
-    /// The statement, bound to the columns of the committed table that has its rows.
+    /// The statement, bound to the columns of the lowest layer.
     pub dml: Dml,
+    /// How many of the table's [layers](super::spill) it applies to.
+    pub layers: usize,
     /// The table, with the columns that the statement was planned for.
     pub relation: Arc<Relation>,
     /// What does the same to any part of the rows. A statement that is random or changes keys has none, so nothing can read its rows.
@@ -35,7 +37,7 @@ pub struct Bulk {
 
 impl Bulk {
     /// A statement's bulk form, if the owners can come to its count.
-    pub fn new(action: &Action, table: &Table, committed: &Catalog) -> Option<Self> {
+    pub fn new(Dml { table: id, action, .. }: &Dml, table: &Table, committed: &Catalog) -> Option<Self> {
         let is_repeatable = |row: &[Expr]| {
             !row.iter().any(is_volatile) && table.relation.key().iter().all(|&key| row[key] == Expr::Column(key))
         };
@@ -46,9 +48,11 @@ impl Bulk {
             }
             _ => return None,
         };
-        let stored = table.stored.filter(|_| table.appended.is_none() && !selection.filter.iter().any(is_volatile))?;
-        let binding = Binding::from_iter([Premise::columns(stored, committed.get(stored)?)]);
-        Some(Self { dml: Dml::new(stored, binding, action.clone()), relation: table.relation.clone(), operation })
+        let binding =
+            Binding::from_iter(table.layers.first().and_then(|&it| Some(Premise::columns(it, committed.get(it)?))));
+        let (dml, layers, relation) =
+            (Dml::new(*id, binding, action.clone()), table.layers.len(), table.relation.clone());
+        (!selection.filter.iter().any(is_volatile)).then_some(Self { dml, layers, relation, operation })
     }
 
     /// The same, with the count that its client has been told.
@@ -76,20 +80,20 @@ impl Session {
         held.check_bulk_columns(&catalog, id)?;
         let (table, bytes_left) = (held.table(&catalog, id).await?, held.bytes_left().unwrap_or(0));
         let has_read = held.write_sets.get(&(id, held.origin(id).since)).is_some_and(WriteSet::has_read);
-        let bulk = Bulk::new(&dml.action, &table, commit.catalog())
+        let bulk = Bulk::new(&dml, &table, commit.catalog())
             .filter(|bulk| !has_read && (bulk.is_readable() || table.own.is_empty()))
             .ok_or_else(too_large)?;
         let running = async move {
-            let committed = table.try_out(&*commit, &dml.action).await?;
+            let committed = table.try_out(&commit, &dml.action).await?;
             // The owners also count the rows that the transaction's inserts then replace.
             let promised = match table.own.is_empty() {
                 true => committed,
                 false => {
-                    Table { own: Arc::new(table.own.blank()), ..table.clone() }.try_out(&*commit, &dml.action).await?
+                    Table { own: Arc::new(table.own.blank()), ..table.clone() }.try_out(&commit, &dml.action).await?
                 }
             };
-            let table = &Table { stored: None, ..table };
-            let (effect, own) = DmlExecutor { table, snapshot: &*commit, bytes_left }.run(dml.action).await?;
+            let table = &Table { layers: Vec::new(), ..table };
+            let (effect, own) = DmlExecutor { table, snapshot: &commit, bytes_left }.run(dml.action).await?;
             Ok((promised, committed + own.len() as u64, (!own.is_empty()).then_some(effect)))
         };
         let (promised, rows, effect) = self.evaluate(running).await?;
@@ -101,13 +105,13 @@ impl Session {
         if let Some(effect) = effect {
             writes.dml(savepoints, effect, Vec::new(), None);
         }
-        held.check_one_commit().map(|()| rows)
+        Ok(rows)
     }
 }
 
 impl Table {
     /// Counts the committed rows that an `UPDATE` or a `DELETE` selects, and fails if it would on any of them.
-    async fn try_out(&self, commit: &dyn Snapshot, action: &Action) -> Result<u64> {
+    async fn try_out(&self, commit: &Arc<dyn Snapshot>, action: &Action) -> Result<u64> {
         let (selection, columns, operation) = match action {
             Action::Delete(selection) => (selection, Vec::new(), Operation::Delete(None)),
             Action::Update(selection, row) => {
@@ -127,9 +131,9 @@ impl Table {
         Ok(count)
     }
 
-    /// What its bulk statements make of some `rows` of the `committed` table.
-    pub(super) fn after_bulk(&self, committed: &Relation, mut rows: Changes) -> Result<Changes> {
-        for Bulk { relation, operation, .. } in &self.bulk {
+    /// What its bulk statements make of some `rows` of the layer with this index, which is the `committed` table.
+    pub(super) fn after_bulk(&self, layer: usize, committed: &Relation, mut rows: Changes) -> Result<Changes> {
+        for Bulk { relation, operation, .. } in self.bulk.iter().filter(|bulk| layer < bulk.layers) {
             if stored_types(relation) != stored_types(committed) {
                 rows = upgrade(relation, &rows);
             }

@@ -4,9 +4,8 @@
 //! of commands to one [`Command::Together`]. Rows that replace none, as in a table that is new or truncated, can go with
 //! the commands too: they are written to a staging table, which one of the commands loads.
 //!
-//! Other writes [take the commands along](Transaction::command), which then follow them at the same commit. That leaves writes to a
-//! table that must first be altered, as the workers' vote can't call back an alteration. A block is refused those. A string of
-//! statements gets two commits, after all its commands have been tried out: first the commands before its last write, then the rest.
+//! Other writes [take the commands along](Transaction::command), which then follow them at the same commit. So they can't go to a
+//! table that must first be altered, or be given [spilled](super::spill) rows. They go to its [delta](Layer), which is loaded after that.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use seamline_control::try_out;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Column, Relation};
 use seamline_core::cluster::Command;
-use seamline_core::write::{Transaction, Write};
+use seamline_core::write::{BulkWrite, Dml, Layer, Transaction, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 use super::dml::too_large;
@@ -25,7 +24,7 @@ use super::write_set::{Finished, WriteSet};
 use super::{Change, Held, refusal};
 use crate::guard::compute;
 use crate::session::load::Staging;
-use crate::session::{Block, Interrupt, Session, WARNING};
+use crate::session::{Block, Interrupt, Session};
 
 /// Where the rows of a table go, in a transaction that has commands.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,24 +37,11 @@ enum Route {
     Staged(RelationId),
     /// Into the table, before the commands.
     Direct,
-    /// Into the table, once the commands have altered it.
-    AfterAltering,
+    /// Into a delta on the table's layers.
+    Delta,
 }
 
 impl Held {
-    /// Fails for a block whose changes can't all be made at one commit.
-    pub(super) fn check_one_commit(&self) -> Result<()> {
-        let Some(draft) = self.draft.as_ref().filter(|draft| draft.has_effect && !self.is_implicit) else {
-            return Ok(());
-        };
-        match self.write_sets.iter().find(|&(&key, writes)| self.route(draft, key, writes) == Route::AfterAltering) {
-            None => Ok(()),
-            Some((_, writes)) => {
-                Err(refusal(&format!("write to \"{}\" after it has altered its columns", writes.relation().name)))
-            }
-        }
-    }
-
     /// Fails if a table of the draft `catalog` can't be written, because it has been altered since a bulk statement.
     pub(super) fn check_bulk_columns(&self, catalog: &Catalog, table: RelationId) -> Result<()> {
         let writes = self.write_sets.get(&(table, self.origin(table).since));
@@ -67,16 +53,23 @@ impl Held {
         if draft.catalog.get(table).is_none() || origin.since != since {
             return Route::Discarded;
         }
-        if let (None, Some(staging)) = (origin.stored, self.spilled(table)) {
-            return Route::Staged(staging);
+        let (layers, relation) = (self.layers(table), writes.relation());
+        let appends = (draft.has_effect || layers.len() > 1) && relation.key().is_empty() && writes.only_inserts();
+        let fits = |layer| draft.base.get(layer).is_none_or(|committed| has_same_domains(committed, relation));
+        match layers[..] {
+            _ if appends => Route::Loaded,
+            [] => Route::Loaded,
+            [stored] if fits(stored) && stored == table => Route::Direct,
+            [stored] if fits(stored) => Route::Staged(stored),
+            _ => Route::Delta,
         }
-        let appends = draft.has_effect && writes.relation().key().is_empty() && writes.only_inserts();
-        let Some(stored) = origin.stored.filter(|_| !appends) else { return Route::Loaded };
-        match draft.base.get(stored) {
-            Some(committed) if !has_same_domains(committed, writes.relation()) => Route::AfterAltering,
-            _ if stored != table => Route::Staged(stored),
-            _ => Route::Direct,
-        }
+    }
+
+    /// A table's layers, as those of a `delta`.
+    fn beneath(&self, table: RelationId, delta: RelationId) -> Vec<Layer> {
+        let spilled = self.spills(table).iter().map(|spill| (spill.staging.id, spill.has_generated_keys));
+        let layers = self.origin(table).stored.map(|stored| (stored, false)).into_iter().chain(spilled);
+        layers.map(|(table, has_generated_keys)| Layer { delta, table, has_generated_keys }).collect()
     }
 }
 
@@ -101,9 +94,6 @@ impl Session {
         }
         let block = std::mem::replace(&mut transaction.block, Block::Outside);
         transaction.pin = None;
-        if error.state == SqlState::LIMIT_EXCEEDED {
-            self.warn(WARNING.error("the rows so far are too many for one transaction, and are committed now"));
-        }
         let released = self.release(interrupt).await;
         self.transaction().block = block;
         released
@@ -143,7 +133,8 @@ impl Session {
         let mut binding = Binding::default();
         held.changes.drain(..).for_each(|(_, change)| binding.merge(change.into_command().binding()));
         binding.check(&committed)?;
-        let tables = take(&mut held.write_sets).into_iter().map(|((table, _), writes)| (table, writes)).collect();
+        let tables =
+            take(&mut held.write_sets).into_iter().map(|((table, _), writes)| (table, Vec::new(), writes)).collect();
         let rest = Transaction { predicates: take(&mut held.predicates), ..Transaction::default() };
         let write = interrupt.guard(one_write(tables, rest, committed)).await?;
         self.apply_write(write.bound(binding), interrupt).await.map(drop)
@@ -152,27 +143,41 @@ impl Session {
     async fn release_with_commands(
         &mut self,
         held: &mut Held,
-        mut committed: Arc<Catalog>,
+        committed: Arc<Catalog>,
         interrupt: &Interrupt,
     ) -> Result<()> {
         let catalog = interrupt.guard(held.catalog(&committed)).await?;
-        held.check_one_commit()?;
         let mut commands = Vec::from_iter(held.changes.iter().map(|(_, change)| change.clone().into_command()));
         commands.extend(held.serials.iter().flat_map(|serials| serials.advances(&catalog)));
 
-        let (mut loaded, mut staged, mut direct, mut alters_first) = (Vec::new(), Vec::new(), Vec::new(), false);
+        // The loads, each with the number of changes that precede it.
+        let mut loads = Vec::new();
+        let (mut loaded, mut staged, mut voted, mut binding) = (Vec::new(), Vec::new(), Vec::new(), Binding::default());
         for (key @ (table, _), writes) in take(&mut held.write_sets) {
             let route = held.route(held.draft.as_ref().expect("it has commands"), key, &writes);
-            alters_first |= route == Route::AfterAltering;
+            if route != Route::Discarded {
+                loads
+                    .extend(held.spills(table).iter().map(|it| (it.changes, load(it.staging.id, table, &it.relation))));
+            }
+            if matches!(route, Route::Direct | Route::Delta) && committed.get(table).is_some() {
+                binding.merge(Binding::from_iter(premises(&committed, table)));
+            }
             match route {
                 Route::Discarded => {}
-                Route::Loaded => loaded.push(self.stage(table, writes, None, &catalog)),
-                Route::Staged(staging) => staged.push((staging, writes)),
-                Route::Direct | Route::AfterAltering => direct.push((table, writes)),
+                Route::Loaded | Route::Staged(_) if writes.is_empty() => {}
+                Route::Loaded => loaded.push(self.stage(table, writes, &catalog)),
+                Route::Staged(staging) => staged.push((staging, Vec::new(), writes)),
+                Route::Direct => voted.push((table, Vec::new(), writes)),
+                Route::Delta => {
+                    let delta = interrupt.guard(Staging::create(&self.cluster, writes.relation(), true)).await?;
+                    loads.push((writes.changes, load(delta.id, table, writes.relation())));
+                    voted.push((delta.id, held.beneath(table, delta.id), writes));
+                    held.staging.push(delta);
+                }
             }
         }
         let mut notices = Vec::new();
-        if !direct.is_empty() {
+        if !voted.is_empty() {
             let (all, mut draft) = (self.with_rights(Command::Together(commands.clone())), committed.draft());
             notices = interrupt.guard(compute(move || try_out(&mut draft, all))).await?.1.notices;
         }
@@ -180,10 +185,8 @@ impl Session {
             held.staging.push(staging);
             commands.push(load);
         }
-        for (&(table, since), staging) in &held.spills {
-            let relation = catalog.get(table).filter(|_| held.origin(table).since == since);
-            commands.extend(relation.map(|relation| load(staging.id, table, relation.name.clone())));
-        }
+        loads.sort_by_key(|(changes, _)| *changes);
+        loads.into_iter().rev().for_each(|(changes, load)| commands.insert(changes, load));
         if !staged.is_empty() {
             let writing = async {
                 Staging::write(&*self.cluster, one_write(staged, Transaction::default(), committed.clone()).await?)
@@ -191,62 +194,34 @@ impl Session {
             };
             interrupt.guard(writing).await?;
         }
-        if !direct.is_empty() {
-            let mut predicates = take(&mut held.predicates);
-            if alters_first {
-                let count = held.changes.iter().rposition(|(_, it)| matches!(it, Change::Write(_))).expect("a write");
-                let changes = held.changes.drain(..count).map(|(_, change)| change).collect();
-                let draft = interrupt.guard(compute(move || Draft::new(committed).extended(changes))).await?;
-                for (table, writes) in &direct {
-                    check_planned_for(writes, draft.catalog.get(*table).expect("it had been written by then"))?;
-                }
-                let (cluster, first) =
-                    (self.cluster.clone(), self.with_rights(Command::Together(commands.drain(..=count).collect())));
-                self.apply(cluster.command(first), interrupt).await?;
-                committed = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
-                let renumber = real_ids(&draft, &committed);
-                commands.iter_mut().for_each(|command| command.renumber(&renumber));
-                for (table, _) in &mut direct {
-                    let relation = draft.catalog.get(*table).expect("it had been written by then");
-                    renumber(table);
-                    Binding::from_iter([Premise::columns(*table, relation)]).check(&committed)?;
-                }
-                predicates.retain(|predicate| predicate.binding.check(&committed).is_ok());
-            }
-            let binding = direct.iter().flat_map(|&(table, _)| premises(&committed, table)).collect();
-            let command = (!commands.is_empty()).then(|| Box::new(self.with_rights(Command::Together(commands))));
-            let rest = Transaction { predicates, command, ..Transaction::default() };
-            let write = interrupt.guard(one_write(direct, rest, committed)).await?;
-            self.apply_write(write.bound(binding), interrupt).await?;
-            notices.into_iter().for_each(|notice| self.notice(notice));
-        } else {
-            self.command(Command::Together(commands), interrupt).await?;
+        if voted.is_empty() {
+            return self.command(Command::Together(commands), interrupt).await.map(drop);
         }
+        let command = Some(Box::new(self.with_rights(Command::Together(commands))));
+        let rest = Transaction { predicates: take(&mut held.predicates), command, ..Transaction::default() };
+        let write = interrupt.guard(one_write(voted, rest, committed)).await?;
+        self.apply_write(write.bound(binding), interrupt).await?;
+        notices.into_iter().for_each(|notice| self.notice(notice));
         Ok(())
     }
 
-    /// Writes the new rows of a table of the draft `catalog` to a `staging` table, or else to a new one. Returns that, and the
-    /// command that loads it.
-    pub(super) fn stage(
+    /// Writes the new rows of a table of the draft `catalog` to a new staging table. Returns that, and the command that loads it.
+    fn stage(
         &self,
         table: RelationId,
         mut writes: WriteSet,
-        staging: Option<Staging>,
         catalog: &Catalog,
     ) -> impl Future<Output = Result<(Staging, Command)>> + use<> {
         let (cluster, relation) = (self.cluster.clone(), catalog.get(table).expect("it is not dropped").clone());
         async move {
-            let staging = match staging {
-                Some(staging) => staging,
-                None => Staging::create(&cluster, &relation, true).await?,
-            };
-            let (id, name) = (staging.id, relation.name.clone());
+            let staging = Staging::create(&cluster, &relation, true).await?;
+            let (id, load) = (staging.id, load(staging.id, table, &relation));
             let finishing = compute(move || {
                 writes.upgrade(&relation);
                 writes.finish(id)
             });
             Staging::write(&*cluster, combined(vec![(id, finishing.await?)], Transaction::default())).await?;
-            Ok((staging, load(id, table, name)))
+            Ok((staging, load))
         }
     }
 }
@@ -263,10 +238,10 @@ fn check_planned_for(writes: &WriteSet, table: &Relation) -> Result<()> {
 }
 
 /// The command that moves the rows of `staging` into a table of a draft.
-fn load(staging: RelationId, table: RelationId, name: String) -> Command {
+fn load(staging: RelationId, table: RelationId, Relation { name, .. }: &Relation) -> Command {
     // Another session may have created the table that a `CREATE TABLE IF NOT EXISTS` took for missing.
     let is_same = Binding::from_iter([Premise::Named(table, name.clone())]);
-    Command::Load { staging, table: name }.bound(is_same)
+    Command::Load { staging, table: name.clone() }.bound(is_same)
 }
 
 /// That a table keeps its name, its columns and its serial numbers.
@@ -279,32 +254,35 @@ fn premises(catalog: &Catalog, table: RelationId) -> [Premise; 3] {
     ]
 }
 
-/// What becomes of provisional ids once the changes of a `draft` are `committed`. The draft's relations have consecutive real
-/// ids, and later ones are counted anew.
-fn real_ids(draft: &Draft, committed: &Catalog) -> impl Fn(&mut RelationId) + use<> {
-    let first = draft.catalog.iter().find_map(|(id, relation)| {
-        let place = id.provisional_place()?;
-        committed.find(&relation.name)?.0.0.checked_sub(place)
-    });
-    let created = draft.created;
-    move |id| match (id.provisional_place(), first) {
-        (Some(place), _) if place >= created => id.0 -= created,
-        (Some(place), Some(first)) => id.0 = first + place,
-        _ => {}
-    }
-}
-
-/// The write of some write sets, each to a table of `catalog`, and of the `rest` of their transaction.
-async fn one_write(tables: Vec<(RelationId, WriteSet)>, mut rest: Transaction, catalog: Arc<Catalog>) -> Result<Write> {
+/// The write of some write sets and of the `rest` of their transaction. Each goes to a table of `catalog`, or to a delta on some layers.
+async fn one_write(
+    tables: Vec<(RelationId, Vec<Layer>, WriteSet)>,
+    mut rest: Transaction,
+    catalog: Arc<Catalog>,
+) -> Result<Write> {
     compute(move || {
         let mut parts = Vec::new();
-        for (table, mut writes) in tables {
-            writes.upgrade(catalog.get(table).expect("its binding names it"));
-            let binding = Binding::from_iter([Premise::columns(table, writes.relation())]);
-            rest.bulk.extend(writes.bulk().map(|bulk| Dml { table, binding: binding.clone(), ..bulk.dml.clone() }));
+        for (table, layers, mut writes) in tables {
+            if layers.is_empty() {
+                writes.upgrade(catalog.get(table).expect("its binding names it"));
+            }
+            check_planned_for(&writes, writes.relation())?;
+            let mut layers = layers.into_iter().map(BulkWrite::Layer).enumerate().peekable();
+            for bulk in writes.bulk() {
+                while let Some((_, layer)) = layers.next_if(|(index, _)| *index < bulk.layers) {
+                    rest.bulk.push(layer);
+                }
+                rest.binding.add(Premise::columns(table, writes.relation()));
+                rest.bulk.push(BulkWrite::Dml(Box::new(Dml {
+                    table,
+                    binding: Binding::default(),
+                    ..bulk.dml.clone()
+                })));
+            }
+            rest.bulk.extend(layers.map(|(_, layer)| layer));
             parts.push((table, writes.finish(table)?));
         }
-        rest.predicates.iter().chain(&rest.bulk).for_each(|dml| rest.binding.merge(dml.binding.clone()));
+        rest.predicates.iter().for_each(|dml| rest.binding.merge(dml.binding.clone()));
         Ok(combined(parts, rest))
     })
     .await

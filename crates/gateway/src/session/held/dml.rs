@@ -1,20 +1,19 @@
 //! An `UPDATE`, a `DELETE` or an `ON CONFLICT` inside a transaction: the session runs it on the rows that it sees.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use arrow::compute::not;
 use futures::{TryStreamExt, stream};
 use seamline_core::cluster::Snapshot;
-use seamline_core::expr::{Compiler, Expr, Pin, Selection};
+use seamline_core::expr::{Compiler, Expr, Selection};
 use seamline_core::memory::metered;
 use seamline_core::write::{Action, ConflictUpdate, Operation, RowMap, Step, duplicate_key, repeated_conflict};
 use seamline_core::{Changes, Error, Result, SqlState};
 use seamline_sql::{Claim, SqlCompiler};
 
-use super::table::{Table, all_columns, key_columns};
+use super::table::{Table, all_columns, key_columns, lookups};
 
-/// The most keys that one read looks up. For a key of several columns, it looks up every combination of their values.
-const MAX_LOOKUP_KEYS: f64 = 16384.0;
 /// How many new rows are computed before their size is checked, as each may be far larger than the old.
 pub const NEW_ROWS_AT_ONCE: usize = 4096;
 
@@ -45,7 +44,7 @@ pub fn is_too_large(error: &Error) -> bool {
 /// Runs one DML statement.
 pub struct DmlExecutor<'a> {
     pub table: &'a Table,
-    pub snapshot: &'a dyn Snapshot,
+    pub snapshot: &'a Arc<dyn Snapshot>,
     /// The bytes that its rows may still take.
     pub bytes_left: usize,
 }
@@ -125,11 +124,8 @@ impl DmlExecutor<'_> {
         found.put(&self.table.only_keys(rows))?;
         found.put(&own.get(&keys)?)?;
         let unknown = rows.filter(&keys.iter().map(|key| !own.knows(key)).collect());
-        let at_once = MAX_LOOKUP_KEYS.powf(1.0 / key.len() as f64) as usize;
-        for start in (0..unknown.len()).step_by(at_once) {
-            let some = unknown.slice(start..unknown.len().min(start + at_once));
-            let pins = key.iter().map(|&column| Pin { column, values: some.project(&[column]).to_batch() }).collect();
-            let (selection, columns) = (Selection { pins, ..Selection::default() }, all_columns(&self.table.relation));
+        for selection in lookups(&key, &unknown.project(&key)) {
+            let columns = all_columns(&self.table.relation);
             let mut parts = stream::select_all(self.table.committed_rows(self.snapshot, selection, columns).await?);
             while let Some(part) = parts.try_next().await? {
                 let part = part.filter(&found.keys_of(&part)?.iter().map(|key| found.knows(key)).collect());

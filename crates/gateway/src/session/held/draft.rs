@@ -48,8 +48,6 @@ pub struct Draft {
     pub created: u32,
     /// Whether they have changed anything. A `CREATE TABLE IF NOT EXISTS`, for one, may not have.
     pub has_effect: bool,
-    /// Whether they have dropped, truncated or altered a relation.
-    pub is_destructive: bool,
     /// Why the last one has failed, if it has. The leader would say the same.
     pub failure: Option<Error>,
 }
@@ -57,7 +55,7 @@ pub struct Draft {
 impl Draft {
     pub fn new(base: Arc<Catalog>) -> Self {
         let (catalog, origins) = (Arc::new(base.draft()), BTreeMap::new());
-        Self { base, changes: 0, catalog, origins, created: 0, has_effect: false, is_destructive: false, failure: None }
+        Self { base, changes: 0, catalog, origins, created: 0, has_effect: false, failure: None }
     }
 
     /// The draft after some more changes. It fails if another session or a recovery has taken away what they rest on.
@@ -76,11 +74,9 @@ impl Draft {
     }
 
     fn note(&mut self, definition: &Definition) {
-        use Definition::{Create, Drop, Load, SetColumns, Truncate};
+        use Definition::{Create, Load, Truncate};
         self.has_effect = true;
         self.created += u32::from(matches!(definition, Create(..)));
-        self.is_destructive |= matches!(definition, Drop(id) | Truncate(id) | SetColumns(id, ..)
-            if self.base.get(*id).is_some_and(|relation| !relation.is_staging));
         let (table, stored) = match *definition {
             Create(table, _) | Truncate(table) => (table, None),
             Load(table, staging) => (table, Some(staging)),

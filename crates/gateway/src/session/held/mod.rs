@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use seamline_control::catalog_size;
 use seamline_core::binding::{Binding, Premise};
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
 use seamline_core::write::Dml;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
@@ -28,6 +29,7 @@ use self::dml::too_large;
 pub use self::draft::Change;
 use self::draft::{Draft, Origin};
 use self::overlay::Overlay;
+use self::spill::Spill;
 use self::table::{Table, stored_types};
 use self::write_set::WriteSet;
 use super::load::Staging;
@@ -44,7 +46,7 @@ pub struct Held {
     /// By table and [`Origin::since`]. Those from before a truncation are kept for a rollback to a savepoint.
     write_sets: BTreeMap<(RelationId, usize), WriteSet>,
     /// By the same keys, the tables that have the rows that it has had to [`spill`].
-    spills: BTreeMap<(RelationId, usize), Staging>,
+    spills: BTreeMap<(RelationId, usize), Vec<Spill>>,
     /// See [`seamline_core::write::Transaction::predicates`].
     predicates: Vec<Dml>,
     /// The tables that have the rows of its `CREATE TABLE AS`.
@@ -92,7 +94,7 @@ impl Held {
         if self.commands == 0 {
             return Ok(committed.clone());
         }
-        self.spills.values().try_for_each(|staging| staging.check(committed))?;
+        self.spills.values().flatten().try_for_each(|spill| spill.staging.check(committed))?;
         let kept = self.draft.take().filter(|draft| Arc::ptr_eq(&draft.base, committed));
         let mut draft = kept.unwrap_or_else(|| Draft::new(committed.clone()));
         if draft.changes < self.changes.len() {
@@ -107,7 +109,7 @@ impl Held {
         self.changes.retain(|(made, _)| *made < savepoint);
         self.commands = self.changes.iter().filter(|(_, change)| matches!(change, Change::Command(_))).count();
         self.write_sets.values_mut().for_each(|writes| writes.roll_back_to(savepoint));
-        self.write_sets.retain(|_, writes| !writes.is_empty());
+        self.write_sets.retain(|key, writes| !writes.is_empty() || self.spills.contains_key(key));
         self.draft = None;
     }
 
@@ -122,7 +124,7 @@ impl Held {
         // Only the search for free serial numbers reads it, and that knows the transaction's keys.
         if let Some(id) = written.filter(|&id| self.has_redefined(id)) {
             let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
-            tables.insert(id, nothing.table(self.origin(id).stored.or(self.spilled(id))).await?);
+            tables.insert(id, nothing.table(self.layers(id)).await?);
         }
         for &id in read {
             if self.has_changed(id) {
@@ -134,20 +136,24 @@ impl Held {
 
     /// A table of the latest [`Self::catalog`], as the transaction sees it.
     async fn table(&mut self, catalog: &Catalog, id: RelationId) -> Result<Table> {
-        let (relation, Origin { since, stored }) = (catalog.get(id).expect("bound there"), self.origin(id));
-        let (stored, appended) = (stored.or(self.spilled(id)), stored.and(self.spilled(id)));
+        let (relation, since, layers) = (catalog.get(id).expect("bound there"), self.origin(id).since, self.layers(id));
+        // The rows of a layer are looked up by key.
+        let key_types =
+            |table: &Relation| Vec::from_iter(table.key().iter().map(|&it| table.columns[it].data_type.clone()));
+        if layers.len() > 1 && self.spills(id).iter().any(|spill| key_types(&spill.relation) != key_types(relation)) {
+            return Err(too_large());
+        }
         self.reserve(self.write_sets.get(&(id, since)).map_or(0, WriteSet::bytes_to_index)).await?;
-        let table = match self.write_sets.get_mut(&(id, since)) {
-            None => WriteSet::new(relation.clone()).table(stored).await,
-            Some(writes) if stored_types(writes.relation()) == stored_types(relation) => writes.table(stored).await,
+        match self.write_sets.get_mut(&(id, since)) {
+            None => WriteSet::new(relation.clone()).table(layers).await,
+            Some(writes) if stored_types(writes.relation()) == stored_types(relation) => writes.table(layers).await,
             // The rows keep their old columns until more are written, so that they can be committed before the alteration.
             Some(writes) => {
                 let mut writes = writes.clone();
                 writes.upgrade(relation);
-                writes.table(stored).await
+                writes.table(layers).await
             }
-        };
-        Ok(Table { appended, ..table? })
+        }
     }
 
     /// The write set for a statement with this `binding`, after so many `savepoints`.
@@ -169,6 +175,7 @@ impl Held {
         let key = (id, self.origin(id).since);
         let writes = self.write_sets.entry(key).or_insert_with(|| WriteSet::new(relation.clone()));
         writes.upgrade(relation);
+        writes.changes = self.changes.len();
         writes
     }
 
@@ -187,6 +194,16 @@ impl Held {
         self.draft.as_ref().and_then(|draft| draft.origin(table)).unwrap_or(Origin { since: 0, stored: Some(table) })
     }
 
+    /// What it has spilled of a table's present rows.
+    fn spills(&self, table: RelationId) -> &[Spill] {
+        self.spills.get(&(table, self.origin(table).since)).map_or(&[], Vec::as_slice)
+    }
+
+    /// See [`Table::layers`].
+    fn layers(&self, table: RelationId) -> Vec<RelationId> {
+        self.origin(table).stored.into_iter().chain(self.spills(table).iter().map(|spill| spill.staging.id)).collect()
+    }
+
     /// Whether it has created or truncated a table, or altered the form of its rows.
     fn has_redefined(&self, table: RelationId) -> bool {
         let types = |catalog: &Catalog| catalog.get(table).filter(|it| it.sql().is_none()).map(|it| stored_types(it));
@@ -195,12 +212,7 @@ impl Held {
 
     /// Whether it sees other rows in a table than are committed.
     fn has_changed(&self, table: RelationId) -> bool {
-        self.has_redefined(table) || self.write_sets.contains_key(&(table, 0)) || self.spilled(table).is_some()
-    }
-
-    /// Whether it has only created relations and inserted rows.
-    fn only_adds(&self) -> bool {
-        self.write_sets.values().all(WriteSet::only_inserts) && self.draft.as_ref().is_none_or(|it| !it.is_destructive)
+        self.has_redefined(table) || self.write_sets.contains_key(&(table, 0))
     }
 
     /// The bytes that it may still grow by, unless it is too large already.

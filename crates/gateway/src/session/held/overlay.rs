@@ -43,7 +43,7 @@ impl Snapshot for Overlay {
         }
         let own = own.project(&columns);
         let own = (0..own.len()).step_by(BATCH_ROWS).map(move |at| Ok(own.slice(at..own.len().min(at + BATCH_ROWS))));
-        let mut streams = table.committed_rows(&*self.commit, selection, columns).await?;
+        let mut streams = table.committed_rows(&self.commit, selection, columns).await?;
         streams.push(stream::iter(own).boxed());
         Ok(streams.into_iter().map(|rows| rows.map_ok(|rows| rows.to_batch()).boxed()).collect())
     }
@@ -51,7 +51,7 @@ impl Snapshot for Overlay {
     async fn sample(&self, relation: RelationId, columns: Vec<usize>, rows: usize) -> Result<Sample> {
         let committed = self.commit.catalog().get(relation);
         match self.tables.get(&relation) {
-            Some(table) if table.stored != Some(relation) || committed != Some(&table.relation) => {
+            Some(table) if table.layers.first() != Some(&relation) || committed != Some(&table.relation) => {
                 Ok(Sample::default())
             }
             _ => self.commit.sample(relation, columns, rows).await,

@@ -1,22 +1,28 @@
-//! Moving a string's inserted rows out of its session's memory, into staging tables that its commit loads.
+//! Moving a string's rows out of its session's memory.
 //!
-//! A load replaces no rows. So this is for tables without a primary key, and for those that the string has created or truncated.
-//! The rows of its `UPDATE`s and `DELETE`s are dropped instead, where [bulk](super::bulk) statements can stand for them.
+//! Inserted rows go to staging tables, which the commit loads. They are *layers* over the table's committed rows: a key has the
+//! row of the highest layer that has one. The rows of an `UPDATE` or a `DELETE` are dropped, and a [bulk](super::bulk) statement on
+//! the layers so far stands for them.
 
-use seamline_core::binding::{Binding, Premise};
+use std::sync::Arc;
+
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
+use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result};
 
+use super::Change;
 use super::dml::is_too_large;
-use super::write_set::WriteSet;
-use super::{Change, Held};
+use crate::session::load::Staging;
 use crate::session::{Block, Interrupt, Session};
 
-impl Held {
-    /// The staging table that has some of the rows that it has inserted into a table.
-    pub(super) fn spilled(&self, table: RelationId) -> Option<RelationId> {
-        self.spills.get(&(table, self.origin(table).since)).map(|staging| staging.id)
-    }
+/// A staging table with some of the rows that a transaction has inserted into one table.
+pub struct Spill {
+    pub staging: Staging,
+    /// The table as it was after so many of the transaction's `changes`, which is when the rows are to be loaded.
+    pub relation: Arc<Relation>,
+    pub changes: usize,
+    pub has_generated_keys: bool,
 }
 
 impl Session {
@@ -25,35 +31,43 @@ impl Session {
         if !is_too_large(error) || self.block() != Block::Outside {
             return Ok(false);
         }
-        interrupt.guard(self.spill()).await
+        self.recent = None;
+        let write_sets = &self.transaction().held.write_sets;
+        let keys = Vec::from_iter(write_sets.iter().filter(|(_, writes)| writes.can_spill()).map(|(key, _)| *key));
+        for &key in &keys {
+            interrupt.guard(self.spill(key)).await?;
+        }
+        Ok(!keys.is_empty())
     }
 
-    /// Spills all that it can, and says whether there was any.
-    async fn spill(&mut self) -> Result<bool> {
-        let commit = self.snapshot().await?;
-        self.recent = None;
+    /// Empties the log of the write set with this `key`.
+    async fn spill(&mut self, key @ (table, since): (RelationId, usize)) -> Result<()> {
+        let cluster = self.cluster.clone();
         let held = &mut self.transaction().held;
-        let catalog = held.catalog(commit.catalog()).await?;
-        let turned = held.write_sets.values_mut().map(WriteSet::turn_into_bulk).filter(|has| *has).count();
-        let can_spill = |&(&(table, since), writes): &(&(RelationId, usize), &WriteSet)| {
-            let origin = held.origin(table);
-            let replaces_nothing = origin.stored.is_none() || writes.relation().key().is_empty();
-            catalog.get(table).is_some() && origin.since == since && replaces_nothing && writes.only_inserts()
-        };
-        let keys = Vec::from_iter(held.write_sets.iter().filter(can_spill).map(|(key, _)| *key));
-        if !keys.is_empty() && !held.has_commands() {
+        let origin = held.origin(table);
+        if origin.since != since {
+            held.write_sets.remove(&key);
+            return Ok(());
+        }
+        let (writes, spills) =
+            (held.write_sets.get_mut(&key).expect("just listed"), held.spills.entry(key).or_default());
+        loop {
+            let layers = usize::from(origin.stored.is_some()) + spills.len();
+            let Some(put) = writes.spill_next(layers)? else { break };
+            let (relation, has_generated_keys) = (writes.relation().clone(), put.generated.contains(&true));
+            let is_alike = |last: &Spill| last.relation == relation && last.has_generated_keys == has_generated_keys;
+            if !spills.last().is_some_and(is_alike) || writes.bulk().any(|bulk| bulk.layers == layers) {
+                let staging = Staging::create(&cluster, &relation, true).await?;
+                spills.push(Spill { staging, relation, changes: writes.changes, has_generated_keys });
+            }
+            let table = spills.last().expect("found or added").staging.id;
+            Staging::write(&*cluster, Write::Put(Put { table, ..put })).await?;
+        }
+        if !spills.is_empty() && !held.has_commands() {
             // The loads will be commands, and so need a draft.
             held.changes.push((0, Change::Command(Command::Together(Vec::new()))));
             held.commands += 1;
         }
-        for &key in &keys {
-            let held = &mut self.transaction().held;
-            let columns = Premise::columns(key.0, catalog.get(key.0).expect("it is not dropped"));
-            held.changes.push((0, Change::Write(Binding::from_iter([columns]))));
-            let (writes, staging) = (held.write_sets.remove(&key).expect("just listed"), held.spills.remove(&key));
-            let (staging, _) = self.stage(key.0, writes, staging, &catalog).await?;
-            self.transaction().held.spills.insert(key, staging);
-        }
-        Ok(turned + keys.len() > 0)
+        Ok(())
     }
 }

@@ -35,12 +35,6 @@ impl Held {
         let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
         let what = match statement {
             _ if self.is_empty() => return Ok(()),
-            // A staging table must keep the columns of its target.
-            Statement::Command(Command::AlterTable { name, .. } | Command::Rename { name, column: Some(_), .. })
-                if catalog.find(name).is_some_and(|(table, _)| self.spilled(table).is_some()) =>
-            {
-                return Err(too_large());
-            }
             Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return self.admit(rows, catalog),
             Statement::Command(
                 Command::Flush | Command::HoldCommits(_) | Command::Refresh(_) | Command::AdoptSources,
@@ -68,11 +62,9 @@ impl Held {
         Err(if self.is_implicit { SqlState::POSTPONED.error(what) } else { refusal(what) })
     }
 
-    /// Whether a statement that has failed with `error` is to run again once these changes are committed. That goes for a load
-    /// that is too large for one transaction as well, if a failure half way would destroy nothing.
+    /// Whether a statement that has failed with `error` is to run again once these changes are committed.
     pub fn must_commit_for(&self, error: &Error) -> bool {
-        let is_large_load = || is_too_large(error) && self.only_adds();
-        self.is_implicit && !self.is_empty() && (error.state == SqlState::POSTPONED || is_large_load())
+        self.is_implicit && !self.is_empty() && error.state == SqlState::POSTPONED
     }
 }
 
@@ -127,8 +119,7 @@ impl Session {
         let commit = self.snapshot().await?;
         let held = &mut self.transaction().held;
         held.catalog(commit.catalog()).await?;
-        held.draft.as_mut().and_then(|draft| draft.failure.take()).map_or(Ok(()), Err)?;
-        held.check_one_commit()
+        held.draft.as_mut().and_then(|draft| draft.failure.take()).map_or(Ok(()), Err)
     }
 
     /// Holds a write whose rows are not shown to the client, and returns their count.
@@ -146,12 +137,11 @@ impl Session {
         let catalog = self.transaction().held.catalog(commit.catalog()).await?;
         write.binding().check(&catalog)?;
         write.tables().into_iter().try_for_each(|table| self.transaction().held.check_bulk_columns(&catalog, table))?;
-        let rows = match write {
-            Write::Put(put) => self.hold_put(put, &catalog).await?,
-            Write::Dml(dml) => self.hold_edit(dml, shown, &catalog, commit).await?,
+        match write {
+            Write::Put(put) => self.hold_put(put, &catalog).await,
+            Write::Dml(dml) => self.hold_edit(dml, shown, &catalog, commit).await,
             Write::Replay(_) | Write::Transaction(_) => unreachable!("a statement is a put or a DML statement"),
-        };
-        self.transaction().held.check_one_commit().map(|()| rows)
+        }
     }
 
     async fn hold_put(&mut self, mut put: Put, catalog: &Catalog) -> Result<RecordBatch> {
@@ -173,17 +163,12 @@ impl Session {
         let is_isolated = self.transaction().is_isolated();
         let held = &mut self.transaction().held;
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
-        if table.appended.is_some() {
-            // Its steps would have to go to two tables.
-            return Err(too_large());
-        }
-        let bulk =
-            Bulk::new(&dml.action, &table, commit.catalog()).filter(|it| it.is_readable() && !shown && !is_isolated);
+        let bulk = Bulk::new(&dml, &table, commit.catalog()).filter(|it| it.is_readable() && !shown && !is_isolated);
         if is_isolated && !held.has_redefined(dml.table) {
             held.predicates.extend(predicate(&dml, &*commit).await?);
         }
         let running = async move {
-            let (effect, rows) = DmlExecutor { table: &table, snapshot: &*commit, bytes_left }.run(dml.action).await?;
+            let (effect, rows) = DmlExecutor { table: &table, snapshot: &commit, bytes_left }.run(dml.action).await?;
             let recomputed = match shown || is_isolated || effect.step.is_none() {
                 true => table.fix(&effect.written).map(|()| Vec::new())?,
                 false => table.own.keys_of(&effect.read)?,

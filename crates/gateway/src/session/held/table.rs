@@ -3,22 +3,25 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::new_null_array;
+use arrow::array::{RecordBatch, new_null_array};
 use arrow::datatypes::DataType;
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, select_all};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Read, Snapshot};
-use seamline_core::expr::{Expr, Selection};
+use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::memory::metered;
 use seamline_core::write::{HIDDEN_KEY, RowKey, RowMap, passing};
-use seamline_core::{Changes, RelationId, Result};
+use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_sql::SqlCompiler;
 
 use super::bulk::Bulk;
 use super::dml::too_large;
+
+/// The most keys that one read looks up. For a key of several columns, it looks up every combination of their values.
+const MAX_LOOKUP_KEYS: f64 = 16384.0;
 
 /// The keys whose rows will be computed again at the commit, from whatever they have by then. A key leaves this set once its new
 /// values have been shown to the client, or have decided anything. The commit then demands that its old row is unchanged.
@@ -28,12 +31,10 @@ pub type Recomputed = Arc<Mutex<BTreeSet<RowKey>>>;
 #[derive(Clone)]
 pub struct Table {
     pub relation: Arc<Relation>,
-    /// The table that has its committed rows, unless the transaction has created it empty or truncated it.
-    pub stored: Option<RelationId>,
+    /// The tables that have its committed rows, from the lowest: that of its origin, if any, and its [spills](super::spill).
+    pub layers: Vec<RelationId>,
     /// The [bulk](super::bulk) statements that the transaction has run on those.
     pub bulk: Vec<Bulk>,
-    /// The staging table that has the rows that the transaction has [spilled](super::spill), unless that is `stored`.
-    pub appended: Option<RelationId>,
     /// What the transaction has written.
     pub own: Arc<RowMap>,
     pub recomputed: Recomputed,
@@ -45,17 +46,32 @@ impl Table {
     /// Some `columns` of the selected rows that are committed, and that the transaction hasn't replaced or deleted.
     pub async fn committed_rows(
         &self,
-        snapshot: &dyn Snapshot,
-        mut selection: Selection,
+        snapshot: &Arc<dyn Snapshot>,
+        selection: Selection,
         columns: Vec<usize>,
     ) -> Result<Vec<BoxStream<'static, Result<Changes>>>> {
-        let Some(stored) = self.stored else { return Ok(Vec::new()) };
-        let committed = snapshot.catalog().get(stored).unwrap_or(&self.relation);
-        let (key, is_altered) = (key_columns(&self.relation), stored_types(committed) != stored_types(&self.relation));
         if !self.bulk.iter().all(Bulk::is_readable) {
             return Err(too_large());
         }
         self.bulk.iter().try_for_each(|bulk| bulk.dml.binding.check(snapshot.catalog()))?;
+        let mut streams = Vec::new();
+        for layer in 0..self.layers.len() {
+            streams.extend(self.layer_rows(snapshot, layer, selection.clone(), columns.clone()).await?);
+        }
+        Ok(streams)
+    }
+
+    /// The same for the layer with this index.
+    async fn layer_rows(
+        &self,
+        snapshot: &Arc<dyn Snapshot>,
+        layer: usize,
+        mut selection: Selection,
+        columns: Vec<usize>,
+    ) -> Result<Vec<BoxStream<'static, Result<Changes>>>> {
+        let stored = self.layers[layer];
+        let committed = snapshot.catalog().get(stored).unwrap_or(&self.relation);
+        let (key, is_altered) = (key_columns(&self.relation), stored_types(committed) != stored_types(&self.relation));
         let needs_whole_rows = is_altered || !self.bulk.is_empty();
         // The owners know nothing of the transaction's columns, and their filter might fail on a row that it has replaced.
         let filter = match is_altered {
@@ -71,24 +87,41 @@ impl Table {
         let place = |column| if needs_whole_rows { column } else { fetched.partition_point(|&other| other < column) };
         let [key, columns] = [key, columns].map(|columns| Vec::from_iter(columns.into_iter().map(place)));
         let (filter, this, committed) = (filter.map(|filter| filter.moved(place)), self.clone(), committed.clone());
-        let sift = Arc::new(move |rows: Changes| {
-            let rows = this.after_bulk(&committed, rows)?;
+        let with_keys = Arc::new(move |rows: Changes| {
+            let rows = this.after_bulk(layer, &committed, rows)?;
             let rows = if is_altered { upgrade(&this.relation, &rows) } else { rows };
-            let keys = this.own.encode_keys(&rows.project(&key))?;
-            let rows = rows.filter(&keys.iter().map(|key| !this.own.knows(key)).collect());
-            Ok(metered(|| passing(&rows, filter.as_ref(), &SqlCompiler))??.project(&columns))
+            Ok::<_, Error>((rows.project(&key), rows))
         });
-        let mut streams = Vec::new();
-        for relation in [stored].into_iter().chain(self.appended) {
-            streams.extend(
-                snapshot.read(Read { relation, selection: selection.clone(), columns: fetched.clone() }).await?,
-            );
+        let streams = snapshot.read(Read { relation: stored, selection, columns: fetched }).await?;
+        let shared = Arc::new((self.clone(), snapshot.clone(), filter, columns));
+        let sift = move |batch: RecordBatch| {
+            let (shared, with_keys) = (shared.clone(), with_keys.clone());
+            async move {
+                let ((this, snapshot, filter, columns), (keys, rows)) = (&*shared, with_keys(Changes::of(&batch, 1))?);
+                let replaced = this.found_above(&**snapshot, layer, &keys).await?;
+                let is_kept = |key: &RowKey| !this.own.knows(key) && !replaced.contains(key);
+                let rows = rows.filter(&this.own.encode_keys(&keys)?.iter().map(is_kept).collect());
+                Ok(metered(|| passing(&rows, filter.as_ref(), &SqlCompiler))??.project(columns))
+            }
+        };
+        Ok(streams.into_iter().map(|stream| stream.and_then(sift.clone()).boxed()).collect())
+    }
+
+    /// Those of some `keys` that a higher layer than this one has, and perhaps others that it has.
+    async fn found_above(&self, snapshot: &dyn Snapshot, layer: usize, keys: &Changes) -> Result<BTreeSet<RowKey>> {
+        let (key, mut found) = (self.relation.key(), BTreeSet::new());
+        if key.is_empty() {
+            return Ok(found);
         }
-        let sifted = streams.into_iter().map(|stream| {
-            let sift = sift.clone();
-            stream.map(move |batch| sift(Changes::of(&batch?, 1))).boxed()
-        });
-        Ok(sifted.collect())
+        for &relation in &self.layers[layer + 1..] {
+            for selection in lookups(key, keys) {
+                let mut batches = select_all(snapshot.read(Read { relation, selection, columns: key.into() }).await?);
+                while let Some(batch) = batches.try_next().await? {
+                    found.extend(self.own.encode_keys(&Changes::of(&batch, 1))?);
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// The selected rows that the transaction has written. That the others are not selected will hold at its commit.
@@ -137,6 +170,17 @@ impl Table {
         let is_listed = columns.len() == 1 || columns.iter().all(|values| values.len() == 1);
         is_listed.then(|| Changes { columns, weights: vec![1; count].into() })
     }
+}
+
+/// Selections that together have the rows of some `keys`, which are values of the columns `key`.
+pub fn lookups(key: &[usize], keys: &Changes) -> Vec<Selection> {
+    let at_once = MAX_LOOKUP_KEYS.powf(1.0 / key.len() as f64) as usize;
+    let lookup = |start: usize| {
+        let some = keys.slice(start..keys.len().min(start + at_once));
+        let pin = |(place, &column)| Pin { column, values: some.project(&[place]).to_batch() };
+        Selection { pins: key.iter().enumerate().map(pin).collect(), ..Selection::default() }
+    };
+    (0..keys.len()).step_by(at_once).map(lookup).collect()
 }
 
 /// The types of a table's columns, and then that of its hidden key if it has one.

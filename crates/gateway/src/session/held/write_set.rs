@@ -37,8 +37,8 @@ pub struct WriteSet {
     bulk: Vec<(usize, Bulk)>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
-    /// The log's statements as bulk statements, as long as all have such a form.
-    bulk_forms: Vec<(usize, Bulk)>,
+    /// How many changes the transaction had made after its last write here.
+    pub changes: usize,
     size: Size,
     index: Option<Index>,
     recomputed: Recomputed,
@@ -48,7 +48,8 @@ pub struct WriteSet {
 #[derive(Clone)]
 enum Entry {
     Insert(Put),
-    Dml(Effect),
+    /// With the bulk statement that can stand for it, if any can.
+    Dml(Effect, Option<Box<Bulk>>),
 }
 
 /// The sums over a log.
@@ -72,11 +73,11 @@ struct Index {
 
 impl WriteSet {
     pub fn new(relation: Arc<Relation>) -> Self {
-        let (bulk, log, bulk_forms, size, index, recomputed, computed_columns) = Default::default();
-        Self { relation, bulk, log, bulk_forms, size, index, recomputed, computed_columns }
+        let (bulk, log, changes, size, index, recomputed, computed_columns) = Default::default();
+        Self { relation, bulk, log, changes, size, index, recomputed, computed_columns }
     }
 
-    pub fn relation(&self) -> &Relation {
+    pub fn relation(&self) -> &Arc<Relation> {
         &self.relation
     }
 
@@ -86,26 +87,40 @@ impl WriteSet {
 
     /// Whether any of its rows rests on what the commit had for that key.
     pub fn has_read(&self) -> bool {
-        self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect) if !effect.read.is_empty()))
+        self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect, _) if !effect.read.is_empty()))
     }
 
     pub fn bulk(&self) -> impl Iterator<Item = &Bulk> {
         self.bulk.iter().map(|(_, bulk)| bulk)
     }
 
-    /// Adds a bulk statement, which came after so many `savepoints`. It runs before the log, which so can't be turned into others.
+    /// Adds a bulk statement, which came after so many `savepoints`.
     pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk) {
         self.bulk.push((savepoints, bulk));
-        self.bulk_forms.clear();
     }
 
-    /// Lets go of its rows if bulk statements can stand for them, and says whether it has.
-    pub fn turn_into_bulk(&mut self) -> bool {
-        let can = !self.log.is_empty() && self.bulk_forms.len() == self.log.len();
-        if can {
-            *self = Self { bulk: [&self.bulk[..], &self.bulk_forms].concat(), ..Self::new(self.relation.clone()) };
+    /// Whether it has a log, and [`Self::spill_next`] can empty that.
+    pub fn can_spill(&self) -> bool {
+        !self.log.is_empty() && !self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(_, None)))
+    }
+
+    /// Turns the DML statements that begin its log into bulk ones on so many `layers`, and takes out the insertions that follow them.
+    pub fn spill_next(&mut self, layers: usize) -> Result<Option<Put>> {
+        let (mut log, mut puts) = (std::mem::take(&mut self.log).into_iter().peekable(), Vec::new());
+        while let Some((made, entry)) = log.next_if(|(_, entry)| puts.is_empty() || matches!(entry, Entry::Insert(_))) {
+            match entry {
+                Entry::Insert(put) => puts.push(put),
+                Entry::Dml(_, bulk) => {
+                    let mut bulk = *bulk.expect("it can spill");
+                    bulk.layers = layers;
+                    self.bulk.extend((layers > 0).then_some((made, bulk)));
+                }
+            }
         }
-        can
+        self.log = log.collect();
+        (self.recomputed, self.computed_columns) = Default::default();
+        self.recount();
+        (!puts.is_empty()).then(|| Put::concat(&puts)).transpose()
     }
 
     pub fn only_inserts(&self) -> bool {
@@ -125,7 +140,7 @@ impl WriteSet {
     /// About the memory that a DML statement's effect would add to it.
     pub fn bytes_of(effect: &Effect) -> usize {
         let mut size = Size::default();
-        size.add(&Entry::Dml(effect.clone()));
+        size.add(&Entry::Dml(effect.clone(), None));
         size.bytes + size.index_bytes
     }
 
@@ -148,9 +163,6 @@ impl WriteSet {
 
     /// The same for a DML statement, with the keys that it has made [`Recomputed`], and its `bulk` form if it has one.
     pub fn dml(&mut self, savepoints: usize, effect: Effect, recomputed: Vec<RowKey>, bulk: Option<Bulk>) {
-        if self.bulk_forms.len() == self.log.len() && self.log.len() < MAX_BULK_FORMS {
-            self.bulk_forms.extend(bulk.map(|bulk| (savepoints, bulk)));
-        }
         self.recomputed.lock().extend(recomputed);
         let is_computed = |&column: &usize| match effect.step.as_ref().map(|step| &step.operation) {
             _ if self.relation.key().contains(&column) => false,
@@ -158,7 +170,7 @@ impl WriteSet {
             operation => matches!(operation, Some(Operation::Insert(Some(_)))),
         };
         self.computed_columns.extend((0..self.relation.columns.len()).filter(is_computed));
-        let entry = Entry::Dml(effect);
+        let entry = Entry::Dml(effect, bulk.filter(|_| self.size.dmls < MAX_BULK_FORMS).map(Box::new));
         self.size.add(&entry);
         self.log.push((savepoints, entry));
     }
@@ -168,7 +180,6 @@ impl WriteSet {
         self.bulk.retain(|(made, _)| *made < savepoint);
         if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
             self.log.retain(|(made, _)| *made < savepoint);
-            self.bulk_forms.truncate(self.log.len());
             self.recount();
         }
     }
@@ -183,7 +194,8 @@ impl WriteSet {
             match entry {
                 Entry::Insert(put) => put.rows = relation.upgrade(put.rows.clone()),
                 // Its expressions were made for the old columns.
-                Entry::Dml(Effect { read, written, step }) => {
+                Entry::Dml(Effect { read, written, step }, bulk) => {
+                    *bulk = None;
                     (*read, *written, *step) = (upgrade(relation, read), upgrade(relation, written), None);
                 }
             }
@@ -197,8 +209,8 @@ impl WriteSet {
         self.log.iter().for_each(|(_, entry)| self.size.add(entry));
     }
 
-    /// The table with these writes, over the committed rows of `stored`.
-    pub async fn table(&mut self, stored: Option<RelationId>) -> Result<Table> {
+    /// The table with these writes, over these [layers](Table::layers).
+    pub async fn table(&mut self, layers: Vec<RelationId>) -> Result<Table> {
         let mut index = self.take_index()?;
         if index.entries < self.log.len() {
             let (relation, entries) = (self.relation.clone(), self.log[index.entries..].to_vec());
@@ -206,8 +218,7 @@ impl WriteSet {
         }
         Ok(Table {
             relation: self.relation.clone(),
-            stored,
-            appended: None,
+            layers,
             bulk: self.bulk().cloned().collect(),
             own: self.index.insert(index).rows.clone(),
             recomputed: self.recomputed.clone(),
@@ -235,7 +246,8 @@ impl WriteSet {
         let index = self.take_index()?;
         let unindexed = &self.log[index.entries..];
         let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
-        let dmls = self.log.iter().filter_map(|(_, it)| if let Entry::Dml(effect) = it { Some(effect) } else { None });
+        let dmls =
+            self.log.iter().filter_map(|(_, it)| if let Entry::Dml(effect, _) = it { Some(effect) } else { None });
         let read = Changes::concat(dmls.map(|effect| &effect.read));
         let read_keys = BTreeSet::from_iter(rows.keys_of(&read)?);
 
@@ -275,7 +287,7 @@ impl WriteSet {
                 Entry::Insert(put) if !self.relation.key().is_empty() => {
                     Step { rows: Changes::of(&put.rows, 1), operation: Operation::Put }
                 }
-                Entry::Dml(Effect { step: Some(step), .. }) => step.clone(),
+                Entry::Dml(Effect { step: Some(step), .. }, _) => step.clone(),
                 _ => continue,
             };
             let rows = rows.filter(&index.keys_of(&rows)?.iter().map(|key| keys.contains(key)).collect());
@@ -289,7 +301,7 @@ impl Size {
     fn add(&mut self, entry: &Entry) {
         let (rows, bytes) = match entry {
             Entry::Insert(put) => (put.rows.num_rows(), batches::charge(&put.rows, 0)),
-            Entry::Dml(Effect { read, written, .. }) => {
+            Entry::Dml(Effect { read, written, .. }, _) => {
                 self.bytes += read.bytes() + 4 * BYTES_PER_ARRAY * written.columns.len();
                 self.dmls += 1;
                 (written.len(), written.bytes())
@@ -304,7 +316,7 @@ impl Index {
     fn extended(mut self, relation: &Relation, entries: &[(usize, Entry)]) -> Result<Self> {
         for (_, entry) in entries {
             let rows = match entry {
-                Entry::Dml(effect) => effect.written.clone(),
+                Entry::Dml(effect, _) => effect.written.clone(),
                 Entry::Insert(put) => self.note_keys(relation, put)?,
             };
             Arc::make_mut(&mut self.rows).put(&rows)?;
