@@ -27,7 +27,7 @@ column did that. It would have lost updates for a program that locks a row with 
 
 The leader decides a command, and the workers vote on a write, and neither can call the other back. Rows for a new or truncated table need no vote. They go to a staging table,
 which the commands load, so `DROP; CREATE; INSERT` and `TRUNCATE; COPY` are one commit. For the rest, the leader would have to hold back commits and the catalog while
-a session's write is voted on. That was not built. A block is refused, and a string tries its commands out, commits its writes, and then its commands.
+a session's write is voted on. At first that was not built: a block was refused, and a string took several commits. [Now it takes one](one-commit.md).
 
 Committing each `CREATE` at once would have been less code, but a failed script could then not be run again.
 
@@ -37,7 +37,7 @@ A string never got `40001` for a row before. Its answers wait in the output buff
 that gathered pipelined inserts. A limit of 16 tries would fail most of 32 clients on one row, as one wins in each commit. So the limit is 10 s, and the transaction that
 has lost most often goes first in its epoch.
 
-A string larger than an eighth of the memory used to work, and can't be held. If it has only created and inserted, it commits in parts. Otherwise it is refused, as a part of it could lose data.
+A string larger than an eighth of the memory used to work, and can't be held. At first it was committed in parts if it had only created and inserted, and otherwise refused. [Now it spills](one-commit.md).
 
 ## Speed
 

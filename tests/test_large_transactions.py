@@ -222,9 +222,8 @@ def test_an_update_after_an_alteration_loses_no_concurrent_write(large, last):
     others = [in_background(increment, worker) for worker in [0, 1, 1]]
     try:
         for _ in range(3):
-            large.sql(
-                f"ALTER TABLE t ADD m int DEFAULT 1; UPDATE t SET n = n + m WHERE id <= {last}; ALTER TABLE t DROP m"
-            )
+            update = f"UPDATE t SET n = n + m WHERE id <= {last}"
+            large.sql(f"ALTER TABLE t ADD m int DEFAULT 1; {update}; ALTER TABLE t DROP m")
     finally:
         is_done.set()
     added = sum(other.result() for other in others)

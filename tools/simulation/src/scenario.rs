@@ -86,6 +86,7 @@ pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving
     let nemesis = Nemesis::random(is_extended);
     let nemesis = if is_partial { nemesis.partial() } else { nemesis };
     cluster.world.audit().ledger.reuses_offsets = is_upgraded;
+    cluster.world.audit().ledger.prepares_writes = is_upgraded;
     let nemesis = if is_upgraded { nemesis.upgrading() } else { nemesis };
     let mut nemesis = if is_aimed { nemesis.aimed() } else { nemesis };
     let mut scenario =

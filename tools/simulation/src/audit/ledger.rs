@@ -108,6 +108,8 @@ pub enum Life {
 pub struct Ledger {
     /// Whether producers also send other rows under old offsets.
     pub reuses_offsets: bool,
+    /// Whether loads also share their commit with a write.
+    pub prepares_writes: bool,
     pub streams: [Stream; PRODUCERS.len()],
     /// The rows that each statement inserts into the `Heap`. Those of the `n`th begin with `-1 - n`.
     pub inserts: Vec<(Vec<Row>, Fate)>,

@@ -49,7 +49,7 @@ impl Session {
         outcome.map(|_| Mark::Truncated.hit())
     }
 
-    /// To the ledger it is one more insert. The last rows of a larger one are written to the table itself, at the same commit.
+    /// To the ledger it is one more insert. The last rows of a larger one may be written to the table itself, at the same commit.
     pub(super) async fn load(&self) -> Result<()> {
         let (id, table) = self.table(Table::Heap)?;
         let index = self.world.audit().ledger.inserts.len();
@@ -57,7 +57,8 @@ impl Session {
         let rows: Vec<Row> = (0..dice::within(1..8)).map(row).map(Vec::from_iter).collect();
         self.world.audit().ledger.inserts.push((rows.clone(), Fate::Open));
         let load = |staging| Command::Load { staging, table: table.name.clone() };
-        let (staged, written) = rows.split_at(rows.len().min(4));
+        let (staged, written) =
+            rows.split_at(if self.world.audit().ledger.prepares_writes { rows.len().min(2) } else { rows.len() });
         let put = (!written.is_empty()).then(|| Put::new(id, self.typed(written, &table.columns)));
         self.settle_insert(index, self.stage(&table, staged, put, load).await).map(|()| Mark::Loaded.hit())
     }
