@@ -76,6 +76,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
 | [transactions](transactions.md) | Transactions of several writes |
+| [one-commit](one-commit.md) | Definitions with writes, and transactions larger than memory |
 | [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
