@@ -32,6 +32,7 @@ pub mod write;
 
 mod barrier;
 mod changes;
+mod command;
 mod commit;
 mod epoch;
 mod error;

@@ -3,7 +3,6 @@
 //! Any call may fail with `UNAVAILABLE`, which means that nothing happened. A write or a command may also fail with
 //! `OUTCOME_UNKNOWN`.
 
-mod command;
 mod sessions;
 mod status;
 
@@ -18,13 +17,13 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-pub use self::command::{Command, Outcome};
 pub use self::sessions::{SessionStatus, Sessions, Signal};
 pub use self::status::{
     CacheStats, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,
 };
 use crate::catalog::Relation;
 use crate::clock::Uptime;
+pub use crate::command::{Command, Outcome};
 use crate::expr::Selection;
 use crate::subscription::ChangeFeedEvent;
 use crate::write::{Put, Write};

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::row_map::RowMap;
 use super::{ConflictUpdate, Dml, Put};
 use crate::binding::Binding;
-use crate::cluster::Command;
+use crate::command::Command;
 use crate::expr::{Compiler, Expr};
 use crate::{Changes, Error, RelationId, Result, SqlState};
 

@@ -7,30 +7,12 @@
 
 use arrow::array::new_null_array;
 use seamline_core::write::Layer;
-use seamline_core::{Changes, RelationId, Result};
-use seamline_store::{Cut, Key, Trace, retry};
+use seamline_core::{Changes, Result};
+use seamline_store::{Cut, Key, retry};
 
 use super::{Resolved, Writer, generated, put};
 use crate::graph::rows_of;
 use crate::host::run_on;
-
-/// What lies beneath a delta. Any other table has nothing there.
-#[derive(Default)]
-pub(crate) struct Layers {
-    /// The tables, from the lowest.
-    pub tables: Vec<RelationId>,
-    /// Their rows, in the delta's layout.
-    pub traces: Vec<Trace>,
-    /// How many of them the transaction has come to.
-    added: usize,
-}
-
-impl Layers {
-    /// Those that the transaction sees so far.
-    pub fn added(&self) -> &[Trace] {
-        &self.traces[..self.added]
-    }
-}
 
 impl Writer<'_> {
     /// Notes a layer that is to be [added](Self::add_layer).

@@ -13,7 +13,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use seamline_core::{Partition, RelationId, Result};
 use seamline_store::{Block, Bulk, Layout, RunWriter, Sorted, State, Trace};
 
-use super::layers::Layers;
 use crate::Host;
 use crate::graph::rows_of;
 use crate::host::run_on;
@@ -37,6 +36,24 @@ pub(crate) struct Changed {
     pub releases: bool,
     /// What a transaction sees beneath the table.
     pub layers: Layers,
+}
+
+/// What lies beneath a [delta](super::layers). Any other table has nothing there.
+#[derive(Default)]
+pub(crate) struct Layers {
+    /// The tables, from the lowest.
+    pub tables: Vec<RelationId>,
+    /// Their rows, in the delta's layout.
+    pub traces: Vec<Trace>,
+    /// How many of them the transaction has come to.
+    pub(super) added: usize,
+}
+
+impl Layers {
+    /// Those that the transaction sees so far.
+    pub fn added(&self) -> &[Trace] {
+        &self.traces[..self.added]
+    }
 }
 
 impl Changed {

@@ -18,7 +18,7 @@ use seamline_core::cluster::Command;
 use seamline_core::write::{BulkWrite, Dml, Layer, Transaction, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
-use super::dml::too_large;
+use super::bulk::too_large;
 use super::draft::Draft;
 use super::write_set::{Finished, WriteSet};
 use super::{Change, Held, refusal};

@@ -6,16 +6,17 @@ use std::sync::Arc;
 use arrow::compute::not;
 use futures::{TryStreamExt, stream};
 use seamline_core::cluster::Snapshot;
-use seamline_core::expr::{Compiler, Expr, Selection};
+use seamline_core::expr::Selection;
 use seamline_core::memory::metered;
 use seamline_core::write::{Action, ConflictUpdate, Operation, RowMap, Step, duplicate_key, repeated_conflict};
-use seamline_core::{Changes, Error, Result, SqlState};
-use seamline_sql::{Claim, SqlCompiler};
+use seamline_core::{Changes, Result};
+use seamline_sql::SqlCompiler;
 
+use super::bulk::{is_volatile, too_large};
 use super::table::{Table, all_columns, key_columns, lookups};
 
 /// How many new rows are computed before their size is checked, as each may be far larger than the old.
-pub const NEW_ROWS_AT_ONCE: usize = 4096;
+const NEW_ROWS_AT_ONCE: usize = 4096;
 
 /// What a DML statement has done to its transaction's view of a table.
 #[derive(Clone)]
@@ -26,19 +27,6 @@ pub struct Effect {
     pub written: Changes,
     /// What does the same at the commit. Without one, the commit must find the same old rows.
     pub step: Option<Step>,
-}
-
-/// The error for a transaction that doesn't fit in its [`Claim`].
-pub fn too_large() -> Error {
-    SqlState::LIMIT_EXCEEDED.error(format!(
-        "the transaction is too large: its rows may take {} MiB with this worker's --memory; split it, \
-         or SET atomic_blocks = off to commit each statement by itself",
-        Claim::max_bytes() >> 20
-    ))
-}
-
-pub fn is_too_large(error: &Error) -> bool {
-    error.message == too_large().message
 }
 
 /// Runs one DML statement.
@@ -158,7 +146,25 @@ impl DmlExecutor<'_> {
     }
 }
 
-/// Whether an expression may give another value when it is evaluated again, as `random()` does.
-pub fn is_volatile(expr: &Expr) -> bool {
-    matches!(expr, Expr::Call { code, .. } if SqlCompiler.compile(code).is_ok_and(|function| function.is_volatile()))
+impl Table {
+    /// Counts the committed rows that an `UPDATE` or a `DELETE` selects, and fails if it would on any of them.
+    pub async fn try_out(&self, commit: &Arc<dyn Snapshot>, action: &Action) -> Result<u64> {
+        let (selection, columns, operation) = match action {
+            Action::Delete(selection) => (selection, Vec::new(), Operation::Delete(None)),
+            Action::Update(selection, row) => {
+                (selection, all_columns(&self.relation), Operation::Update(None, row.clone()))
+            }
+            _ => unreachable!("no other statement has a bulk form"),
+        };
+        let (mut parts, mut count) =
+            (stream::select_all(self.committed_rows(commit, selection.clone(), columns).await?), 0);
+        while let Some(part) = parts.try_next().await? {
+            for start in (0..part.len()).step_by(NEW_ROWS_AT_ONCE) {
+                let rows = part.slice(start..part.len().min(start + NEW_ROWS_AT_ONCE));
+                metered(|| operation.results(&rows, &rows, &SqlCompiler))??;
+            }
+            count += part.len() as u64;
+        }
+        Ok(count)
+    }
 }

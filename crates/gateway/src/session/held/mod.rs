@@ -25,7 +25,7 @@ use seamline_core::write::Dml;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Serials};
 
-use self::dml::too_large;
+use self::bulk::too_large;
 pub use self::draft::Change;
 use self::draft::{Draft, Origin};
 use self::overlay::Overlay;

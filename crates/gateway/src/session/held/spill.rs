@@ -12,7 +12,7 @@ use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result};
 
 use super::Change;
-use super::dml::is_too_large;
+use super::bulk::is_too_large;
 use crate::session::load::Staging;
 use crate::session::{Block, Interrupt, Session};
 

@@ -11,8 +11,9 @@ use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, Result, SqlState, batches};
 use seamline_sql::{Serials, Statement};
 
-use super::bulk::Bulk;
-use super::dml::{DmlExecutor, is_too_large, is_volatile, too_large};
+use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
+use super::dml::DmlExecutor;
+use super::table::Table;
 use super::write_set::WriteSet;
 use super::{Change, Held, refusal};
 use crate::session::{Block, Session};
@@ -163,7 +164,8 @@ impl Session {
         let is_isolated = self.transaction().is_isolated();
         let held = &mut self.transaction().held;
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
-        let bulk = Bulk::new(&dml, &table, commit.catalog()).filter(|it| it.is_readable() && !shown && !is_isolated);
+        let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
+            .filter(|it| it.is_readable() && !shown && !is_isolated);
         if is_isolated && !held.has_redefined(dml.table) {
             held.predicates.extend(predicate(&dml, &*commit).await?);
         }
@@ -184,8 +186,46 @@ impl Session {
         Ok(rows)
     }
 
+    /// Holds a [`Bulk`] statement without its committed rows, and returns its count.
+    async fn hold_bulk(&mut self, dml: Dml) -> Result<u64> {
+        let (commit, id) = (self.snapshot().await?, dml.table);
+        self.recent = None;
+        let held = &mut self.transaction().held;
+        let catalog = held.catalog(commit.catalog()).await?;
+        dml.binding.check(&catalog)?;
+        held.check_bulk_columns(&catalog, id)?;
+        let (table, bytes_left) = (held.table(&catalog, id).await?, held.bytes_left().unwrap_or(0));
+        let has_read = held.write_sets.get(&(id, held.origin(id).since)).is_some_and(WriteSet::has_read);
+        let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
+            .filter(|bulk| !has_read && (bulk.is_readable() || table.own.is_empty()))
+            .ok_or_else(too_large)?;
+        let running = async move {
+            let committed = table.try_out(&commit, &dml.action).await?;
+            // The owners also count the rows that the transaction's inserts then replace.
+            let promised = match table.own.is_empty() {
+                true => committed,
+                false => {
+                    Table { own: Arc::new(table.own.blank()), ..table.clone() }.try_out(&commit, &dml.action).await?
+                }
+            };
+            let table = &Table { layers: Vec::new(), ..table };
+            let (effect, own) = DmlExecutor { table, snapshot: &commit, bytes_left }.run(dml.action).await?;
+            Ok((promised, committed + own.len() as u64, (!own.is_empty()).then_some(effect)))
+        };
+        let (promised, rows, effect) = self.evaluate(running).await?;
+        self.transaction().held.reserve(effect.as_ref().map_or(0, WriteSet::bytes_of)).await?;
+        let savepoints = self.begin_change();
+        let held = &mut self.transaction().held;
+        let writes = held.write_set(&catalog, id, dml.binding, savepoints);
+        writes.add_bulk(savepoints, bulk.counting(promised));
+        if let Some(effect) = effect {
+            writes.dml(savepoints, effect, Vec::new(), None);
+        }
+        Ok(rows)
+    }
+
     /// Counts a statement that changes something. Returns how many savepoints the transaction has made.
-    pub(super) fn begin_change(&mut self) -> usize {
+    fn begin_change(&mut self) -> usize {
         let transaction = self.transaction();
         if transaction.held.is_empty() {
             transaction.held.is_implicit = transaction.block == Block::Outside;

@@ -17,8 +17,7 @@ use seamline_core::write::{HIDDEN_KEY, RowKey, RowMap, passing};
 use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_sql::SqlCompiler;
 
-use super::bulk::Bulk;
-use super::dml::too_large;
+use super::bulk::{Bulk, too_large};
 
 /// The most keys that one read looks up. For a key of several columns, it looks up every combination of their values.
 const MAX_LOOKUP_KEYS: f64 = 16384.0;
@@ -105,6 +104,30 @@ impl Table {
             }
         };
         Ok(streams.into_iter().map(|stream| stream.and_then(sift.clone()).boxed()).collect())
+    }
+
+    /// What its bulk statements make of some `rows` of the layer with this index, which is the `committed` table.
+    fn after_bulk(&self, layer: usize, committed: &Relation, mut rows: Changes) -> Result<Changes> {
+        for Bulk { relation, operation, .. } in self.bulk.iter().filter(|bulk| layer < bulk.layers) {
+            if stored_types(relation) != stored_types(committed) {
+                rows = upgrade(relation, &rows);
+            }
+            let operation = operation.as_ref().expect("checked before the read");
+            let (old, new) = metered(|| operation.results(&rows, &rows, &SqlCompiler))??;
+            let key = if self.relation.key().is_empty() { &[rows.columns.len() - 1] } else { self.relation.key() };
+            let written = BTreeSet::from_iter(self.own.encode_keys(&old.project(key))?);
+            let is_kept = self.own.encode_keys(&rows.project(key))?.iter().map(|it| !written.contains(it)).collect();
+            rows = Changes::concat([&rows.filter(&is_kept), &new.added()]);
+        }
+        Ok(rows)
+    }
+
+    /// Leaves in a selection what holds before the bulk statements too: its facts about the key. Returns its filter.
+    fn before_bulk(&self, selection: &mut Selection) -> Option<Expr> {
+        for facts in [&mut selection.pins, &mut selection.floors, &mut selection.ceilings] {
+            facts.retain(|fact| self.relation.key().contains(&fact.column));
+        }
+        selection.filter.take()
     }
 
     /// Those of some `keys` that a higher layer than this one has, and perhaps others that it has.
