@@ -182,6 +182,14 @@ def test_a_new_column_and_its_update_in_one_string_share_a_commit(launch, form):
     assert rows(cluster) == [(1, 0, 1), (2, 0, 1)]
 
 
+def test_a_block_rolls_back_an_alteration_and_the_writes_after_it(oracle):
+    oracle.run(TABLES)
+    for undone in ["ALTER TABLE t ADD m text DEFAULT 'a'", "ALTER TABLE t ALTER n TYPE bigint", "TRUNCATE log; " * 4]:
+        for rest in ["", "ALTER TABLE t ADD m int DEFAULT 7; UPDATE t SET n = n + m; ALTER TABLE t DROP m"]:
+            start = f"BEGIN; UPDATE t SET n = n + 1; SAVEPOINT s; {undone}; UPDATE t SET n = 0; ROLLBACK TO s"
+            oracle.run(f"{start}; {rest}; COMMIT", "SELECT * FROM t", "SELECT * FROM log")
+
+
 def test_definitions_and_updates_stay_together_while_nodes_fail(launch):
     cluster = launch(workers=3)
     cluster.sql(TABLES, "CREATE TABLE copy (id int PRIMARY KEY)", "INSERT INTO copy VALUES (0)")

@@ -23,7 +23,7 @@ pub struct Bulk {
     /// The table, with the columns that the statement was planned for.
     pub relation: Arc<Relation>,
     /// What does the same to any part of the rows. A statement that is random or changes keys has none, so nothing can read its rows.
-    operation: Option<Operation>,
+    pub operation: Option<Operation>,
 }
 
 impl Bulk {

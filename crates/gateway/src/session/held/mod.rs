@@ -174,8 +174,7 @@ impl Held {
         }
         let key = (id, self.origin(id).since);
         let writes = self.write_sets.entry(key).or_insert_with(|| WriteSet::new(relation.clone()));
-        writes.upgrade(relation);
-        writes.changes = self.changes.len();
+        writes.begin_write(relation, self.changes.len(), savepoints);
         writes
     }
 

@@ -37,8 +37,10 @@ pub struct WriteSet {
     bulk: Vec<(usize, Bulk)>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
-    /// How many changes the transaction had made after its last write here.
+    /// How many changes the transaction had made after its first write to this version of the table.
     pub changes: usize,
+    /// What it was before that write, and the number of savepoints by then. A rollback of an alteration returns to this.
+    earlier: Option<(usize, Arc<WriteSet>)>,
     size: Size,
     index: Option<Index>,
     recomputed: Recomputed,
@@ -73,8 +75,8 @@ struct Index {
 
 impl WriteSet {
     pub fn new(relation: Arc<Relation>) -> Self {
-        let (bulk, log, changes, size, index, recomputed, computed_columns) = Default::default();
-        Self { relation, bulk, log, changes, size, index, recomputed, computed_columns }
+        let (bulk, log, changes, earlier, size, index, recomputed, computed_columns) = Default::default();
+        Self { relation, bulk, log, changes, earlier, size, index, recomputed, computed_columns }
     }
 
     pub fn relation(&self) -> &Arc<Relation> {
@@ -177,11 +179,26 @@ impl WriteSet {
 
     /// Forgets what came after the savepoint with this number.
     pub fn roll_back_to(&mut self, savepoint: usize) {
+        while let Some((_, earlier)) = self.earlier.take_if(|(made, _)| *made >= savepoint) {
+            *self = Arc::unwrap_or_clone(earlier);
+        }
         self.bulk.retain(|(made, _)| *made < savepoint);
         if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
             self.log.retain(|(made, _)| *made < savepoint);
             self.recount();
         }
+    }
+
+    /// Readies it for a write to this version of the table, after so many `changes` and `savepoints`.
+    pub fn begin_write(&mut self, relation: &Arc<Relation>, changes: usize, savepoints: usize) {
+        if self.changes > 0 && (Arc::ptr_eq(&self.relation, relation) || self.relation == *relation) {
+            return;
+        }
+        if savepoints > 0 {
+            self.earlier = Some((savepoints, Arc::new(Self { index: None, ..self.clone() })));
+        }
+        self.changes = changes;
+        self.upgrade(relation);
     }
 
     /// Gives its rows the columns of a later version of the table.
