@@ -24,15 +24,15 @@ That left `ALTER TABLE t ADD m int; UPDATE t SET m = 1` with two commits, as the
 
 ## Large inserts
 
-The commit "transactions: spill a large string's inserts to staging tables" handled only tables that were empty or had no key, as a load replaces no rows. With deltas, each staging table
+The commit e26bcef7 ("transactions: spill a large string's inserts to staging tables") handled only tables that were empty or had no key, as a load replaces no rows. With deltas, each staging table
 is one more layer, and the owners retract what it replaces below. The price is an epoch as long as those lookups. A background pass would have to follow concurrent writes, and was not built.
 
 ## Large updates and deletions
 
 The session counts the rows and keeps the statement, which the owners run at the commit. Two versions were written.
 
-- "gateway, dataflow: hold an update or a deletion that is too large for its session" took one such statement for a table, in blocks and strings, and refused any later read of that table.
-- "transactions: hold a string's large UPDATE or DELETE as a statement" applied the statement to later reads, but only in strings, and not after an `ALTER`.
+- e7b2e5f5 ("gateway, dataflow: hold an update or a deletion that is too large for its session") took one such statement for a table, in blocks and strings, and refused any later read of that table.
+- 8c7c18e8 ("transactions: hold a string's large UPDATE or DELETE as a statement") applied the statement to later reads, but only in strings, and not after an `ALTER`.
 
 The second was kept, and given the first's savepoints, its shared limit on memory and its tests. The session also computes and discards the new rows, so an error comes at its statement.
 A block may not query a table after a bulk `UPDATE`: its client could act on values that the commit can't check.
