@@ -369,3 +369,40 @@ def test_a_store_that_has_lost_its_copy_of_a_coordinators_claim_is_mended(launch
     assert rebuild.returncode == 0, rebuild.stderr
     cluster.start()
     assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
+
+
+def claim_the_log(cluster, coordinator):
+    """Runs a coordinator, which finds no worker, until it has written an entry. Gives that entry's number."""
+
+    def latest():
+        return max(int(folder.name) for folder in (cluster.folder / "store/meta/log").iterdir() if folder.name.isdigit())
+
+    before, process = latest(), cluster.spawn_node(coordinator.argv, coordinator.name)
+    until(lambda: latest() > before, "it has claimed the log")
+    process.kill()
+    process.wait()
+    return latest()
+
+
+def test_a_read_ends_although_the_log_has_lost_a_coordinators_claim(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "ALTER SYSTEM SET hold_commits = on")
+    cluster.stop(leader := cluster.leader(), signal.SIGKILL)
+    time.sleep(11)  # The worker's lease lapses.
+    with cluster.paused(*cluster.workers):
+        backup = shutil.copytree(log := cluster.folder / "store/meta/log", cluster.folder / "backup")
+        claim_the_log(cluster, leader)
+    assert cluster.sql("SELECT * FROM t") == [(1,)]
+    shutil.rmtree(log), backup.rename(log)
+    with refused("57P03", "start a coordinator"):
+        cluster.sql("SELECT * FROM t")
+    cluster.revive(leader)
+    assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
+
+
+@known_issue("A worker needs the latest catalog to show the status, and may not have fetched it yet.", strict=False)
+def test_the_status_can_be_read_in_an_outage_of_the_store_that_begins_just_after_a_definition():
+    with Bucket() as bucket, Cluster(workers=2, **bucket.flags()) as cluster:
+        cluster.sql("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t")
+        bucket.drops = lambda *_: True
+        assert len(cluster.sql("SELECT * FROM seamline.nodes", worker=1)) == 3

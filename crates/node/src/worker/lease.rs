@@ -98,6 +98,9 @@ impl Lease {
                     "the store lacks the commit log's latest entry: has `seamline rebuild-log` made another log?";
                 return Err(unavailable(reason));
             }
+            if !self.reaches_back_to(latest.generation) {
+                return Err(unavailable("the commit log has gone back to an earlier generation: start a coordinator"));
+            }
             // A late duplicate of its `PUT` may have brought back a copy that a rebuild had deleted.
             mirror.check_log().await.map_err(|error| unavailable(error.message))?;
             self.renew(asked_at, latest.generation);
