@@ -80,6 +80,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
+| [kafka-order](kafka-order.md) | The order between a topic's partitions |
+| [kafka-rejects](kafka-rejects.md) | What follows from a rejected Kafka message, and from a new option |
 | [debezium](debezium.md) | Reading Debezium's messages without guessing |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
@@ -99,6 +101,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
 | [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |
+| [changed-tests](changed-tests.md) | whether the tests that were changed since the first release are as strict |
 | [testers](testers.md) | what independent testers found once those checks were quiet, and the leads that are left |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |

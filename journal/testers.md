@@ -40,4 +40,21 @@ These were from the code, or had been seen once. [What came of them](#what-came-
 | Reproduced, loud, and undone by a documented step | A lost or garbled `marker`; a hard-linked copy; a copy that is adopted by mistake; a repeated `ADOPT SOURCES` |
 | Reproduced, and an error that changes nothing | `lead(100 / x, 600, 0)`; a `RANGE` that overflows; `ON CONFLICT ... WHERE false` with a repeated key |
 | Reproduced, and harmless | The offset that stays behind: an open transaction ends the written log inside a record |
-| Judged from the code to lose nothing, and not tried | The old site's dropped user; the read that waits without end; the status in an outage; `rebuild-log` refusing, or checking objects by name; a Kafka user without rights to the group; a sink's failing trigger |
+
+The rest were at first only judged from the code. A model later tried each on `f5b0a632`. All reproduced, and none lost a row or gave a wrong one.
+
+| lead | what happened | outcome |
+| --- | --- | --- |
+| A read after the log's generation has fallen | It waited until a coordinator was started. | Fixed: `57P03`, which says to start one |
+| A Kafka user without rights to the group | The table was `down` and unreadable, with a mock broker's refusals. | Fixed: it follows its topic |
+| The status in an outage just after `CREATE VIEW` | `57P03` from every worker. | A [known issue](../docs/known-issues.md) |
+| The old site's dropped user | It logged in and read `seamline.nodes`. Reads, writes and DDL got `57P03`. | That takes a false `--old-site-is-off` |
+| `rebuild-log` with only a rival's copy | It refused, and so did `up`. With the winner's copy put back, all rows were there. | Part of the known issue about lost copies |
+| `rebuild-log` over a garbled or shortened object | It succeeded. That table gave `XX001` until the object was put back, and another was readable. | As for any damage |
+| A sink's trigger that raises an error | The sink was `down`, and no part of the epoch arrived. Without the trigger it caught up, and all 20,000 rows kept their own column. | Only costs time |
+
+## Files as people save them
+
+A model gave `COPY`, psql scripts, certificates, keys and the admin's password some 250 variants of clean files: other line ends, blank lines, titles, separators, and spellings of numbers and dates.
+`COPY` refused lines that end in a carriage return alone, which PostgreSQL reads. Now it reads them. It also skips a byte-order mark, which PostgreSQL stores in the first value, where nobody sees it.
+Blank lines, other separators and bad values give an error with their line. As in PostgreSQL by default, `01/02/2024` is in January, and a row of totals is a row.

@@ -16,7 +16,7 @@ def prose(document):
 
 def links(document):
     """The file and the anchor of each link within the repository."""
-    for file, anchor in re.findall(r"\]\(([^:#)]*)(?:#([^)]*))?\)", prose(document)):
+    for file, anchor in re.findall(r'\]\(([^:#)]*?)(?:#([^)]*?))?(?: "[^"]*")?\)', prose(document)):
         yield (document.parent / file).resolve() if file else document, anchor
 
 

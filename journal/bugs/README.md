@@ -291,3 +291,4 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
 - [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
 - [A sink guessed which unique index identifies a row](sink-guessed-its-key.md)
+- [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)

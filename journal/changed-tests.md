@@ -1,0 +1,34 @@
+# A review of changed tests
+
+Ending the known wrong answers changed many older tests, often from demanding rows to demanding an error. A model that had written none of those changes reviewed each test that was changed or deleted
+between `c85acb54` and `f5b0a632`. No person has. A replacement had to be as strict, and one that expects an error had to name it and show that its remedy works.
+
+**No limit, timing, workload or seed of a fault test was found eased. Seven groups of tests had become weaker, and are restored. One replacement couldn't pass in time, because of a bug.**
+
+## Weaker, and restored
+
+| tests | what was lost | now |
+| --- | --- | --- |
+| `test_decoding` | Six tests gained `on_error = 'skip'`, so none showed that its kind of reject blocks reads. | They demand `22000` by default, and then set the option. |
+| `test_trailing` | A lookup in a costly trailing view expects `40001`, but didn't try the remedy. | It does, and a view that can't fail still gives the row. The error took 340 s, as the statement was planned again sixteen times; it takes 20. |
+| `test_sinks` | Values that used to arrive were respelt or dropped, and only four were shown to arrive with `allow_conversion`. | Ten more hold the sink, and then arrive. |
+| `scenarios/membership` | A loss was judged by the number of generations alone. A drain among four had only second homes that had said they were warm. | Shares are uneven for a minute and then even. A drain warms just what moves, and keeps its deadline if nobody answers. |
+| `test_bindings` | Two refusals were dropped, and nothing took their place. | The block must read its new table. |
+| `test_kafka_gaps` | After `history = 'partial'`, the row whose deletion was lost stayed. | `REFRESH TABLE` must remove it. For compaction that is untested, as neither broker compacts. |
+| `test_debezium_events` | Base 64 under a schema that says `string`. | Rejected, and read once declared. |
+
+## As strict, or changed with reason
+
+- **A manifest's bound,** 150 bytes to 380. It has 310 to 312 for 2,000 to 200,000 rows, and 532 with even one row's block listed, so the bound still tells the two apart.
+- **`CORRECTED_LISTINGS`** replaces one exact text by another. The old statement would create a view with one more column.
+- **The drain's fallback** and its test are gone together: a drain now goes to the second homes at once.
+- **Blocks, pipelines and `seamline chaos`** follow the new transactions. A `DELETE` of no rows that meets a new row now commits, as in PostgreSQL.
+- **Removed marks of known issues.** Each test keeps its assertions, or demands a named error. One was deleted: an old copy beneath a mount, with every node's folder lost, which [nothing can tell](../docs/operations.md) from the store.
+  A paused site and a delayed stream behave as before; their tests now demand the refusals that keep rows from being lost or served stale.
+- **Stored defaults upstream, sinks' keys and mounts** demand the error, and follow its remedy.
+- **The simulation** skips its comparison of catalogs only at an upgrade's first commit, which has a check of its own. Its new faults and writes are only in new seeds.
+
+## Still weaker
+
+Four seeds that were expected to fail [began to pass](long-runs.md) with their bugs unfixed, so their place among the regressions proves nothing about those. Two have stories that fail for the same reason.
+The other two, a refused view and a trailing one behind a tiny cache, have no test. The 180 seeds from 5640000 on showed neither, which is far too few to say more.
