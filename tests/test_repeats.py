@@ -2,12 +2,13 @@
 
 import contextlib
 import json
+import signal
 
 import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Stream, in_background
+from harness import Stream, in_background, patiently, until
 
 IDS = pa.schema({"id": pa.int64()})
 
@@ -87,6 +88,19 @@ def test_every_batch_of_a_long_stream_is_compared_after_a_crash_and_with_other_w
             send(cluster, offset, {"id": [offset + 1]})
     count_to(cluster, 1200, worker=1)
     assert ids(cluster) == list(range(1, 1201))
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["drained", "killed"])
+def test_earlier_pages_of_digests_outlast_a_worker(cluster, how):
+    count_to(cluster, 1000)
+    cluster.stop(gone := cluster.workers[-1], how)
+    until(lambda: gone.name not in cluster.shares(), "the others have its partitions")
+    patiently(cluster.sql, "FLUSH")
+    for offset in range(1, 1000, 128):
+        with refusal("other rows.*its next is 1001"):
+            send(cluster, offset, {"id": [0]})
+        send(cluster, offset, {"id": [offset]})
+    assert ids(cluster) == list(range(1, 1001))
 
 
 def test_a_batch_whose_digest_is_gone_is_refused(launch):

@@ -19,6 +19,8 @@ impl RelationId {
     pub const OF_PRODUCERS: [Self; 2] = [Self::OFFSETS, Self::DIGESTS];
     /// The built-in table behind [`Plan::Now`](crate::plan::Plan::Now). It is written only while some view reads it.
     pub const CLOCK: Self = Self(u32::MAX);
+    /// All built-in tables. No catalog lists them.
+    pub const BUILT_IN: [Self; 4] = [Self::UNIT, Self::OFFSETS, Self::DIGESTS, Self::CLOCK];
     pub(crate) const FIRST_OF_USERS: Self = Self(2);
     /// The first of the provisional ids, which a block's new relations have until the leader gives them real ones.
     pub(crate) const FIRST_PROVISIONAL: Self = Self(1 << 28);

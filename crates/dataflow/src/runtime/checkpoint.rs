@@ -51,7 +51,7 @@ impl Dataflow {
         let mut manifest = manifest.keeping(|id| match self.views.get(&id) {
             // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
             Some(view) => made_by.get(&id).is_none_or(|it| *it == view.made_by),
-            None if [RelationId::OFFSETS, RelationId::CLOCK, RelationId::UNIT].contains(&id) => true,
+            None if RelationId::BUILT_IN.contains(&id) => true,
             // An upgrade may have queued a view again, or dropped a shadow.
             None => self.catalog.get(id).is_some_and(|relation| relation.view().is_none()),
         });

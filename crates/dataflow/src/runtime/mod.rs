@@ -137,10 +137,7 @@ impl Dataflow {
             hurried: false,
             host,
         };
-        dataflow.create_arrangements(RelationId::UNIT);
-        dataflow.create_arrangements(RelationId::OFFSETS);
-        dataflow.create_arrangements(RelationId::DIGESTS);
-        dataflow.create_arrangements(RelationId::CLOCK);
+        RelationId::BUILT_IN.into_iter().for_each(|table| dataflow.create_arrangements(table));
         match commit {
             Some(commit) => dataflow.resume(&commit).await?,
             None => dataflow.seed(RelationId::UNIT, Vec::new()),
