@@ -497,6 +497,21 @@ def test_a_kafka_table_stays_down_for_as_long_as_it_meets_damage(stack, launch):
     assert not cluster.logged("a source is up again")
 
 
+def test_a_late_kafka_message_whose_stamp_is_damaged_keeps_its_table_down_until_a_refresh(stack, launch):
+    broker, cluster = stack.enter_context(Mock()), launch(workers=1)
+    keys = [os.urandom(50).hex() for _ in range(3000)]
+    broker.send("events", [{"id": key, "word": "new"} for key in keys], 0, timestamp=2000)
+    with harming_what_is_stored(cluster, flip_bits):
+        cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, word text) {broker.source('events')}")
+    broker.send("events", [{"id": key, "word": "old"} for key in keys], 1, timestamp=1000)
+    until(lambda: cluster.logged("a source is down"), "the table is down")
+    time.sleep(4)
+    assert "damaged" in patiently(cluster.value, "SELECT error FROM seamline.sources")
+    assert not cluster.logged("a source is up again")
+    patiently(cluster.sql, "REFRESH TABLE t")
+    assert cluster.sql("SELECT word, count(*) FROM t GROUP BY word") == [("new", 3000)]
+
+
 def test_a_followed_table_without_a_key_that_is_damaged_throughout_can_be_dropped(launch):
     """All its columns are its key, so manifests have the start of its rows too."""
     with Upstream() as upstream:

@@ -7,7 +7,7 @@ import time
 import pytest
 from confluent_kafka import Producer
 
-from harness import in_background, refused, until
+from harness import LAGGING_COMMITS, in_background, refused, until
 from harness.debezium import NOON_MS, OMITTED, Debezium
 from harness.kafka import await_offsets, await_state, offsets
 
@@ -178,6 +178,16 @@ def test_late_messages_lose_to_more_keys_than_fit_in_memory(launch, mock):
         for first in range(0, count, 50_000):
             mock.send("t", [(b"%d" % id, value) for id in range(first, first + 50_000)], partition, timestamp)
         await_offsets(cluster, {f"t/{it}": count - 1 for it in range(partition + 1)})
+    assert cluster.sql("SELECT v, count(*) FROM t GROUP BY v") == [("new", count)]
+
+
+def test_late_messages_lose_to_keys_that_have_left_memory_before_their_commit(launch, mock):
+    """The second partition's first message holds back the rest, which then meet the most recent keys first."""
+    cluster, count = launch(workers=1, memory="256MiB", **LAGGING_COMMITS), 90_000
+    mock.send("t", [(id, b'{"v":"new"}') for id in range(1, count)], timestamp=2000)
+    mock.send("t", [(0, b'{"v":"new"}')], partition=1, timestamp=3000)
+    mock.send("t", [(id, b'{"v":"old"}') for id in range(count - 1, 0, -100)], partition=1, timestamp=1000)
+    create(cluster, mock)
     assert cluster.sql("SELECT v, count(*) FROM t GROUP BY v") == [("new", count)]
 
 

@@ -52,7 +52,7 @@ pub async fn run(job: Job, table: RelationId, refreshes: u32) {
     }
 }
 
-/// `damage` is what the last batch met in the table's stored rows. Until one gets through, a sound topic is no good news.
+/// `damage` is what the last batch met in the table's stored rows or stamps. Until one gets through, a sound topic is no good news.
 async fn session(job: &Job, table: RelationId, refreshes: u32, damage: &mut Option<Error>) -> Result<()> {
     let snapshot = job.settled().await?;
     let Some(relation) = snapshot.catalog().get(table).cloned() else { return pending().await };
@@ -133,8 +133,8 @@ impl Session<'_> {
                     Some(ConsumerEvent::Ends(ends)) => drop(found_ends.take().map(|sender| sender.send(ends))),
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
-                        let writes = rejects.writes(job, *decoded, &Retried::new()).await?;
-                        let admitted = job.admit(self.batch(writes, &offsets, &rejects)).await;
+                        let writes = rejects.writes(job, *decoded, &Retried::new()).await;
+                        let admitted = async { job.admit(self.batch(writes?, &offsets, &rejects)).await }.await;
                         *damage = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
                         let acknowledgement = admitted?;
                         unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
