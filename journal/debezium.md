@@ -55,8 +55,22 @@ may have been TOASTed. The size upstream is an estimate, which errs towards reje
   and every event with another key, without a dropped column, or in an envelope without `schema`. It now gets `replace_null_with_default = 'false'`, which is what it did before, and reads that envelope again.
   At the other two it stops. Blocking all old tables was no way out, as their old rejects would have made them unreadable.
 
-## Open
+## Nulls that nothing marks
 
 Halves of a change of key that come apart are known by a header, or by their `lsn` among the last 16,384 in memory. We first relied on the header alone, and the test with three partitions stored NULLs:
-the Python package's engine drops headers. A reject keeps no headers either, so its reason records that it is such a half. Without a header, the null array is still stored if a restart parts the halves,
-or if the insertion comes first and is rejected for another reason.
+the Python package's engine drops headers. A reject keeps no headers either, so its reason records that it is such a half. That left flattened events without headers, a restart between the halves,
+and `inet[]`, whose schema is that of `text[]`. The options were reasoned about, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| demand `REPLICA IDENTITY FULL` at the first large array | it refuses Debezium's defaults with a large `text[]`, which work |
+| treat `text[]` like `float8[]` | each update with a NULL list of tags would wait for a lookup, and each change of its key be rejected |
+| look up the row of each deletion, and reject if its array is large | it refuses every deletion of an embedding |
+| commit all 16,384 positions | they would be written with each partition's offset |
+| **commit a summary** (`format/arrays.rs`) | chosen |
+
+The summary has the columns that have had a large array or a placeholder, and the latest deletion and null insertion. So a table without large arrays gets no new reject, and neither does a `text[]` after its first placeholder.
+After a restart, only an event that isn't newer than the summary's is in doubt.
+
+Flattened events have no position. A window of Kafka timestamps would spare some false rejects, but a producer can block between the halves for any time. So with several partitions, any deletion and any null row
+are a possible pair. That is the price: such a table needs one declaration, even if no key ever changes.

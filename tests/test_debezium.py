@@ -193,6 +193,33 @@ def test_a_large_array_that_arrives_as_null_names_the_setting(upstream, start, c
     await_equal(cluster, upstream)
 
 
+@pytest.mark.parametrize("settings", [{}, WITHOUT_SCHEMAS, FLATTENED], ids=["defaults", "without-schemas", "flattened"])
+def test_a_large_array_that_passes_for_text_does_not_turn_null(upstream, start, cluster, settings):
+    hosts = large_array("'0.0.0.0'::inet + (random() * 4e9)::bigint")
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int, hosts inet[])", f"INSERT INTO t VALUES (1, 0, {hosts})")
+    format = "upsert-json" if settings == FLATTENED else "debezium-json"
+    start("id int PRIMARY KEY, n int, hosts text[]", settings, format=format)
+    upstream.sql("UPDATE t SET n = 1")
+    await_error(cluster, "REPLICA IDENTITY FULL")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET id = id")
+    await_equal(cluster, upstream, "id, n, hosts::text")
+
+
+@pytest.mark.parametrize("partitions", [1, 3])
+def test_a_large_array_survives_a_flattened_change_of_key_without_headers(upstream, start, cluster, partitions):
+    columns = "id int PRIMARY KEY, embedding float8[]"
+    upstream.sql(
+        f"CREATE TABLE t ({columns})", f"INSERT INTO t SELECT generate_series(1, 9), {large_array('random()')}"
+    )
+    start(columns, FLATTENED | {"headers": False}, partitions, format="upsert-json")
+    upstream.sql("UPDATE t SET id = -id")
+    await_error(cluster, "REPLICA IDENTITY FULL")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET id = id")
+    cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
+    cluster.sql("DELETE FROM t_rejected WHERE reason LIKE '%delete this reject%'")
+    await_equal(cluster, upstream)
+
+
 @pytest.mark.parametrize("headers", [True, False])
 def test_a_large_value_whose_key_moves_to_another_partition_is_not_lost(upstream, start, cluster, headers):
     columns = "id int PRIMARY KEY, note text, embedding float8[]"

@@ -104,7 +104,6 @@ def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
         assert cluster.sql("SELECT n FROM t WHERE n = 3")
 
 
-@known_issue("without Debezium's headers, a large array turns NULL if a restart parts the halves of its change of key")
 def test_a_large_array_survives_a_restart_within_a_change_of_key_without_headers(cluster, mock):
     """The new key's message is then just that of an insertion with NULL."""
     topic = Debezium(schemas=False)

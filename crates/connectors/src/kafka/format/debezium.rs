@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use super::history::{History, Position};
+use super::arrays::LatestHalves;
+use super::columns::Columns;
+use super::history::History;
+use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
-use super::upsert::{NullArrays, check_whole, null_array, omission, stored_null_array, upsert};
+use super::upsert::{NullArrays, check_whole, moved_null_array, null_array, omission, stored_null_array, upsert};
 use crate::rows::{Rows, shortened};
 
 /// How many insertions and deletions are remembered, in case the other half of a change of key follows in another partition.
 const MAX_HALVES: usize = 16 << 10;
 
+/// How the reason begins if a message is the second half of a change of key, or may be.
+pub const IN_KEY_CHANGE: &str = "in a change of key: ";
 const OTHER_KEY: &str = "the message's key is not the table's PRIMARY KEY. Create the table with the key that it has \
     upstream. Or give that table REPLICA IDENTITY FULL, name this key in Debezium's message.key.columns, take a new \
     snapshot, and delete these rejects";
@@ -82,11 +87,14 @@ pub struct Events {
     last_deletion: Option<Deletion>,
     /// The latest insertions and deletions that have null arrays.
     halves: BTreeMap<Position, Half>,
+    /// The latest that `halves` lacks, as they came before a restart or have been evicted.
+    forgotten: LatestHalves,
 }
 
 impl Events {
     pub fn new(history: History, has_all_partitions: bool) -> Self {
-        Self { history, has_all_partitions, last_deletion: None, halves: BTreeMap::new() }
+        let forgotten = history.arrays.halves;
+        Self { history, has_all_partitions, last_deletion: None, halves: BTreeMap::new(), forgotten }
     }
 
     pub fn awaits_new_key(&self) -> bool {
@@ -130,6 +138,9 @@ impl Events {
                         {
                             return Err(null_array(column));
                         }
+                        if position.is_exact() {
+                            self.check_insertion(after, position, self.forgotten)?;
+                        }
                         NullArrays::default()
                     }
                 }
@@ -143,6 +154,12 @@ impl Events {
                     return Ok(Effect::Doubt(stored_null_array(column, &key)));
                 }
                 self.last_deletion = position.is_exact().then_some(deletion);
+                let was_logged = |column| before.presence(column) == Presence::Value;
+                if position.is_exact()
+                    && let Some(reason) = self.doubt_deletion(before.columns(), was_logged, position, self.forgotten)
+                {
+                    return Ok(Effect::Doubt(reason));
+                }
                 NullArrays::default()
             }
             ("t", ..) => return self.truncate(position),
@@ -154,11 +171,60 @@ impl Events {
     /// If `row` has a null array, the name of that, and any earlier event at its position that had one. When the halves of a change
     /// of key come apart like this, the old row can't say whether the new one's array was omitted.
     fn other_half<'a>(&mut self, row: &'a impl Record, at: Position, half: Half) -> Option<(&'a str, Half)> {
-        let column = row.with(Presence::NullOrOmitted).next().filter(|_| at.is_exact())?;
-        if self.halves.len() == MAX_HALVES {
-            self.halves.pop_first();
+        let is_unlogged = |&column: &usize| matches!(half, Half::Deletion) && row.presence(column) != Presence::Value;
+        let unlogged = || self.history.arrays.omissible().find(is_unlogged);
+        let column = row.with(Presence::NullOrOmitted).next().or_else(unlogged);
+        if !at.is_exact() || column.is_none() && !has_null_array(row) {
+            return None;
         }
-        Some((&row.columns().all[column].name, self.halves.insert(at, half)?))
+        if self.halves.len() == MAX_HALVES
+            && let Some((evicted_at, evicted)) = self.halves.pop_first()
+        {
+            self.forgotten.record(matches!(evicted, Half::Deletion), evicted_at);
+        }
+        let other = self.halves.insert(at, half)?;
+        Some((&row.columns().all[column?].name, other))
+    }
+
+    /// Fails if a new row's null may stand for a large array of the row that one of the `forgotten` deletions has removed.
+    fn check_insertion(&mut self, row: &impl Record, at: Position, forgotten: LatestHalves) -> Result<(), Reason> {
+        let arrays = &mut self.history.arrays;
+        let may_be_half =
+            (arrays.follows_deletion || arrays.has_several_partitions()) && Some(at) <= forgotten.deletion;
+        if let Some(column) = row.with(Presence::NullOrOmitted).find(|&it| may_be_half && arrays.may_be_omitted(it)) {
+            return Err(format!("{IN_KEY_CHANGE}if this is one, {}", null_array(&row.columns().all[column].name)));
+        }
+        if has_null_array(row) {
+            arrays.halves.record(false, at);
+        }
+        Ok(())
+    }
+
+    /// The reason to doubt the table, if a deleted row's large array may have turned null in one of the `forgotten` insertions, or
+    /// in one that another worker reads.
+    fn doubt_deletion(
+        &mut self,
+        columns: &Columns,
+        was_logged: impl Fn(usize) -> bool,
+        at: Position,
+        forgotten: LatestHalves,
+    ) -> Option<Reason> {
+        let arrays = &mut self.history.arrays;
+        let column = arrays.omissible().find(|&column| !was_logged(column))?;
+        arrays.halves.record(true, at);
+        let may_be_half =
+            !self.has_all_partitions || arrays.has_several_partitions() && Some(at) <= forgotten.insertion;
+        may_be_half.then(|| moved_null_array(&columns.all[column].name))
+    }
+
+    /// [`Self::check_insertion`] for a flattened event. Without positions, any earlier message may be the other half.
+    pub fn check_flattened(&mut self, row: &impl Record) -> Result<(), Reason> {
+        self.check_insertion(row, Position::default(), self.history.arrays.halves)
+    }
+
+    /// [`Self::doubt_deletion`] for a tombstone among flattened events.
+    pub fn doubt_flattened(&mut self, columns: &Columns) -> Option<Reason> {
+        self.doubt_deletion(columns, |_| false, Position::default(), self.history.arrays.halves)
     }
 
     /// A truncation is in only one partition. Earlier events that follow it in others are skipped, but later ones that have come
@@ -225,6 +291,11 @@ impl Deletion {
         };
         rows.len() == self.row + 1 && rows.target().key().iter().all(is_valid)
     }
+}
+
+/// Whether it has a null that is in doubt, or will be once another partition has brought a large array.
+fn has_null_array(row: &impl Record) -> bool {
+    row.with(Presence::NullOrOmitted).chain(row.with(Presence::Null)).any(|it| row.may_lack_placeholder(it))
 }
 
 fn key_of(rows: &Rows, row: usize) -> Vec<Option<&str>> {

@@ -3,21 +3,20 @@
 use seamline_sql::Target;
 use serde::{Deserialize, Serialize};
 
+use super::arrays::ArrayHistory;
 use super::columns::Columns;
 use super::connect::{Schema, Unwrapped};
-use super::debezium::{Effect, Event, Events, check_key, has_moved};
-use super::history::{History, Position};
+use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
+use super::history::History;
 use super::json;
 use super::object::{Object, Reader};
-use super::options::Declarations;
+use super::options::{Declarations, Declared};
 use super::placeholder::Placeholder;
+use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::{NullArrays, check_whole, upsert};
 use crate::kafka::message::Message;
 use crate::rows::Rows;
-
-/// How the reason begins if a message is the second half of a change of key.
-pub const IN_KEY_CHANGE: &str = "in a change of key: ";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Format {
@@ -33,6 +32,8 @@ pub enum Format {
 pub struct Interpreter {
     parser: Parser,
     events: Events,
+    /// Whether it keeps an [`ArrayHistory`]. A table that skips rejects doesn't, as a mere doubt would cost it a whole row in silence.
+    watches_arrays: bool,
 }
 
 impl Interpreter {
@@ -46,6 +47,11 @@ impl Interpreter {
         let Declarations { columns, placeholder, replaces_nulls, has_full_identity, truncated_at } =
             Declarations::of(&target.relation)?;
         history.record_truncation(truncated_at.unwrap_or_default());
+        let watches_arrays = !has_full_identity
+            && target.relation.is_blocked_by_rejects()
+            && target.types().into_iter().any(|ty| ty.element().is_some());
+        let is_in_doubt = |column: &Declared| watches_arrays && !column.is_text_array && !column.is_ignored;
+        history.arrays.retain(|column| columns.get(column).is_some_and(is_in_doubt));
         let reader = Reader {
             columns: Columns::new(target, columns),
             is_debezium: format == Format::Debezium,
@@ -54,7 +60,7 @@ impl Interpreter {
             has_full_identity,
         };
         let parser = Parser { format, reader, key_schema: Schema::default(), value_schema: Schema::default() };
-        Ok(Self { parser, events: Events::new(history, has_all_partitions) })
+        Ok(Self { parser, events: Events::new(history, has_all_partitions), watches_arrays })
     }
 
     pub fn history(&self) -> &History {
@@ -73,7 +79,12 @@ impl Interpreter {
 
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
     pub fn interpret(&mut self, rows: &mut Rows, message: &Message) -> Result<Effect, Reason> {
-        let parsed = self.parser.parse(message.key, message.value)?;
+        let parsed = self.parser.parse(message.key, message.value, &self.events.history.arrays)?;
+        let is_deletion = parsed.new_row().is_none();
+        if self.watches_arrays {
+            self.events.history.arrays.record_partition(message.partition);
+            parsed.new_row().into_iter().for_each(|row| self.events.history.arrays.record_row(row));
+        }
         let is_new_key =
             message.has_old_key || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
         let effect = match parsed {
@@ -82,18 +93,30 @@ impl Interpreter {
                 key.map_or(Ok(()), |key| self.events.tombstone(&key, rows))?;
                 Ok(Effect::Rows(NullArrays::default()))
             }
-            Parsed::Row(row) => {
-                let checked = row.value.iter().filter(|_| is_new_key).try_for_each(check_whole);
+            Parsed::Row(ref row @ Row { value: Some(ref value), .. }) => {
+                let checked = match (is_new_key, self.watches_arrays) {
+                    (true, _) => check_whole(value).and_then(|()| self.events.check_flattened(value)),
+                    (false, true) => self.events.check_flattened(value),
+                    (false, false) => Ok(()),
+                };
                 checked.and_then(|()| row.apply(rows)).map(Effect::Rows)
             }
+            Parsed::Row(tombstone) => tombstone.apply(rows).map(|null_arrays| {
+                self.events
+                    .doubt_flattened(&self.parser.reader.columns)
+                    .map_or(Effect::Rows(null_arrays), Effect::Doubt)
+            }),
         };
+        self.events.history.arrays.follows_deletion = self.watches_arrays && is_deletion;
         effect.map_err(|reason| if is_new_key { format!("{IN_KEY_CHANGE}{reason}") } else { reason })
     }
 
     /// Adds the deletion of the key that a rejected message is about. Returns whether it is about just one that can be told.
     pub fn identify(&mut self, rows: &mut Rows, key: Option<&[u8]>, value: Option<&[u8]>) -> bool {
         rows.push(true);
-        let mut attempt = |value| self.parser.parse(key, value).map(|parsed| parsed.copy_key(rows).is_ok());
+        let mut attempt = |value| {
+            self.parser.parse(key, value, &self.events.history.arrays).map(|parsed| parsed.copy_key(rows).is_ok())
+        };
         attempt(value).or_else(|_| attempt(None)).unwrap_or(false)
     }
 }
@@ -107,6 +130,13 @@ enum Parsed<'a> {
 }
 
 impl Parsed<'_> {
+    fn new_row(&self) -> Option<&Object<'_>> {
+        match self {
+            Self::Row(Row { value: row, .. }) | Self::Event(Event { after: row, .. }) => row.as_ref(),
+            Self::Tombstone(_) => None,
+        }
+    }
+
     fn copy_key(&self, rows: &mut Rows) -> Result<(), Reason> {
         match self {
             Self::Row(row) => row.copy_key(rows),
@@ -178,7 +208,12 @@ struct Parser {
 }
 
 impl Parser {
-    fn parse<'a>(&'a mut self, key: Option<&'a [u8]>, value: Option<&'a [u8]>) -> Result<Parsed<'a>, Reason> {
+    fn parse<'a>(
+        &'a mut self,
+        key: Option<&'a [u8]>,
+        value: Option<&'a [u8]>,
+        arrays: &ArrayHistory,
+    ) -> Result<Parsed<'a>, Reason> {
         let text = |bytes| str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"));
         let value = value.map(text).transpose()?.map(|value| self.unwrap_value(value)).unwrap_or_default();
         let key = match self.format {
@@ -199,7 +234,7 @@ impl Parser {
         let (reader, key_schema, value_schema) = (&*reader, &*key_schema, &*value_schema);
         // Debezium's keys have the same encodings as its rows.
         let key_schema = if *format == Format::Debezium && key.schema.is_none() { value_schema } else { key_schema };
-        let object = |text: Option<&'a str>| text.map(|text| reader.object(text, value_schema)).transpose();
+        let object = |text: Option<&'a str>| text.map(|text| reader.object(text, value_schema, arrays)).transpose();
         let json_key = || key.payload.map(|key| reader.key(key, key_schema)).transpose();
         Ok(match (*format, value.payload) {
             (Format::Json, None) => return Err("it has no value; to delete by tombstones, use upsert-json".into()),

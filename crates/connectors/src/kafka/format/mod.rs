@@ -3,6 +3,7 @@
 //! [`debezium`], [`upsert`] and [`logical`] have the rules that hold for any serialization, and see a message only as
 //! [`Record`](record::Record)s. [`connect`], [`object`] and [`value`] make those from JSON.
 
+mod arrays;
 mod columns;
 mod connect;
 mod debezium;
@@ -13,13 +14,14 @@ mod logical;
 mod object;
 mod options;
 mod placeholder;
+mod position;
 mod record;
 mod upsert;
 mod value;
 
-pub use self::debezium::{Effect, is_definition_mismatch};
+pub use self::debezium::{Effect, IN_KEY_CHANGE, is_definition_mismatch};
 pub use self::history::History;
-pub use self::interpreter::{Format, IN_KEY_CHANGE, Interpreter};
+pub use self::interpreter::{Format, Interpreter};
 pub use self::options::Declarations;
 pub use self::record::Reason;
 pub use self::upsert::{NullArrays, null_array, omission};

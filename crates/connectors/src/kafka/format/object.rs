@@ -4,10 +4,12 @@ use std::borrow::Cow;
 
 use seamline_sql::Type;
 
-use super::columns::Columns;
+use super::arrays::{ArrayHistory, VALUE_HEADER_BYTES, may_be_toasted};
+use super::columns::{Column, Columns};
 use super::connect::Schema;
 use super::json;
 use super::logical::Logical;
+use super::options::is_array_of_text;
 use super::placeholder::Placeholder;
 use super::record::{Presence, Reason, Record, set_option};
 use super::value::Conversion;
@@ -28,7 +30,12 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn object<'a>(&'a self, text: &'a str, schema: &'a Schema) -> Result<Object<'a>, Reason> {
+    pub fn object<'a>(
+        &'a self,
+        text: &'a str,
+        schema: &'a Schema,
+        arrays: &ArrayHistory,
+    ) -> Result<Object<'a>, Reason> {
         let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
         json::members(text, |name, value| {
             if !matcher.offer(name, value) && name != ROUTING_FIELD {
@@ -37,41 +44,50 @@ impl Reader {
             Ok(())
         })?;
         let values = matcher.values.into_iter().enumerate();
-        let values = values.map(|(column, value)| (self.presence(column, value, schema), value.unwrap_or_default()));
-        Ok(Object { reader: self, schema, values: values.collect(), unmatched_bytes })
+        let values =
+            values.map(|(column, value)| (self.presence(column, value, schema, arrays), value.unwrap_or_default()));
+        Ok(Object { reader: self, schema, text, values: values.collect(), unmatched_bytes })
     }
 
-    fn presence(&self, column: usize, value: Option<&str>, schema: &Schema) -> Presence {
+    fn presence(&self, column: usize, value: Option<&str>, schema: &Schema, arrays: &ArrayHistory) -> Presence {
         match value.filter(|_| !self.columns.all[column].declared.is_ignored) {
             None => Presence::Missing,
-            Some("null") if self.omits_as_null(column, schema) => Presence::NullOrOmitted,
+            Some("null") if self.omits_as_null(column, schema).unwrap_or_else(|| arrays.may_be_omitted(column)) => {
+                Presence::NullOrOmitted
+            }
             Some("null") => Presence::Null,
             Some(value) if self.placeholder.as_ref().is_some_and(|it| it.matches(value)) => Presence::Omitted,
             Some(_) => Presence::Value,
         }
     }
 
-    /// Whether Debezium would send null for this column's value if it had to omit it.
-    fn omits_as_null(&self, column: usize, schema: &Schema) -> bool {
+    /// Whether Debezium would send null for this column's value if it had to omit it. None if its type doesn't tell.
+    fn omits_as_null(&self, column: usize, schema: &Schema) -> Option<bool> {
         use Type::*;
-        let Some(element) = self.columns.all[column].ty.element() else { return false };
+        let Column { ty, declared, .. } = &self.columns.all[column];
+        let Some(element) = ty.element() else { return Some(false) };
         let field = schema.fields.get(column);
         let has_placeholder = matches!(element, Int | BigInt | Text | Varchar(_) | Uuid | Json | Jsonb)
             || field.is_some_and(|it| matches!(it.logical, Logical::Bytes | Logical::Date));
         let may_omit =
             (self.is_debezium || schema.is_flattened) && self.placeholder.is_some() && !self.has_full_identity;
-        may_omit && (!has_placeholder || field.is_some_and(|it| it.lacks_placeholder))
+        if !may_omit || !has_placeholder || field.is_some_and(|it| it.lacks_placeholder) {
+            return Some(may_omit);
+        }
+        let has_plain_elements = field.is_none_or(|it| matches!(it.logical, Logical::Plain | Logical::Unknown));
+        if is_array_of_text(*ty) && has_plain_elements && !declared.is_text_array { None } else { Some(false) }
     }
 
     /// A message's key: an object, or the value of the key's only column.
     pub fn key<'a>(&'a self, text: &'a str, schema: &'a Schema) -> Result<Object<'a>, Reason> {
+        let arrays = ArrayHistory::default();
         match self.columns.key[..] {
             [column] if json::is_scalar(text) => {
-                let mut key = self.object("{}", schema)?;
+                let mut key = self.object("{}", schema, &arrays)?;
                 key.values[column] = (Presence::Value, text);
                 Ok(key)
             }
-            _ => self.object(text, schema).map_err(|reason| format!("in its key: {reason}")),
+            _ => self.object(text, schema, &arrays).map_err(|reason| format!("in its key: {reason}")),
         }
     }
 }
@@ -79,6 +95,7 @@ impl Reader {
 pub struct Object<'a> {
     reader: &'a Reader,
     schema: &'a Schema,
+    text: &'a str,
     /// The text of each column's member.
     values: Vec<(Presence, &'a str)>,
     unmatched_bytes: usize,
@@ -110,5 +127,38 @@ impl Record for Object<'_> {
 
     fn unmatched_bytes(&self) -> usize {
         self.unmatched_bytes
+    }
+
+    fn has_large_array(&self, column: usize) -> bool {
+        let (presence, text) = self.values[column];
+        let may_be_unmatched = presence == Presence::Missing && self.unmatched_bytes > 0;
+        let mut own_bytes = if presence == Presence::Value { upstream_bytes(text) } else { 0 };
+        // Most rows are too small for their members to be worth a second look.
+        let row_bytes = || self.text.len() + self.text.split(',').count() * 2 * VALUE_HEADER_BYTES;
+        if !may_be_unmatched && (own_bytes == 0 || !may_be_toasted(own_bytes, [], row_bytes())) {
+            return false;
+        }
+        let (mut matcher, mut sizes) = (self.columns().matcher(), Vec::new());
+        let measured = json::members(self.text, |name, value| {
+            if may_be_unmatched && value.starts_with('[') && !matcher.offer(name, ()) {
+                own_bytes = own_bytes.max(upstream_bytes(value));
+            }
+            sizes.push(upstream_bytes(value));
+            Ok(())
+        });
+        measured.is_ok() && may_be_toasted(own_bytes, sizes, 0)
+    }
+
+    fn may_lack_placeholder(&self, column: usize) -> bool {
+        self.reader.omits_as_null(column, self.schema) != Some(false)
+    }
+}
+
+/// About how many bytes a JSON value takes in a row upstream, erring upwards.
+fn upstream_bytes(value: &str) -> usize {
+    match value {
+        "null" => 0,
+        _ if value.starts_with('[') => value.len() + (1 + value.split(',').count()) * VALUE_HEADER_BYTES,
+        _ => value.len() + VALUE_HEADER_BYTES,
     }
 }

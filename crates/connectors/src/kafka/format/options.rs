@@ -4,12 +4,13 @@
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
+use seamline_sql::Type;
 
-use super::history::Position;
+use super::position::Position;
 use crate::options::{Options, invalid};
 
 /// The names of these options.
-const NAMES: [&str; 9] = [
+const NAMES: [&str; 10] = [
     "time_unit",
     "decimal_mode",
     "binary_mode",
@@ -18,6 +19,7 @@ const NAMES: [&str; 9] = [
     "field_aliases",
     "ignored_columns",
     "replica_identity",
+    "text_arrays",
     "truncated_at",
 ];
 
@@ -50,6 +52,8 @@ pub struct Declared {
     pub aliases: Vec<String>,
     /// Whether it is NULL, whatever the messages say.
     pub is_ignored: bool,
+    /// Whether it is an array of `text`, `varchar` or `char` upstream too, and so has a placeholder.
+    pub is_text_array: bool,
 }
 
 /// What is declared of a table.
@@ -85,6 +89,11 @@ impl Declarations {
         if ignored.iter().any(|&column| table.columns[column].not_null) {
             return Err(invalid("the option \"ignored_columns\" names a column that can't be NULL"));
         }
+        let text_arrays = items(table, "text_arrays").map(|name| column_named(table, "text_arrays", name));
+        let text_arrays = text_arrays.collect::<Result<Vec<_>>>()?;
+        if !text_arrays.iter().all(|&column| is_array_of_text(Type::of(&table.columns[column]))) {
+            return Err(invalid("the option \"text_arrays\" names a column that is no array of text"));
+        }
         let declared = |column| Declared {
             timestamp_unit: units.get(column),
             interval_unit: units.named(Some(column)).last(),
@@ -92,6 +101,7 @@ impl Declarations {
             binary_mode: binaries.get(column),
             aliases: aliases.named(Some(column)).collect(),
             is_ignored: ignored.contains(&column),
+            is_text_array: text_arrays.contains(&column),
         };
         let placeholder = option(table, "unavailable_value").unwrap_or("__debezium_unavailable_value");
         let placeholder = placeholder.strip_prefix("hex:").map_or(Ok(placeholder.into()), hex::decode).ok();
@@ -138,6 +148,11 @@ impl<T: Clone> List<T> {
     fn get(&self, column: usize) -> Option<T> {
         self.named(None).chain(self.named(Some(column))).last()
     }
+}
+
+/// Whether a column of this type is also how `inet[]`, an array of enums and the like are declared.
+pub fn is_array_of_text(ty: Type) -> bool {
+    matches!(ty.element(), Some(Type::Text | Type::Varchar(_)))
 }
 
 fn option<'a>(table: &'a Relation, name: &str) -> Option<&'a str> {

@@ -6,6 +6,7 @@ use crate::rows::Rows;
 const NULL_ARRAY: &str = "Debezium also sends null for a large array that an update left alone";
 const SEND_WHOLE: &str =
     "Give the table upstream REPLICA IDENTITY FULL, and update the row there, so that it is sent whole";
+const TEXT_ARRAYS: &str = "If the column is text[] or varchar[] upstream, the option text_arrays can say so instead";
 
 /// The arrays of a row that are null, and may only have been omitted.
 #[derive(Default)]
@@ -57,7 +58,17 @@ pub fn omission(column: &str) -> Reason {
 /// Why a row is rejected whose array may not be NULL.
 pub fn null_array(column: &str) -> Reason {
     let declare = set_option("replica_identity = 'full'");
-    format!("{NULL_ARRAY}, so column \"{column}\" may not be NULL. {SEND_WHOLE}. Then {declare}")
+    format!("{NULL_ARRAY}, so column \"{column}\" may not be NULL. {SEND_WHOLE}. Then {declare}. {TEXT_ARRAYS}")
+}
+
+/// Why a deletion puts a row in doubt that has been written, and whose key is unknown.
+pub fn moved_null_array(column: &str) -> Reason {
+    format!(
+        "this deletion may be half of a change of key. {NULL_ARRAY}, so column \"{column}\" may not be NULL under the new key. \
+         Give the table upstream REPLICA IDENTITY FULL, and update any row there whose key has changed. Then {}, and delete \
+         this reject. {TEXT_ARRAYS}",
+        set_option("replica_identity = 'full'")
+    )
 }
 
 /// The same for the row with this key, which has been written.

@@ -1,0 +1,135 @@
+"""Nulls that may stand for a large array, where neither its type nor a header says so; and those that can't."""
+
+import pytest
+
+from harness import patiently, refused
+from harness.debezium import OMITTED, TEXT, Debezium, struct
+from harness.kafka import await_offsets
+
+LARGE = [f"10.0.{n // 256}.{n % 256}" for n in range(2000)]
+STRINGS = {"type": "array", "items": TEXT}
+EVENTS = Debezium(a=STRINGS)
+
+
+class Table:
+    """The table `t (id, a text[])`, and its topic."""
+
+    def __init__(self, cluster, mock, format, **options):
+        self.cluster, self.mock, self.offsets = cluster, mock, {}
+        mock.create("t", 4)
+        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a text[]) {mock.source('t', format=format, **options)}")
+
+    def send(self, *messages, partition=0):
+        self.mock.send("t", messages, partition)
+        self.offsets[f"t/{partition}"] = self.offsets.get(f"t/{partition}", -1) + len(messages)
+        await_offsets(self.cluster, self.offsets)
+
+    def restart(self):
+        self.cluster.kill()
+        self.cluster.start()
+
+    def rows(self):
+        return patiently(self.cluster.sql, "SELECT * FROM t ORDER BY id")
+
+    def check_blocked(self):
+        with refused("22000", "REPLICA IDENTITY FULL"):
+            self.cluster.sql("SELECT * FROM t")
+
+
+@pytest.fixture
+def follow(mock, launch):
+    return lambda format="debezium-json", **options: Table(launch(workers=2), mock, format, **options)
+
+
+def flat(id, a):
+    schema = struct("db.public.t.Value", {"id": {"type": "int32"}, "a": STRINGS})
+    return {"id": id}, {"schema": schema, "payload": {"id": id, "a": a}}
+
+
+def tombstone(id):
+    return {"id": id}, None
+
+
+def test_a_large_array_of_strings_turns_null_only_if_it_is_declared_to_be_text(follow):
+    table = follow()
+    table.send(EVENTS.at(1).insert(id=1, a=LARGE))
+    table.restart()
+    table.send(EVENTS.at(2).update(id=1, a=None))
+    table.check_blocked()
+    with refused("22023", "no array of text"):
+        table.cluster.sql("ALTER TABLE t SET (text_arrays = 'id')")
+    table.cluster.sql("ALTER TABLE t SET (text_arrays = 'a')")
+    assert table.rows() == [(1, None)]
+
+
+def test_a_placeholder_shows_that_null_is_null(follow):
+    table = follow()
+    table.send(EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).update(id=1, a=[OMITTED]))
+    table.restart()
+    table.send(EVENTS.at(3).update(id=1, a=None))
+    assert table.rows() == [(1, None)]
+
+
+def test_a_small_array_of_strings_turns_null_beside_large_values(follow):
+    table = follow()
+    table.send(EVENTS.at(1).insert(id=1, a=["x"], body="y" * 9000), EVENTS.at(2).update(id=1, a=None, body="z" * 9000))
+    table.send(
+        EVENTS.at(3).insert(id=2, a=LARGE), EVENTS.at(4).insert(id=3, a=["x"]), EVENTS.at(5).update(id=3, a=None)
+    )
+    assert table.rows() == [(1, None), (2, LARGE), (3, None)]
+
+
+def test_a_table_that_skips_rejects_loses_no_update_to_a_doubt(follow):
+    table = follow(on_error="skip")
+    table.send(EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).update(id=1, a=None))
+    assert table.rows() == [(1, None)]
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
+@pytest.mark.parametrize("order", ["in one partition", "deletion first", "insertion first", "insertion before all"])
+@pytest.mark.parametrize("format", ["debezium-json", "upsert-json"])
+def test_a_change_of_key_without_headers_blocks_reads_until_its_row_is_sent_whole(follow, format, order, restarts):
+    table = follow(format)
+    old, deletion, new, whole = flat(1, LARGE), [tombstone(1)], flat(2, None), flat(2, LARGE)
+    if format == "debezium-json":
+        old, deletion = EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).delete(id=1, a=None)
+        new, whole = EVENTS.insert(id=2, a=None), EVENTS.at(3).update(id=2, a=LARGE)
+    partition = int(order != "in one partition")
+    steps = [([old], 0), (deletion, 0)]
+    steps.insert({"insertion before all": 0, "insertion first": 1}.get(order, 2), ([new], partition))
+    for step, (messages, to) in enumerate(steps):
+        if restarts and step == 2:
+            table.restart()
+        table.send(*messages, partition=to)
+    table.check_blocked()
+
+    table.send(whole, partition=partition)
+    table.cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
+    table.cluster.sql("DELETE FROM t_rejected WHERE reason LIKE '%delete this reject%'")
+    assert table.rows() == [(2, LARGE)]
+
+
+def test_a_deletion_is_in_doubt_where_another_worker_may_read_the_new_key(follow):
+    table = follow(key_partitioning="fixed")
+    table.send(EVENTS.at(2).insert(id=2, a=None), partition=1)
+    table.send(EVENTS.at(1).insert(id=1, a=LARGE), *EVENTS.at(2).delete(id=1, a=None))
+    table.check_blocked()
+
+
+def test_unrelated_deletions_and_null_arrays_pass_through_restarts(follow):
+    table = follow()
+    table.send(EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).insert(id=2, a=LARGE))
+    table.send(EVENTS.at(4).insert(id=3, a=None), partition=1)
+    table.send(*EVENTS.at(3).delete(id=1, a=None))
+    table.restart()
+    table.send(EVENTS.at(6).insert(id=4, a=None), partition=1)
+    table.send(*EVENTS.at(5).delete(id=2, a=None))
+    assert table.rows() == [(3, None), (4, None)]
+
+
+def test_flattened_deletions_and_null_arrays_pass_if_they_cannot_be_one_change(follow):
+    """First no array is large, and then another row lies between them in the only partition."""
+    table = follow("upsert-json")
+    table.send(flat(1, ["x"]), tombstone(1), flat(2, None))
+    table.send(flat(3, LARGE), tombstone(3), flat(4, ["x"]), flat(5, None))
+    assert table.rows() == [(2, None), (4, ["x"]), (5, None)]
