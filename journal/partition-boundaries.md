@@ -38,5 +38,18 @@ What was logged while Seamline was down has no boundaries, and is one batch. Tha
 Both give a partition without a TOAST table a new file. The numbers of its indexes' files tell them apart, unless it has moved between tablespaces, and only statistics showed a tablespace that was dropped.
 Now the log must also have a `TRUNCATE` by the transaction that made the file. That can't replace the numbers, as one transaction may truncate and then load unlogged. A `TRUNCATE` under a savepoint has another id, and costs a second copy.
 
-Still open: one transaction that truncates, loads unlogged, moves the partition to a tablespace and back, and reindexes it, if that tablespace is dropped before the next check. `reltuples` would show most such loads,
-but would have a table copied again after each `TRUNCATE; INSERT; ANALYZE`, which is ordinary work.
+That left one transaction that truncates, loads unlogged, moves the partition between tablespaces and reindexes it, if the tablespace is dropped before the next check.
+
+| evidence | why not |
+| --- | --- |
+| none: copy again after each `TRUNCATE` of a partition without a TOAST table | a table that is truncated again and again would never be current |
+| `reltuples` | a copy after each `TRUNCATE; INSERT; ANALYZE`, which is ordinary work |
+| rows that are older than their file, by `cmin` | a scan of the partition, and it misses an unlogged deletion |
+| **the commands of that transaction which have left no row in `pg_class`** | chosen |
+
+A row's `cmin` counts the writing commands before it. On PostgreSQL 15 the hidden load put a partition with two indexes at 29, where a `TRUNCATE` puts it at 0. Ten commands without a trace now mean a second copy.
+We first expected each command of a `TRUNCATE` to leave a row. An index takes two, so the last of 802 partitions was 1,602 commands in doubt; now a gap of one is free.
+Reading the shape of that table went from 62 ms to 100 ms, in one run each.
+
+A later writer of the row overwrites `cmin`, even if it rolls back. After a rollback the table is copied again. While the writer runs, as the next `TRUNCATE` often does, the truncation
+is believed for now, and each check judges it anew.

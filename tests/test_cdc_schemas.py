@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing, suppress
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, Upstream, in_background, known_issue, patiently, refused, until
+from harness import PATIENCE_S, Upstream, in_background, patiently, refused, until
 from harness.following import agree, await_error, catch_up
 from harness.relay import Bandwidth, Relay
 from test_subscribe import Subscriber
@@ -490,7 +490,6 @@ def test_rows_of_an_unlogged_partition_arrive_though_it_has_been_in_a_tablespace
     agree(cluster, upstream, "SELECT * FROM t")
 
 
-@known_issue("a partition that one transaction truncates, loads unlogged, moves and reindexes looks merely truncated once the tablespace is gone")
 def test_rows_of_an_unlogged_partition_arrive_though_their_transaction_has_truncated_and_moved_it(cluster, upstream):
     upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
     upstream.sql(WITH_LOW)
@@ -500,6 +499,36 @@ def test_rows_of_an_unlogged_partition_arrive_though_their_transaction_has_trunc
     upstream.sql(f"TRUNCATE t; {UNLOGGED('INSERT INTO t VALUES (1)')}; {moves}", "DROP TABLESPACE cold")
     cluster.start()
     agree(cluster, upstream, "SELECT * FROM t")
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["before the check", "after the check"])
+def test_rows_of_an_unlogged_partition_arrive_though_a_later_truncation_is_rolled_back(cluster, upstream, is_running):
+    """That overwrites the numbers of the commands that made its files."""
+    upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
+    upstream.sql(WITH_LOW, "ALTER TABLE low SET TABLESPACE cold", "CREATE TABLE other (id int PRIMARY KEY)")
+    follow(cluster, upstream, "t", "other")
+    cluster.kill()
+    move = "ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"
+    upstream.sql(f"TRUNCATE t; {UNLOGGED('INSERT INTO t VALUES (1)')}; {move}", "DROP TABLESPACE cold")
+    with upstream.connect() as migration:
+        migration.execute("BEGIN; TRUNCATE t" if is_running else "BEGIN; TRUNCATE t; ROLLBACK")
+        cluster.start()
+        upstream.sql("INSERT INTO other VALUES (1)")
+        agree(cluster, upstream, "SELECT * FROM other")
+        migration.execute("ROLLBACK")
+    until(lambda: cluster.logged("has been copied again"), "the rollback is noticed")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_an_ordinary_reload_of_many_partitions_needs_no_second_copy(cluster, upstream):
+    part = "CREATE TABLE p{0} PARTITION OF t FOR VALUES WITH (MODULUS 20, REMAINDER {0})".format
+    upstream.sql("CREATE TABLE t (id serial PRIMARY KEY, n int) PARTITION BY HASH (id); CREATE INDEX ON t (n)")
+    upstream.sql(*map(part, range(20)), "CREATE TABLE loads (note text)")
+    follow(cluster, upstream, "t")
+    load = "INSERT INTO t (n) SELECT generate_series(1, 100); ANALYZE t"
+    upstream.sql(f"INSERT INTO loads VALUES ('begun'); TRUNCATE loads, t RESTART IDENTITY; {load}")
+    agree(cluster, upstream, "SELECT * FROM t")
+    assert not cluster.logged("is copied again")
 
 
 @pytest.mark.parametrize("rewrite", ["VACUUM FULL t", "CLUSTER low USING low_pkey"])

@@ -13,7 +13,7 @@ use seamline_sql::{Foreign, Type};
 use serde::{Deserialize, Serialize};
 
 use super::names::{Names, Use};
-use super::shape::{Collation, Column, Reason, Shape};
+use super::shape::{Collation, Column, Member, Reason, Shape};
 use super::wire::{Layout, Lsn};
 
 /// `text` and `varchar`. PostgreSQL changes a column from one to the other without touching its values.
@@ -40,6 +40,9 @@ pub struct Link {
     /// check that found it. The log must show that truncation before that place.
     #[serde(default)]
     pub truncations: BTreeMap<u32, Lsn>,
+    /// The OIDs of such partitions that were [being altered](Member::is_being_altered) again. The next check judges them anew.
+    #[serde(default)]
+    pub unconfirmed: BTreeSet<u32>,
 }
 
 impl Link {
@@ -95,6 +98,7 @@ impl Link {
             earlier: Vec::new(),
             whole_from: 0,
             truncations: BTreeMap::new(),
+            unconfirmed: BTreeSet::new(),
         };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
@@ -169,6 +173,7 @@ impl Link {
             earlier: Vec::new(),
             whole_from: 0,
             truncations: BTreeMap::new(),
+            unconfirmed: BTreeSet::new(),
             ..self.clone()
         })
     }
@@ -209,7 +214,7 @@ impl Link {
         if let Some((_, member)) = then.members.iter().find(|(oid, _)| !now.members.contains_key(oid)) {
             return Err(format!("{} was detached from {name}, or dropped", member.name));
         }
-        if let Some(leaf) = now.perhaps_unlogged_since(then).find(|leaf| leaf.truncated_in.is_none()) {
+        if let Some((_, leaf)) = self.perhaps_unlogged(now).find(|(_, leaf)| leaf.truncated_in.is_none()) {
             return Err(format!("{} was rewritten, and may have been unlogged", leaf.name));
         }
         // A new partition's first file is not known.
@@ -245,10 +250,17 @@ impl Link {
         let replaced = (names != Names::of(&next.shape)).then_some((log_end, names));
         let earlier = self.earlier.iter().filter(|(until, _)| *until > log_start).cloned().chain(replaced);
         let due = boundary.unwrap_or(log_end);
-        let found = next.shape.perhaps_unlogged_since(&self.shape).filter_map(|it| Some((it.truncated_in?, due)));
+        let found = next.shape.perhaps_unlogged_since(&self.shape).filter_map(|(_, it)| Some((it.truncated_in?, due)));
         let truncations = self.truncations.clone().into_iter().filter(|&(_, by)| by > log_start).chain(found).collect();
         let whole_from = if next.shape.version == self.shape.version { self.whole_from } else { log_end };
-        Self { earlier: earlier.collect(), whole_from, truncations, ..next }
+        let unconfirmed = self.perhaps_unlogged(&next.shape).filter(|(_, it)| it.is_being_altered);
+        let unconfirmed = unconfirmed.map(|(oid, _)| oid).collect();
+        Self { earlier: earlier.collect(), whole_from, truncations, unconfirmed, ..next }
+    }
+
+    /// The partitions that must be shown to have been truncated, as they may otherwise have been unlogged.
+    fn perhaps_unlogged<'a>(&'a self, now: &'a Shape) -> impl Iterator<Item = (u32, &'a Member)> {
+        now.perhaps_unlogged_since(&self.shape).chain(now.leaves().filter(|(oid, _)| self.unconfirmed.contains(oid)))
     }
 
     /// Whether upstream may have had rows `at` this place that neither the log nor any check shows. See [`super::boundary`].

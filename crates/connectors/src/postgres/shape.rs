@@ -70,6 +70,9 @@ pub struct Member {
     toast: Option<u32>,
     /// The id of the transaction that made that file, if it looks like the work of a `TRUNCATE`, and not of a rewrite.
     pub truncated_in: Option<u32>,
+    /// Whether a running transaction has changed its row in `pg_class`, which hides a part of the evidence for `truncated_in`.
+    #[serde(default)]
+    pub is_being_altered: bool,
     /// Its own [`Shape::layout`], if that differs.
     layout: Option<Vec<String>>,
     /// Changes if it, or a partition above it, is detached and attached again.
@@ -141,12 +144,12 @@ impl Shape {
     }
 
     /// The partitions that may have been unlogged for a while. The only trace of that is a rewrite by `ALTER TABLE`.
-    pub fn perhaps_unlogged_since(&self, then: &Self) -> impl Iterator<Item = &Member> {
+    pub fn perhaps_unlogged_since(&self, then: &Self) -> impl Iterator<Item = (u32, &Member)> {
         let is_suspect = |(oid, leaf): &(u32, &Member)| match then.members.get(oid) {
             Some(before) => leaf.file != before.file && (leaf.toast.is_none() || leaf.toast != before.toast),
             None => leaf.file != *oid,
         };
-        self.leaves().filter(|_| self.is_partitioned()).filter(is_suspect).map(|(_, leaf)| leaf)
+        self.leaves().filter(|_| self.is_partitioned()).filter(is_suspect)
     }
 
     /// The names of the columns in a member's rows in the log.

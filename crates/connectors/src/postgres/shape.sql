@@ -121,18 +121,34 @@ CROSS JOIN LATERAL (
         'toast', nullif(reltoastrelid::int8, 0),
         -- TRUNCATE numbers the new file of an index or a TOAST table next. A rewrite gives that number to a row type.
         -- SET TABLESPACE can number the files just as TRUNCATE does, so this holds only where there is none to move to.
+        -- As one may have been dropped since, the transaction must also have had too few commands for an unlogged load.
         'truncated_in', (
             SELECT m.xmin::text::int8 FROM pg_class part
             WHERE c.relkind = 'p' AND NOT EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global'))
                 AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))
-            HAVING min(part.relfilenode::int8) = m.relfilenode::int8 + 1 AND bool_and(part.xmin = m.xmin)),
+            HAVING min(part.relfilenode::int8) = m.relfilenode::int8 + 1 AND bool_and(part.xmin = m.xmin)
+                AND (writer.is_running OR m.xmax = '0' AND m.oid IN (
+                    -- In a TRUNCATE, at least every second command leaves a row in pg_class. The two rewrites of an unlogged load
+                    -- leave none, and take 6 each or more. A later writer of a row overwrites its cmin, even if it rolls back.
+                    SELECT oid FROM (
+                        SELECT oid, sum(greatest(step - 2, 0)) OVER (PARTITION BY xid ORDER BY command) FROM (
+                            SELECT oid, xid, command, command - lag(command, 1, -1::int8) OVER (PARTITION BY xid ORDER BY command)
+                            FROM (SELECT oid, xmin::text::int8, cmin::text::int8 FROM pg_class) versions(oid, xid, command)
+                        ) steps(oid, xid, command, step)
+                    ) counts(oid, traceless_commands)
+                    WHERE traceless_commands < 10))),
+        'is_being_altered', c.relkind = 'p' AND writer.is_running,
         'layout', nullif(ARRAY(
             SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
             ORDER BY attnum), logged.names),
         'attachment', attachment,
         'was_born_attached', was_born_attached)) AS members,
         array_agg(oid) AS oids
-    FROM tree JOIN pg_class m USING (oid)) family
+    FROM tree JOIN pg_class m USING (oid)
+    -- A row has only the low 32 bits of a transaction's id.
+    CROSS JOIN LATERAL (
+        SELECT id <> 0 AND ((id - txid_snapshot_xmax(now)) & 2147483648 = 0 OR id IN (SELECT txid_snapshot_xip(now) & 4294967295))
+        FROM (SELECT m.xmax::text::int8, txid_current_snapshot()) seen(id, now)) writer(is_running)) family
 LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
     AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
 WHERE c.oid IN ($OIDS)

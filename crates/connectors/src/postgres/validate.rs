@@ -236,7 +236,9 @@ impl<'a> Validator<'a> {
             .await?;
         self.links.extend(moved);
         // If the links now have other members or types, the next digest covers those, and so differs.
-        self.valid_digest = misfits.is_empty().then_some(digest);
+        // A rollback changes no digest, but settles an unconfirmed truncation.
+        let is_settled = misfits.is_empty() && self.links.values().all(|link| link.unconfirmed.is_empty());
+        self.valid_digest = is_settled.then_some(digest);
         Ok(misfits)
     }
 }
