@@ -69,7 +69,13 @@ The last was at first rejected for writing to each node's disk at each commit. B
 `up` also took a missing `<dir>/store` for a fresh start, though an automounted one vanishes too. That guess went with the other.
 
 Nodes that have all lost their folders are kept from founding a cluster by `--resume`, which `up` adds to its coordinators. The reverse, a flag without which
-no coordinator founds one, would be safer. It was left out because it breaks every script that starts a new cluster by hand.
+no coordinator founds one, would be safer. It was left out because it breaks every script that starts a new cluster by hand, `deploy/` among them.
+
+So a bare coordinator still founds a cluster, and the notes must be complete. Restarting bare coordinators, standbys and workers on empty and old stores showed two gaps:
+
+- **The first release's notes were ignored,** as their form differs. But an upgrade often comes with a reboot, which is when a mount goes missing. They are now read, and demand their term.
+- **Only folders were noted.** A bucket's server and etcd can share a disk too. Buckets are now noted by their URL. One gets a term's label only when its cluster is founded, which tells it from a restored one;
+  an old copy is known by its lineage, so a change of leader costs no further request.
 
 ## Epochs that clients hold
 

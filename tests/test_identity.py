@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import psycopg
 import pyarrow as pa
@@ -13,6 +14,7 @@ import pytest
 from pyarrow import flight
 
 from harness import RESUME_S, Stream, in_background, patiently, seconds_until, until
+from harness.bucket import Bucket
 from harness.cluster import BINARY, with_flags
 
 TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, v text)"
@@ -333,6 +335,75 @@ def test_nodes_that_have_all_lost_their_folders_found_no_cluster_on_the_mount_po
     assert_refuses(cluster, "no cluster to resume")
     mount_again(cluster)
     assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM t") == [(100,)]
+
+
+def start_with_bare_coordinators(cluster, *flags):
+    """They may found a cluster, as those of `deploy/` may."""
+    for node in cluster.nodes:
+        node.argv[:] = [word for word in node.argv if word != "--resume"]
+    start_by_hand(cluster, *flags)
+
+
+def assert_each_refuses(cluster):
+    logs = [cluster.folder / f"{node.name}.log" for node in cluster.nodes]
+    until(lambda: all("mount it again" in log.read_text() for log in logs), "each node says what it waits for")
+    assert_refuses(cluster, "--accept-rollback")
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True], ids=["restarted", "upgraded"])
+@pytest.mark.parametrize("beneath", ["nothing", "an old copy"])
+def test_each_node_that_has_kept_its_folder_refuses_what_is_beneath_the_mount(launch, monkeypatch, beneath, is_upgraded):
+    with monkeypatch.context() as earlier:
+        if is_upgraded:
+            if "SEAMLINE_RELEASED" not in os.environ:
+                pytest.skip("set SEAMLINE_RELEASED to the first release's binary")
+            earlier.setattr("harness.cluster.BINARY", Path(os.environ["SEAMLINE_RELEASED"]))
+        cluster = launch(workers=2, coordinators=2)
+        cluster.sql(TABLE)
+        cluster.kill()
+        forget_notes(node for node in cluster.nodes if os.path.exists(f"{node.dir}/served"))
+        store, old = cluster.folder / "store", cluster.folder / "old"
+        shutil.copytree(store, old) if beneath == "an old copy" else old.mkdir()
+        cluster.start()
+        patiently(cluster.sql, UPSERT)
+        await_notes(cluster)
+        cluster.kill()
+    store.rename(cluster.folder / "volume"), old.rename(store)
+    for node in cluster.nodes:
+        node.argv[0] = str(BINARY)
+    start_with_bare_coordinators(cluster)
+    assert_each_refuses(cluster)
+    mount_again(cluster)
+    assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM t") == [(100,)]
+
+
+def test_each_node_that_has_kept_its_folder_refuses_an_empty_bucket_with_an_empty_etcd(stack, launch):
+    """Their servers may have started without their disks."""
+    real, empty = stack.enter_context(Bucket()), stack.enter_context(Bucket())
+    cluster = launch(workers=1, **real.flags())
+    cluster.sql(TABLE, UPSERT)
+    await_notes(cluster)
+
+    def restart(bucket, *flags):
+        cluster.kill()
+        cluster.environment |= bucket.flags()["environment"]
+        for node in cluster.nodes:
+            node.argv[:] = with_flags(node.argv, {"meta": bucket.flags()["meta"]})
+        start_with_bare_coordinators(cluster, *flags)
+
+    restart(empty)
+    assert_each_refuses(cluster)
+    restart(real)
+    assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM t") == [(100,)]
+
+    cluster.kill()
+    forget_notes(node for node in cluster.nodes if node.role == "coordinator")
+    (cluster.folder / "worker-0.log").unlink()
+    restart(empty)
+    assert_refuses(cluster, "--accept-rollback")
+    assert seconds_until(lambda: cluster.sql(TABLE), 3) is None, "the worker has joined a new cluster"
+    restart(empty, "--accept-rollback")
+    patiently(cluster.sql, TABLE)
 
 
 def test_a_note_that_could_not_be_written_is_written_at_a_later_commit(launch):

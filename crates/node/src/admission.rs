@@ -62,7 +62,10 @@ impl Environment {
             let verdict = tokio::select! {
                 biased;
                 () = sender.broken() => return Err(unavailable("the leader has gone, or is of another term")),
-                verdict = self.prove(entry, bucket, &mut link) => verdict,
+                verdict = async {
+                    bucket.check_successor(entry.cluster).await?;
+                    self.prove(entry, bucket, &mut link).await
+                } => verdict,
             };
             if let Err(refusal) = verdict.and_then(|()| bucket.bind(entry.cluster, entry.commit.as_ref())) {
                 sender.post(&Plea::Trouble(refusal.message.clone()));

@@ -56,7 +56,7 @@ impl LeaderLink {
 
 impl Shared {
     pub(super) async fn follow(self: Arc<Self>) {
-        let mut last_trouble = None;
+        let (mut last_trouble, mut has_followed) = (None, false);
         loop {
             let trouble = match self.environment.log.latest().await {
                 Ok(Some(entry)) => {
@@ -66,7 +66,8 @@ impl Shared {
                     if !self.is_scanner() && self.leader().is_err() && entry.commit.as_ref().is_some_and(is_omitted) {
                         self.left_out.send_replace(Some(trouble.message.clone()));
                     }
-                    trouble
+                    has_followed |= self.leader().is_ok();
+                    if has_followed { trouble } else { self.check_note(&entry).await.err().unwrap_or(trouble) }
                 }
                 Ok(None) => {
                     let unmounted = self.host.store.bucket().check_label().await.err();
@@ -86,6 +87,13 @@ impl Shared {
             last_trouble = Some(trouble);
             sleep(RECONNECT_AFTER).await;
         }
+    }
+
+    /// Fails if the store is older than this node's note. That explains why the leader which it names doesn't answer.
+    async fn check_note(&self, entry: &Entry) -> Result<()> {
+        let bucket = self.host.store.bucket();
+        bucket.note().map_or(Ok(()), |note| note.check(entry.cluster, entry.commit.as_ref()))?;
+        bucket.check_note().await.unwrap_or(Ok(()))
     }
 
     /// Follows the leader that has written `entry`, until it is lost or replaced.

@@ -119,7 +119,8 @@ impl Options {
         let mut notes = Vec::new();
         for node in nodes {
             let bucket = bucket.clone().remembered_in(&node.entry.dir);
-            bucket.check_label().await?;
+            let Ok(verdict) = bucket.check_note().await else { return Ok(()) };
+            verdict?;
             notes.extend(bucket.note());
         }
         if !notes.is_empty()

@@ -19,7 +19,7 @@ mod probe;
 mod reserve;
 mod served;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
@@ -165,16 +165,16 @@ impl Bucket {
     /// The same, for a leader that begins the term of `timeline`. A folder also gets a label that no earlier copy of it has.
     pub async fn label_term(&self, cluster: ClusterId, timeline: Timeline) -> Result<()> {
         // First, or a new cluster would look like a restored one.
-        if self.folder.is_some() {
+        if self.folder.is_some() || cluster.0 == timeline.0 {
             self.put_file(CLUSTER, &term_label(cluster, timeline), Bytes::new()).await?;
         }
         self.label(cluster).await
     }
 
-    /// If it is a folder, keeps a [`Note`] in a node's own folder of what it [relies on](Self::rely_on).
+    /// Keeps a [`Note`] in a node's own folder of what it [relies on](Self::rely_on).
     pub fn remembered_in(self, node_folder: &std::path::Path) -> Self {
-        let served = self.folder.as_ref().map(|store| Arc::new(Served::read(node_folder, store, &self.location)));
-        Self { served, ..self }
+        let served = Served::read(node_folder, self.folder.as_deref(), &self.location);
+        Self { served: Some(Arc::new(served)), ..self }
     }
 
     /// The last commit that this node has seen in it, in this process or before.
@@ -213,17 +213,44 @@ impl Bucket {
         self.find_label().await.map_err(unavailable)
     }
 
+    /// Fails if the store's labels can't be listed, and otherwise gives the verdict of the node's note on them.
+    pub async fn check_note(&self) -> object_store::Result<Result<()>> {
+        let Some(note) = self.note() else { return Ok(Ok(())) };
+        let listing = match self.folder {
+            Some(_) => self.objects.list_with_delimiter(Some(&CLUSTER.into())).await?,
+            None => {
+                self.hedged(Direction::Download, 0, |attempt: Attempt| async move {
+                    attempt.objects.list_with_delimiter(Some(&CLUSTER.into())).await
+                })
+                .await?
+            }
+        };
+        let label = |file: &ObjectMeta| Some((file.location.filename()?.to_owned(), file.last_modified.into()));
+        let labels = BTreeMap::from_iter(listing.objects.iter().filter_map(label));
+        Ok(match self.folder {
+            Some(_) => note.check_folder(&labels),
+            None => note.check_bucket(&Vec::from_iter(labels.into_keys())),
+        })
+    }
+
+    /// Fails if the node has noted another cluster here than this one, which no restore has made.
+    pub async fn check_successor(&self, cluster: ClusterId) -> Result<()> {
+        match self.note() {
+            Some(note) if note.cluster != cluster => self.check_note().await.map_err(unavailable)?,
+            _ => Ok(()),
+        }
+    }
+
     async fn find_label(&self) -> object_store::Result<()> {
         let absent = |reason: String| Err(object_store::Error::Generic { store: "identity", source: reason.into() });
         let term = *self.term.lock();
-        if let (None, Some(note)) = (term, self.note()) {
-            let files = self.objects.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;
-            let label = |file: &ObjectMeta| Some((file.location.filename()?.into(), file.last_modified.into()));
-            if let Err(refusal) = note.check_labels(&files.iter().filter_map(label).collect()) {
-                return absent(refusal.message);
-            }
+        if term.is_none()
+            && let Err(refusal) = self.check_note().await?
+        {
+            return absent(refusal.message);
         }
         let Some(cluster) = self.cluster.get() else { return Ok(()) };
+        let term = term.filter(|_| self.folder.is_some());
         let label = term.map_or_else(|| cluster.to_string(), |timeline| term_label(cluster, timeline));
         let path = Path::from_iter([CLUSTER, &label]);
         let found = if self.folder.is_some() { self.objects.head(&path).await } else { self.head(&path).await };

@@ -1,7 +1,8 @@
-//! A node's note, in its own folder, of the last commit that it has seen in a store in a folder.
+//! A node's note, in its own folder, of the last commit that it has seen in its store.
 //!
 //! What lies beneath a mount looks just like a store: a new one if it is empty, and one that was rolled back if it has an
-//! old copy. Only something outside it can tell, and only the operator knows whether that is meant.
+//! old copy. So do a bucket and an etcd whose servers have lost a mount. Only something outside them can tell, and only the
+//! operator knows whether that is meant.
 //!
 //! > A node serves a store only if that has the noted commit, or `seamline restore` has made it since.
 //!
@@ -15,9 +16,11 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use seamline_core::{ClusterId, Commit, Error, Position, Result, SqlState};
+use seamline_core::{ClusterId, Commit, Epoch, Error, Position, Result, SqlState, Timeline};
 
 const FILE: &str = "served";
+/// The epoch of a note that names only a term. No commit has it.
+const UNKNOWN_EPOCH: Epoch = Epoch(0);
 
 /// The name of the label of a cluster's term. A new cluster is named after its first term, and a restored one after none.
 pub(super) fn term_label(cluster: impl std::fmt::Display, timeline: impl std::fmt::Display) -> String {
@@ -27,7 +30,7 @@ pub(super) fn term_label(cluster: impl std::fmt::Display, timeline: impl std::fm
 /// The last commit that a node has seen.
 #[derive(Clone, Copy, Debug)]
 pub struct Note {
-    cluster: ClusterId,
+    pub(super) cluster: ClusterId,
     position: Position,
     written_at: SystemTime,
 }
@@ -36,13 +39,20 @@ impl Note {
     /// Fails unless the latest `commit` of `cluster` is the noted one or follows it. Another cluster is judged by its labels.
     pub fn check(&self, cluster: ClusterId, commit: Option<&Commit>) -> Result<()> {
         match commit {
+            Some(_) if self.position.epoch == UNKNOWN_EPOCH => Ok(()),
             Some(commit) if cluster != self.cluster || commit.lineage.may_contain(self.position) => Ok(()),
             _ => Err(self.refusal()),
         }
     }
 
+    /// Fails unless a bucket's `labels` are those of the noted cluster, or of a restored one.
+    pub(super) fn check_bucket(&self, labels: &[String]) -> Result<()> {
+        let is_accepted = |it: &String| *it == self.cluster.to_string() || !labels.contains(&term_label(it, it));
+        if labels.iter().filter(|name| !name.contains('-')).any(is_accepted) { Ok(()) } else { Err(self.refusal()) }
+    }
+
     /// Fails unless a folder has had the noted term, or has been restored since, by its `labels` and when each was written.
-    pub(super) fn check_labels(&self, labels: &BTreeMap<String, SystemTime>) -> Result<()> {
+    pub(super) fn check_folder(&self, labels: &BTreeMap<String, SystemTime>) -> Result<()> {
         let is_restored = |(cluster, labelled_at): (&String, &SystemTime)| {
             *cluster != self.cluster.to_string()
                 && !labels.contains_key(&term_label(cluster, cluster))
@@ -54,10 +64,11 @@ impl Note {
     }
 
     fn refusal(&self) -> Error {
+        let epoch = self.position.epoch;
+        let when = if epoch == UNKNOWN_EPOCH { "before its upgrade".into() } else { format!("at epoch {epoch}") };
         SqlState::UNAVAILABLE.error(format!(
-            "the store no longer holds the cluster as this node has served it, at epoch {}: mount it again; or, to go on \
-             with what is there and lose the rest, start once with --accept-rollback",
-            self.position.epoch
+            "the store no longer holds the cluster as this node has served it, {when}: mount it again; or, to go on \
+             with what is there and lose the rest, start once with --accept-rollback"
         ))
     }
 }
@@ -66,7 +77,7 @@ impl Note {
 #[derive(Debug)]
 pub(super) struct Served {
     file: PathBuf,
-    /// The store's path as given, since its links may be on the mounted disk too; and with those resolved.
+    /// The store's path as given, since its links may be on the mounted disk too; and with those resolved. Or its URL, twice.
     store: [String; 2],
     pub(super) note: Mutex<Option<Note>>,
     /// Held by the write that is next, so that a disk that hangs takes two threads at most.
@@ -76,18 +87,17 @@ pub(super) struct Served {
 }
 
 impl Served {
-    pub(super) fn read(node_folder: &Path, store: &str, canonical_store: &str) -> Self {
-        let given = std::path::absolute(store).map_or_else(|_| store.into(), |path| path.to_string_lossy().into());
-        let (file, store) = (node_folder.join(FILE), [given, canonical_store.to_owned()]);
+    /// `location` is the store's URL, or the canonical path of its `folder`.
+    pub(super) fn read(node_folder: &Path, folder: Option<&str>, location: &str) -> Self {
+        let given = folder.and_then(|folder| std::path::absolute(folder).ok());
+        let given = given.map_or_else(|| location.into(), |path| path.to_string_lossy().into());
+        let (file, store) = (node_folder.join(FILE), [given, location.to_owned()]);
         let read = || {
             let text = fs::read_to_string(&file).ok()?;
-            let lines = Vec::from_iter(text.lines());
-            let &[cluster, position, given, canonical, _checksum] = lines.first_chunk()?;
-            let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-            let note =
-                Note { cluster, position: position.parse().ok()?, written_at: file.metadata().ok()?.modified().ok()? };
-            (text.starts_with(&encode(note, given, canonical)) && (store[0] == given || store[1] == canonical))
-                .then_some(note)
+            let written_at = file.metadata().ok()?.modified().ok()?;
+            let (note, [given, canonical]) =
+                decode(&text, written_at).or_else(|| decode_format_24(&text, written_at))?;
+            (store[0] == given || store[1] == canonical).then_some(note)
         };
         Self { note: Mutex::new(read()), file, store, waiting: Arc::default(), written: Mutex::default() }
     }
@@ -122,6 +132,22 @@ impl Served {
 fn encode(Note { cluster, position, .. }: Note, store: &str, canonical_store: &str) -> String {
     let text = format!("{cluster}\n{position}\n{store}\n{canonical_store}\n");
     format!("{text}{:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+/// A note, and the paths of its store.
+fn decode(text: &str, written_at: SystemTime) -> Option<(Note, [&str; 2])> {
+    let &[cluster, position, given, canonical, _checksum] = Vec::from_iter(text.lines()).first_chunk()?;
+    let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
+    let note = Note { cluster, position: position.parse().ok()?, written_at };
+    text.starts_with(&encode(note, given, canonical)).then_some((note, [given, canonical]))
+}
+
+/// The same as the first release wrote it. That noted only a term, and so demands no epoch of it.
+fn decode_format_24(text: &str, written_at: SystemTime) -> Option<(Note, [&str; 2])> {
+    let [cluster, timeline, _mounts, _mount_point, given, canonical] = Vec::from_iter(text.lines()).try_into().ok()?;
+    let [cluster, timeline] = [cluster, timeline].map(|hex| u64::from_str_radix(hex, 16).ok());
+    let position = Position { timeline: Timeline(timeline?), epoch: UNKNOWN_EPOCH };
+    Some((Note { cluster: ClusterId(cluster?), position, written_at }, [given, canonical]))
 }
 
 /// Removes the note from a node's folder, if it has one.

@@ -182,6 +182,7 @@ impl Mirror {
         let (note, latest) = (self.bucket.note(), self.decide_latest().await?);
         if let Some((note, entry)) = note.zip(latest.as_ref()) {
             note.check(entry.cluster, entry.commit.as_ref())?;
+            self.bucket.check_successor(entry.cluster).await?;
         }
         Ok(latest)
     }
