@@ -17,16 +17,12 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::Replay;
 use seamline_sql::Type;
 
-use super::format::{NullArrays, Reason, null_array, omission};
+use super::format::{NullArrays, Reason, VALUE_HEADER_BYTES, may_be_toasted, null_array, omission};
 use super::reject::{Reject, RowKey, row_keys};
 
 const CONCURRENT_READS: usize = 32;
 /// The keys of one read, if they have one column. With more, a read would look up every combination of their values.
 const KEYS_PER_READ: usize = 256;
-/// PostgreSQL moves values out of a row (TOASTs them), the largest first, until the row has about this many bytes.
-const TOAST_THRESHOLD_BYTES: usize = 2000;
-/// What a value takes upstream besides its content, at most: its length and its alignment.
-const VALUE_HEADER_BYTES: usize = 8;
 
 /// A row that can't be judged without the one that it replaces. The row before it is the deletion of that one.
 pub struct Dependent {
@@ -113,8 +109,9 @@ impl<'a> Replaced<'a> {
             new[column] = old.as_ref().ok_or_else(|| omission(name(column)))?[column];
         }
         let NullArrays { columns, unmatched_bytes, .. } = &dependent.null_arrays;
-        let is_doubtful =
-            |&&column: &&usize| old.as_ref().is_some_and(|old| may_be_toasted(old, column, *unmatched_bytes));
+        let is_doubtful = |&&column: &&usize| {
+            old.as_ref().is_some_and(|old| may_be_toasted(old[column], old.iter().copied(), *unmatched_bytes))
+        };
         if let Some(&column) = columns.iter().find(is_doubtful) {
             return Err(null_array(name(column)));
         }
@@ -122,13 +119,6 @@ impl<'a> Replaced<'a> {
         self.rows.insert(self.keys.row(row).data().into(), Some(new));
         Ok(())
     }
-}
-
-/// Whether upstream may have moved a value out of its row. Larger values go first, so no other counts for more than this one.
-/// It counts twice itself, as it stays outside when a neighbour shrinks.
-fn may_be_toasted(row: &Sizes, column: usize, unmatched_bytes: usize) -> bool {
-    let own = row[column];
-    own > 0 && own + row.iter().map(|&bytes| bytes.min(own)).sum::<usize>() + unmatched_bytes > TOAST_THRESHOLD_BYTES
 }
 
 fn sizes(types: &[Type], rows: &RecordBatch, row: usize) -> Sizes {

@@ -19,6 +19,7 @@ mod record;
 mod upsert;
 mod value;
 
+pub use self::arrays::{VALUE_HEADER_BYTES, may_be_toasted};
 pub use self::debezium::{Effect, IN_KEY_CHANGE, is_definition_mismatch};
 pub use self::history::History;
 pub use self::interpreter::{Format, Interpreter};
