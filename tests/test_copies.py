@@ -85,6 +85,7 @@ def test_an_original_whose_slot_a_copy_has_adopted_by_mistake_stops_and_can_be_r
     until(lambda: upstream.sql(f"{SLOTS} WHERE confirmed_flush_lsn >= '{written}'"), "the copy has moved the slot")
     if not is_copy_running:
         copy.kill()
+        until(lambda: not upstream.sql(f"{SLOTS} WHERE active"), "upstream has noticed")
     upstream.sql("INSERT INTO t VALUES (2)")
 
     cluster.start()
