@@ -288,6 +288,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
 - [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
+- [An upgrade kept an index that nothing read](an-upgrade-kept-an-unread-index.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
 - [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
 - [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)

@@ -132,9 +132,7 @@ pub fn settle(catalog: &Catalog, in_background: &BTreeSet<RelationId>) -> Vec<De
 
 /// Drops the indexes that have neither a name nor a reader.
 pub fn sweep(catalog: &Catalog) -> Vec<Definition> {
-    let read: BTreeSet<_> = catalog.views().flat_map(|(_, view)| view.shared()).collect();
-    let unread = catalog.iter().filter(|(id, index)| !index.is_named() && !read.contains(id));
-    unread.map(|(id, _)| Definition::Drop(id)).collect()
+    catalog.unread_indexes().into_iter().map(Definition::Drop).collect()
 }
 
 /// What to add to the reason for which a view is refused.

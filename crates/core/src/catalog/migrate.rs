@@ -61,7 +61,14 @@ impl Catalog {
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
         // Those that are still needed start again by themselves.
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
+        catalog.unread_indexes().into_iter().for_each(|id| catalog.apply(&Definition::Drop(id)));
         Some(catalog)
+    }
+
+    /// The indexes that have neither a name nor a reader. A view that is queued again lets go of those that it has shared.
+    pub fn unread_indexes(&self) -> Vec<RelationId> {
+        let read = BTreeSet::from_iter(self.views().flat_map(|(_, view)| view.shared()));
+        self.iter().filter(|(id, index)| !index.is_named() && !read.contains(id)).map(|(id, _)| id).collect()
     }
 
     /// The views with state that use a part whose meaning has changed, and all that are fed from those.
