@@ -16,7 +16,6 @@ from harness import Upstream, in_background, outcome, patiently, refused, until
 
 TABLES = """CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE log (id int);
     INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO log VALUES (0)"""
-#: Twice what a transaction may hold with 256 MiB of memory.
 COLUMNS = "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 2"
 
 
@@ -144,6 +143,52 @@ def test_a_string_creates_and_replaces_a_sink_only_if_its_receiver_agrees(cluste
         until(lambda: rows(receiver, "first") == [(1, 1), (2, 1)], "the first sink has written")
         cluster.sql(f"UPDATE t SET n = 2; DROP SINK s; CREATE SINK s FROM v {receiver.source('second')}")
         until(lambda: rows(receiver, "second") == [(1, 2), (2, 2)], "the second sink has written")
+
+
+def test_only_a_flush_or_a_view_commits_a_strings_writes(cluster):
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE f (id int PRIMARY KEY); INSERT INTO f VALUES (7)")
+        source = upstream.source("f")
+        cluster.sql(f"""{TABLES}; CREATE TABLE f {source}; CREATE SINK s FROM t {upstream.source("first")};
+            CREATE MATERIALIZED VIEW v AS SELECT * FROM log""")
+        for statements, sqlstate in [
+            ("REFRESH TABLE f", "22012"),
+            ("ALTER TABLE f SET (table = 'public.f')", "22012"),
+            ("ALTER TABLE f RENAME TO h; REFRESH TABLE h", "22012"),
+            (f"CREATE TABLE g {source}; SELECT * FROM g", "22012"),
+            (f"DROP TABLE f; CREATE TABLE f {source}", "22012"),
+            (f"DROP SINK s; CREATE SINK s FROM t {upstream.source('second')}", "22012"),
+            ("REFRESH MATERIALIZED VIEW v", "22012"),
+            ("ALTER SYSTEM ADOPT SOURCES", "22012"),
+            ("CREATE TABLE new (id int); EXPLAIN SELECT * FROM new JOIN t USING (id)", "22012"),
+            (f"DROP TABLE f; CREATE TABLE f {source}; SELECT * FROM f", "0A000"),
+            (f"DROP SINK s; CREATE SINK s FROM t {upstream.source('first')}", "22023"),
+            ("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE t", "0A000"),
+        ]:
+            with refused(sqlstate, "zero" if sqlstate == "22012" else "a FLUSH before"):
+                cluster.sql(f"DELETE FROM log; {statements}; SELECT 1 / 0")
+            assert (cluster.sql("FLUSH", "SELECT * FROM log"), rows(cluster, "f")) == ([(0,)], [(7,)]), statements
+        cluster.sql("UPDATE t SET n = 1")
+        until(lambda: rows(upstream, "first") == [(1, 1), (2, 1)], "the sink that was not dropped goes on")
+
+
+def test_a_script_mixes_sources_with_writes_and_views(cluster):
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE f (id int PRIMARY KEY); INSERT INTO f VALUES (7)")
+        source = upstream.source("f")
+        cluster.sql(f"{TABLES}; CREATE TABLE f {source}; INSERT INTO log SELECT * FROM f")
+        assert rows(cluster, "log") == [(0,), (7,)]
+        cluster.sql("TRUNCATE log; REFRESH TABLE f; INSERT INTO log SELECT * FROM f")
+        assert rows(cluster, "log") == [(7,)]
+        for count in [1, 2]:
+            cluster.sql(f"""UPDATE t SET n = n + 1; DROP TABLE IF EXISTS g CASCADE; CREATE TABLE g {source};
+                DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; CREATE TABLE s.f {source};
+                CREATE VIEW plain AS SELECT * FROM g UNION ALL SELECT * FROM s.f""")
+            assert (rows(cluster, "plain"), rows(cluster)[0]) == ([(7,), (7,)], (1, count))
+        cluster.sql(f"DROP TABLE f; CREATE TABLE f {source}; CREATE MATERIALIZED VIEW v AS SELECT sum(id) FROM f")
+        assert rows(cluster, "v") == [(7,)]
+        upstream.sql("INSERT INTO f VALUES (1)")
+        until(lambda: rows(cluster, "v") == [(8,)] and len(rows(cluster, "plain")) == 4, "the tables follow")
 
 
 def test_a_string_whose_change_of_a_source_is_refused_has_deleted_nothing(cluster):

@@ -21,6 +21,8 @@ mod supervisor;
 mod tests;
 mod vault;
 
+use std::sync::Arc;
+
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
@@ -74,17 +76,18 @@ async fn owned<'a>(id: RelationId, catalog: &'a Catalog, vault: &Vault) -> Resul
     Ok(table.ok_or_else(|| SqlState::NOT_READY.error("the source belongs to another cluster"))?)
 }
 
-/// Gives a sink the destination that its options describe, and prepares that. A dry run only checks that it could.
+/// Gives a sink the destination that its options describe, and prepares that. The `dropped` sinks, which `catalog` lacks,
+/// go on until their transaction commits.
 pub async fn define_sink(
     sink: &mut Relation,
     options: Vec<(String, Secret)>,
     catalog: &Catalog,
     vault: &Vault,
-    is_dry_run: bool,
+    dropped: &[Arc<Relation>],
 ) -> Result<()> {
     let mut options = Options::new(options)?;
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
-        Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, catalog, vault, is_dry_run).await,
+        Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, catalog, vault, dropped).await,
         Some(_) => Err(SqlState::NOT_SUPPORTED.error("a sink to Kafka is not supported")),
         None => Err(options::missing("connector")),
     }

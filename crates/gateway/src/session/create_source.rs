@@ -2,6 +2,9 @@
 //! options; and `REFRESH TABLE`.
 //!
 //! As with a view, the copy goes on whether or not anyone waits, and only an interrupt or its failure drops the table.
+//!
+//! In a string, each takes effect at once, and leaves the changes before it held, so that later statements can read the table.
+//! One that depends on those changes is held with them.
 
 use std::time::Duration;
 
@@ -10,10 +13,11 @@ use seamline_core::binding::Binding;
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::source::{Secret, rejects_of};
-use seamline_core::{Catalog, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use tokio::time::{Instant, timeout};
 
 use super::create_view::{CANCEL_TIMEOUT, undone};
+use super::held::Change;
 use super::recovery::persist;
 use super::transaction::unless_refused;
 use super::{Interrupt, Session};
@@ -26,20 +30,31 @@ impl Session {
         relation: Relation,
         options: Vec<(String, Secret)>,
         if_not_exists: bool,
+        catalog: &Catalog,
         binding: Binding,
         interrupt: &Interrupt,
     ) -> Result<()> {
         let name = relation.name.clone();
-        let catalog = self.cluster.snapshot().await?.catalog().clone();
-        if if_not_exists && catalog.find(&name).is_some() {
-            self.notice(format!("relation \"{name}\" already exists, skipping"));
-            return interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
+        match catalog.find(&name) {
+            Some((id, _)) if if_not_exists => {
+                self.notice(format!("relation \"{name}\" already exists, skipping"));
+                if self.transaction().held.has_touched_source(id) {
+                    return Ok(());
+                }
+                return interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
+            }
+            Some(_) => return Err(SqlState::DUPLICATE_RELATION.error(format!("relation \"{name}\" already exists"))),
+            None => {}
         }
         interrupt.guard(self.cluster.await_admission()).await?;
         let Defined { relation, slot, notices } =
-            interrupt.guard(seamline_connectors::define(relation, options, &catalog, &self.vault)).await?;
+            interrupt.guard(seamline_connectors::define(relation, options, catalog, &self.vault)).await?;
         let is_ready = relation.is_ready();
         let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists }.bound(binding);
+        if !interrupt.guard(self.transaction().held.can_follow(command.clone())).await? {
+            notices.into_iter().for_each(|notice| self.notice(notice));
+            return self.hold_source(catalog.next_id(), command, interrupt).await;
+        }
         // Until this returns there is no id to drop, so an interrupt ends it only if commits stall.
         let Some(&table) = self.command(command, &interrupt.delayed_by(CANCEL_TIMEOUT)).await?.first() else {
             let result = interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
@@ -47,10 +62,36 @@ impl Session {
             return result;
         };
         notices.into_iter().for_each(|notice| self.notice(notice));
-        if is_ready || self.settings.background_ddl() {
+        if is_ready { Ok(()) } else { self.await_creation(table, &name, interrupt).await }
+    }
+
+    async fn hold_source(&mut self, table: RelationId, command: Command, interrupt: &Interrupt) -> Result<()> {
+        self.transaction().held.sources.insert(table);
+        interrupt.guard(self.hold_change(Change::Command(command))).await
+    }
+
+    /// Waits for the tables whose sources a transaction has just committed, each given by its name and whether it is new.
+    pub(super) async fn await_sources(&mut self, tables: Vec<(String, bool)>, interrupt: &Interrupt) -> Result<()> {
+        let committed = |error: Error| {
+            SqlState::OUTCOME_UNKNOWN.error(format!("{}; the transaction's other changes are committed", error.message))
+        };
+        for (name, is_new) in tables {
+            let latest = interrupt.guard(persist(|| self.cluster.snapshot())).await;
+            let Some(id) = latest.map_err(committed)?.catalog().find(&name).map(|(id, _)| id) else { continue };
+            let waited = match is_new {
+                true => self.await_creation(id, &name, interrupt).await,
+                false => self.await_change(id, &name, interrupt).await,
+            };
+            waited.map_err(committed)?;
+        }
+        Ok(())
+    }
+
+    async fn await_creation(&mut self, table: RelationId, name: &str, interrupt: &Interrupt) -> Result<()> {
+        if self.settings.background_ddl() {
             return Ok(());
         }
-        let Err(cause) = interrupt.guard(self.until_copied(table, &name)).await else { return Ok(()) };
+        let Err(cause) = interrupt.guard(self.until_copied(table, name)).await else { return Ok(()) };
         let cancel = async {
             let outcome = persist(|| self.cluster.command(Command::Cancel(table))).await?;
             Result::<_>::Ok((outcome, persist(|| self.cluster.snapshot()).await?))
@@ -80,9 +121,7 @@ impl Session {
         let table = catalog.get(id).expect("bound in this catalog");
         interrupt.guard(self.cluster.await_admission()).await?;
         let command = interrupt.guard(seamline_connectors::refresh(id, catalog, &self.vault)).await?;
-        self.transaction().held.commit_first("refresh a table")?;
-        self.command(command.bound(binding), interrupt).await?;
-        self.await_change(id, &table.name, interrupt).await
+        self.change_source(id, &table.name, command.bound(binding), Vec::new(), interrupt).await
     }
 
     /// Returns once the table is readable with its new options. An interrupt only ends the wait.
@@ -96,10 +135,25 @@ impl Session {
     ) -> Result<()> {
         let Altered { command, notices } =
             interrupt.guard(seamline_connectors::alter(id, changes, catalog, &self.vault)).await?;
-        self.transaction().held.commit_first("change the options of a source")?;
-        self.command(command.bound(binding), interrupt).await?;
+        let name = &catalog.get(id).expect("bound in this catalog").name;
+        self.change_source(id, name, command.bound(binding), notices, interrupt).await
+    }
+
+    async fn change_source(
+        &mut self,
+        id: RelationId,
+        name: &str,
+        command: Command,
+        notices: Vec<String>,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let is_held = self.transaction().held.has_touched_source(id);
+        match is_held {
+            true => self.hold_source(id, command, interrupt).await?,
+            false => drop(self.command(command, interrupt).await?),
+        }
         notices.into_iter().for_each(|notice| self.notice(notice));
-        self.await_change(id, &catalog.get(id).expect("bound in this catalog").name, interrupt).await
+        if is_held { Ok(()) } else { self.await_change(id, name, interrupt).await }
     }
 
     async fn await_change(&self, id: RelationId, name: &str, interrupt: &Interrupt) -> Result<()> {

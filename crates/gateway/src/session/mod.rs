@@ -311,36 +311,17 @@ impl Session {
             Statement::CreateSource { .. } if is_in_block => {
                 return Err(refusal("create a table with a connector"));
             }
-            Statement::CreateSource { relation, options, if_not_exists } if !self.transaction().held.is_empty() => {
-                // What precedes it may have dropped its namesake, and so is committed only if upstream can be followed.
-                match snapshot.catalog().find(&relation.name) {
-                    Some(_) if if_not_exists => {}
-                    Some(_) => {
-                        return Err(SqlState::DUPLICATE_RELATION
-                            .error(format!("relation \"{}\" already exists", relation.name)));
-                    }
-                    None => {
-                        interrupt.guard(self.cluster.await_admission()).await?;
-                        interrupt
-                            .guard(seamline_connectors::define(relation, options, snapshot.catalog(), &self.vault))
-                            .await?;
-                    }
-                }
-                return Err(SqlState::POSTPONED.error("create a table with a connector"));
-            }
             Statement::CreateSink(..) if is_in_block => return Err(refusal("create a sink")),
             Statement::CreateSink(mut relation, options) => {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
                 interrupt.guard(self.cluster.await_admission()).await?;
-                let is_dry_run = self.transaction().held.has_dropped_sink();
+                let dropped = self.transaction().held.dropped_sinks();
                 interrupt
-                    .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault, is_dry_run))
+                    .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault, &dropped))
                     .await?;
                 let command = Command::Create { relation, if_not_exists: false }.bound(binding);
-                if is_dry_run {
-                    self.transaction().held.commit_first("create a sink")?;
-                } else if is_held {
+                if is_held {
                     interrupt.guard(self.hold_change(Change::Command(command))).await?;
                 } else {
                     self.command(command, interrupt).await?;
@@ -386,8 +367,9 @@ impl Session {
                 self.command(command.bound(binding), interrupt).await?;
             }
             Statement::CreateSource { relation, options, if_not_exists } => {
+                let catalog = snapshot.catalog().clone();
                 drop(snapshot);
-                self.create_source(relation, options, if_not_exists, binding, interrupt).await?;
+                self.create_source(relation, options, if_not_exists, &catalog, binding, interrupt).await?;
             }
             Statement::CreateView(command) => {
                 drop(snapshot);

@@ -105,6 +105,15 @@ impl Statement {
         matches!(self, Self::Query(query) if !query.tells_epoch) && !scanned.is_empty() && scanned.iter().all(is_status)
     }
 
+    /// The table whose rows it inserts, updates or deletes, if any.
+    pub fn changed_table(&self) -> Option<RelationId> {
+        match self {
+            Self::Mutation(Mutation(Change::Dml(dml))) => Some(dml.table),
+            Self::Returning(returning) if let Change::Dml(dml) = &returning.mutation.0 => Some(dml.table),
+            _ => self.written_table(),
+        }
+    }
+
     /// The table that it gives new rows, if any.
     pub fn written_table(&self) -> Option<RelationId> {
         let written = |mutation: &Mutation| match &mutation.0 {

@@ -13,6 +13,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::catalog::Relation;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{Catalog, Result, SqlState};
+use std::sync::Arc;
 
 use super::Settings;
 use super::layout::Layout;
@@ -27,14 +28,13 @@ use crate::vault::Vault;
 
 const LOCK_NOT_AVAILABLE: SqlState = SqlState::new("55P03");
 
-/// Gives a sink its destination. It creates the receiving table, unless that exists and is empty. A dry run leaves the
-/// receiver as it is, and a sink that `catalog` lacks undisturbed.
+/// Gives a sink its destination. It creates the receiving table, unless that exists and is empty.
 pub async fn define(
     sink: &mut Relation,
     mut options: Options,
     catalog: &Catalog,
     vault: &Vault,
-    is_dry_run: bool,
+    dropped: &[Arc<Relation>],
 ) -> Result<()> {
     // With a `primary_key`, an epoch that removes a row needn't scan the receiving table; the gain was not measured.
     // Off because the columns must be unique in the rows that are sent. Give it whenever some are, above all for a
@@ -46,10 +46,11 @@ pub async fn define(
     options.no_more()?;
     let (owner, number) = (vault.owner().await?, rand::random::<u64>());
     let (id, session) = (format!("{}_{number:016x}", sink.name), format!("{}{number:016x}", session_prefix(&owner)));
-    let others =
-        Vec::from_iter(catalog.iter().filter_map(|(_, other)| {
-            Some((&*other.name, vault.open::<Settings>(&other.sink.as_ref()?.settings).ok()?))
-        }));
+    let advice = " until its drop is committed: put a FLUSH before this statement";
+    let others = catalog.iter().map(|(_, other)| (other, "")).chain(dropped.iter().map(|other| (other, advice)));
+    let others = Vec::from_iter(others.filter_map(|(other, advice)| {
+        Some((&*other.name, vault.open::<Settings>(&other.sink.as_ref()?.settings).ok()?, advice))
+    }));
     let (options, settings) = (options.into_shown(), Secret(String::new()));
     sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options, settings, owner: owner.clone() }));
     let key = sink.sink_columns(Sink::PRIMARY_KEY)?;
@@ -61,10 +62,9 @@ pub async fn define(
         let sealed = vault.seal(&settings, settings.database.has_password())?;
         connection.query(&statements::begin_claim(&settings, sink, &key)).await?;
         check_trusted(&mut connection, &settings).await?;
-        claim(&mut connection, &settings, sink, &others, &owner, is_dry_run).await?;
+        claim(&mut connection, &settings, sink, &others, &owner).await?;
         Layout::read(&mut connection, &settings.table, sink, catalog).await?;
-        let end = if is_dry_run { "ROLLBACK".into() } else { statements::commit_claim(&settings) };
-        connection.query(&end).await.map(|_| sealed)
+        connection.query(&statements::commit_claim(&settings)).await.map(|_| sealed)
     };
     // The receiver's own SQLSTATE would seem to the client to be about its session here.
     let settings = within(TIMEOUT, prepare).await.map_err(|error| invalid(error.message))?;
@@ -72,30 +72,27 @@ pub async fn define(
     Ok(())
 }
 
-/// Locks the table for this sink, if it is free and empty. `others` are the cluster's sinks, by name.
+/// Locks the table for this sink, if it is free and empty. `others` are the cluster's sinks, by name, each with how a refusal for its sake ends.
 async fn claim(
     connection: &mut Connection,
     settings: &Settings,
     sink: &Relation,
-    others: &[(&str, Settings)],
+    others: &[(&str, Settings, &str)],
     owner: &str,
-    is_dry_run: bool,
 ) -> Result<()> {
     let Settings { table, positions, .. } = settings;
     if connection.query(&statements::has_all_columns(positions)).await?.is_empty() {
         connection.query(&statements::add_columns(positions)).await?;
     }
     let holders = connection.column(&statements::holders(settings)).await?;
-    if let Some((name, _)) = others.iter().find(|(_, other)| holders.contains(&other.id)) {
-        return Err(invalid(format!("the sink \"{name}\" already writes to {table}")));
+    if let Some((name, _, advice)) = others.iter().find(|(_, other, _)| holders.contains(&other.id)) {
+        return Err(invalid(format!("the sink \"{name}\" already writes to {table}{advice}")));
     }
-    if !is_dry_run {
-        let spared = Vec::from_iter(others.iter().map(|(_, other)| &*other.session));
-        for process in connection.column(&statements::dropped_sessions(table, &session_prefix(owner), &spared)).await? {
-            connection.query(&statements::end_session(&process)).await?;
-        }
-        lock(connection, table).await?;
+    let spared = Vec::from_iter(others.iter().map(|(_, other, _)| &*other.session));
+    for process in connection.column(&statements::dropped_sessions(table, &session_prefix(owner), &spared)).await? {
+        connection.query(&statements::end_session(&process)).await?;
     }
+    lock(connection, table).await?;
     let columns = Vec::from_iter(sink.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
     if !connection.query(&on_trusted_path(table, &format!("SELECT {columns} FROM {table} LIMIT 1"))).await?.is_empty() {
         return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));

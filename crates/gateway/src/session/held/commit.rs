@@ -126,7 +126,11 @@ impl Session {
             }
             Err(error) => return Err(error),
         }
-        Ok(())
+        let name = |id| Some(held.draft.as_ref()?.catalog.get(id)?.name.clone());
+        let sources =
+            held.sources.iter().filter_map(|&id| Some((name(id)?, id.provisional_place().is_some()))).collect();
+        drop(held);
+        self.await_sources(sources, interrupt).await
     }
 
     async fn release_writes(&mut self, held: &mut Held, committed: Arc<Catalog>, interrupt: &Interrupt) -> Result<()> {

@@ -48,6 +48,8 @@ pub struct Draft {
     pub created: u32,
     /// Whether they have changed anything. A `CREATE TABLE IF NOT EXISTS`, for one, may not have.
     pub has_effect: bool,
+    /// Whether they have loaded, truncated or dropped anything, or altered columns.
+    pub has_changed_data: bool,
     /// Why the last one has failed, if it has. The leader would say the same.
     pub failure: Option<Error>,
 }
@@ -55,7 +57,16 @@ pub struct Draft {
 impl Draft {
     pub fn new(base: Arc<Catalog>) -> Self {
         let (catalog, origins) = (Arc::new(base.draft()), BTreeMap::new());
-        Self { base, changes: 0, catalog, origins, created: 0, has_effect: false, failure: None }
+        Self {
+            base,
+            changes: 0,
+            catalog,
+            origins,
+            created: 0,
+            has_effect: false,
+            has_changed_data: false,
+            failure: None,
+        }
     }
 
     /// The draft after some more changes. It fails if another session or a recovery has taken away what they rest on.
@@ -74,8 +85,9 @@ impl Draft {
     }
 
     fn note(&mut self, definition: &Definition) {
-        use Definition::{Create, Load, Truncate};
+        use Definition::{Create, Drop, Load, SetColumns, Truncate};
         self.has_effect = true;
+        self.has_changed_data |= matches!(definition, Drop(_) | Load(..) | SetColumns(..) | Truncate(_));
         self.created += u32::from(matches!(definition, Create(..)));
         let (table, stored) = match *definition {
             Create(table, _) | Truncate(table) => (table, None),

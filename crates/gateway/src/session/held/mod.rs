@@ -14,13 +14,14 @@ mod statement;
 mod table;
 mod write_set;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use seamline_control::catalog_size;
+use seamline_control::{catalog_size, try_out};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
-use seamline_core::cluster::Snapshot;
+use seamline_core::cluster::{Command, Snapshot};
+use seamline_core::source::rejects_of;
 use seamline_core::write::Dml;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Serials};
@@ -51,6 +52,8 @@ pub struct Held {
     predicates: Vec<Dml>,
     /// The tables that have the rows of its `CREATE TABLE AS`.
     pub staging: Vec<Staging>,
+    /// The tables whose sources it has created or changed. Their copies are waited for after the commit.
+    pub sources: BTreeSet<RelationId>,
     /// Its turn at the memory for large writes. Its statements use this one, as a second claim could wait for the first.
     pub claim: Claim,
     /// What numbers its rows, once it has any.
@@ -77,16 +80,32 @@ impl Held {
         self.commands > 0
     }
 
-    /// Whether it has dropped a sink, which keeps its receiving table until the commit.
-    pub fn has_dropped_sink(&self) -> bool {
-        let has =
-            |draft: &Draft| draft.base.iter().any(|(id, it)| it.sink.is_some() && draft.catalog.get(id).is_none());
-        self.draft.as_ref().is_some_and(has)
+    /// The sinks that it has dropped, which keep their receiving tables until the commit.
+    pub fn dropped_sinks(&self) -> Vec<Arc<Relation>> {
+        let Some(Draft { base, catalog, .. }) = &self.draft else { return Vec::new() };
+        base.iter().filter(|(id, it)| it.sink.is_some() && catalog.get(*id).is_none()).map(|it| it.1.clone()).collect()
     }
 
-    /// Has a statement that takes a commit of its own run again, once any changes before it are committed.
-    pub fn commit_first(&self, what: &str) -> Result<()> {
-        if self.is_empty() { Ok(()) } else { Err(SqlState::POSTPONED.error(what)) }
+    /// Whether it has done anything to a table with a source, so that a change of that source must follow it.
+    pub fn has_touched_source(&self, table: RelationId) -> bool {
+        let is_altered = self.draft.as_ref().is_some_and(|it| it.base.get(table) != it.catalog.get(table));
+        // Tables may share a slot.
+        !self.sources.is_empty() || is_altered || self.has_changed(table) || self.has_changed(rejects_of(table))
+    }
+
+    /// Whether its changes come to the same if the table of this `creation` is committed before them.
+    pub async fn can_follow(&self, creation: Command) -> Result<bool> {
+        let Some(draft) = self.draft.as_ref().filter(|_| self.sources.is_empty()) else {
+            return Ok(self.commands == 0);
+        };
+        let commands = Command::Together(self.changes.iter().map(|(_, it)| it.clone().into_command()).collect());
+        let mut committed = Catalog::clone(&draft.base);
+        compute(move || {
+            let Ok((_, created)) = try_out(&mut committed, creation) else { return Ok(false) };
+            let (&[table], mut draft) = (&created.relations[..], committed.draft()) else { return Ok(false) };
+            Ok(try_out(&mut draft, commands).is_ok() && draft.get(table) == committed.get(table))
+        })
+        .await
     }
 
     /// The catalog that the next statement is bound against, given the `committed` one.

@@ -111,6 +111,12 @@ impl Snapshot for Overlay {
     }
 
     async fn explain(&self, subject: Subject) -> Result<Vec<String>> {
+        if let Subject::Read(Read { relation, .. }) = subject
+            && let Some(table) = self.catalog.get(relation)
+            && self.commit.catalog().get(relation) != Some(table)
+        {
+            return Ok(vec![format!("read {}, as this transaction has defined it", table.name)]);
+        }
         self.commit.explain(subject).await
     }
 

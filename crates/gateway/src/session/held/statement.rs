@@ -8,8 +8,8 @@ use futures::{TryStreamExt, stream};
 use seamline_core::cluster::{Command, Read, Snapshot};
 use seamline_core::source::rejects_of;
 use seamline_core::write::{Action, Dml, Put, Write};
-use seamline_core::{Catalog, Error, Result, SqlState, batches};
-use seamline_sql::{Serials, Statement};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
+use seamline_sql::{Explain, Serials, Statement};
 
 use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
 use super::dml::DmlExecutor;
@@ -20,47 +20,65 @@ use crate::session::{Block, Session};
 
 impl Held {
     /// Fails for a statement that can run only once the changes before it are committed. See [`Self::must_commit_for`].
-    pub fn admit(&self, statement: &Statement, catalog: &Catalog) -> Result<()> {
-        let is_outdated_view = |id| {
-            catalog.get(id).is_some_and(|it| it.view().is_some())
-                && catalog.with_all_upstream(id).into_iter().any(|upstream| self.has_changed(upstream))
-        };
-        // A reject can make its table unreadable, until its deletion is committed.
-        let awaits_rejects = |id| {
-            let mut sources = catalog
-                .with_all_upstream(id)
-                .into_iter()
-                .filter(|&it| catalog.get(it).is_some_and(|it| it.source.is_some()));
-            sources.any(|table| self.has_changed(rejects_of(table)))
-        };
+    ///
+    /// > Only a `FLUSH`, a new view or a read of a view has a string's writes, truncations and drops committed before its end.
+    pub fn admit(&self, statement: &Statement, tag: &str, catalog: &Catalog) -> Result<()> {
+        let is_view = |id| catalog.get(id).is_some_and(|it| it.view().is_some());
+        let is_outdated =
+            |id| self.has_changed(id) || self.sources.contains(&id) || self.has_changed_rejects(catalog, id);
+        let is_outdated_view = |id| is_view(id) && catalog.with_all_upstream(id).into_iter().any(is_outdated);
+        let awaits_copy = |id| self.sources.iter().any(|&table| [table, rejects_of(table)].contains(&id));
         let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
-        let what = match statement {
+        let (what, may_commit_data) = match statement {
             _ if self.is_empty() => return Ok(()),
-            Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return self.admit(rows, catalog),
-            Statement::Command(
-                Command::Flush | Command::HoldCommits(_) | Command::Refresh(_) | Command::AdoptSources,
-            ) if self.is_implicit => "wait for a commit",
-            Statement::CreateView(_) => "create a materialized view or an index after another change",
+            Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return self.admit(rows, tag, catalog),
+            Statement::Command(Command::Flush) if self.is_implicit && tag == "FLUSH" => ("wait for a commit", true),
+            Statement::Command(Command::Refresh(_)) if self.is_implicit => ("build a materialized view anew", true),
+            Statement::Command(Command::HoldCommits(true)) if self.is_implicit => ("hold commits", false),
+            Statement::CreateView(_) => ("create a materialized view or an index after another change", true),
             _ if has_view && !(statement.only_reads() && statement.relations().is_empty()) => {
-                "read or change anything after it has created a materialized view or an index"
+                ("read or change anything after it has created a materialized view or an index", true)
             }
-            Statement::Subscribe(_) | Statement::Verify(_) => {
-                "subscribe to or verify a relation after it has made a change"
+            Statement::Subscribe(it) => ("subscribe to a relation after it has made a change", is_view(it.relation)),
+            Statement::Verify(_) => ("verify a view after it has made a change", true),
+            _ if self.commands > 0 && statement.reads_system_views() => {
+                ("read a system view after it has changed a definition", true)
             }
-            _ if self.commands > 0
-                && (statement.reads_system_views() || matches!(statement, Statement::Explain(_))) =>
-            {
-                "read a system view or explain a query after it has changed a definition"
+            Statement::Explain(it) if self.commands > 0 && (!self.is_implicit || matches!(it, Explain::View(..))) => {
+                ("explain this after it has changed a definition", false)
             }
             _ if statement.relations().into_iter().any(is_outdated_view) => {
-                "read a materialized view after it has changed a table that the view reads"
+                ("read a materialized view after it has changed a table that the view reads", true)
             }
-            _ if statement.relations().into_iter().any(awaits_rejects) => {
-                "read a table after it has changed its rejects"
+            Statement::AlterSource(table, _) | Statement::RefreshTable(table)
+                if table.provisional_place().is_some() =>
+            {
+                ("change a source that it has created", false)
+            }
+            _ if statement.relations().into_iter().chain(statement.changed_table()).any(awaits_copy) => {
+                ("use a table whose source it has created or changed", false)
             }
             _ => return Ok(()),
         };
-        Err(if self.is_implicit { SqlState::POSTPONED.error(what) } else { refusal(what) })
+        let has_changed_data = !self.write_sets.is_empty() || self.draft.as_ref().is_some_and(|it| it.has_changed_data);
+        match self.is_implicit && (may_commit_data || !has_changed_data) {
+            true => Err(SqlState::POSTPONED.error(what)),
+            false => Err(self.needs_commit(what)),
+        }
+    }
+
+    /// The error for what the client must first have these changes committed for.
+    fn needs_commit(&self, what: &str) -> Error {
+        let advice = "Put a FLUSH before this statement, which commits what precedes it";
+        match self.is_implicit && !self.is_in_block {
+            true => SqlState::NOT_SUPPORTED.error(format!("a transaction cannot {what}. {advice}")),
+            false => refusal(what),
+        }
+    }
+
+    /// A reject can make its table unreadable, until its deletion is committed.
+    fn has_changed_rejects(&self, catalog: &Catalog, table: RelationId) -> bool {
+        catalog.get(table).is_some_and(|it| it.source.is_some()) && self.has_changed(rejects_of(table))
     }
 
     /// Whether a statement that has failed with `error` is to run again once these changes are committed.
@@ -90,6 +108,18 @@ impl Session {
             return Ok(commit);
         }
         let read = Vec::from_iter(statement.relations());
+        let catalog = transaction.held.catalog(commit.catalog()).await?;
+        for &relation in &read {
+            if transaction.held.has_changed_rejects(&catalog, relation)
+                && let Err(error) =
+                    commit.read(Read { relation, selection: Default::default(), columns: Vec::new() }).await
+                && [SqlState::NOT_READY, SqlState::DATA_EXCEPTION].contains(&error.state)
+            {
+                return Err(transaction
+                    .held
+                    .needs_commit("read a table after it has changed the rejects that block it"));
+            }
+        }
         let overlay = transaction.held.overlay(commit, &read, statement.written_table()).await?;
         // The client may act on the values of rows that it has updated, and the commit can't check those of a bulk statement.
         let must_check = transaction.block != Block::Outside || transaction.is_isolated();
