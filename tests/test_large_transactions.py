@@ -1,14 +1,18 @@
 """Transactions with more rows than their session can hold still take effect at one commit, or never."""
 
+import contextlib
+import itertools
+import json
 import os
 import random
 import signal
 import threading
 import time
 
+import pyarrow as pa
 import pytest
 
-from harness import Upstream, in_background, known_issue, outcome, patiently, refused, until
+from harness import Stream, Upstream, in_background, outcome, patiently, refused, until
 
 LARGE_LOAD = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 15000);" * 4
 STAGING = "SELECT * FROM pg_tables WHERE tablename LIKE 'transaction%'"
@@ -67,6 +71,13 @@ def test_a_spilled_serial_number_replaces_no_row(launch):
         count = {None: (60000, 60001), "40001": (1,)}[string.result().sqlstate]
     assert cluster.value("SELECT count(*) FROM t") in count
     assert cluster.sql("SELECT note FROM t WHERE id = 500") == [("other",)]
+
+
+def test_a_spilled_row_with_a_given_key_replaces_one_beside_serial_numbers(launch):
+    cluster = launch(workers=2, memory="256MiB")
+    cluster.sql("CREATE TABLE t (note text, id serial PRIMARY KEY)", "INSERT INTO t VALUES ('old', 0)")
+    cluster.sql(f"INSERT INTO t VALUES ('new', 0); {LARGE_LOAD}")
+    assert cluster.sql("SELECT count(*), min(note) FROM t") == [(60001, "new")]
 
 
 def test_a_large_string_replaces_all_rows_or_none_while_nodes_fail(launch):
@@ -193,14 +204,82 @@ def test_bulk_statements_that_fit_a_worker_only_apart_are_refused_together(large
     large.sql(*updates)
 
 
-@known_issue("a string is refused if it must hold more rows than fit, as for ON CONFLICT")
 def test_a_string_upserts_more_rows_than_it_can_hold(large):
     with large.connect() as connection:
         string = "INSERT INTO t SELECT * FROM u ON CONFLICT (id) DO UPDATE SET n = 2; SELECT 1"
         assert outcome(connection, string).sqlstate is None
+    assert large.value("SELECT * FROM total") == 900000
 
 
-@known_issue("a bulk statement never commits while others keep adding rows that it matches")
+def test_large_upserts_do_what_they_do_in_postgresql(launch):
+    cluster = launch(workers=2, memory="256MiB")
+    upsert = "INSERT INTO t SELECT id, id % 5 FROM generate_series({}) id ON CONFLICT (id) DO".format
+    add = "UPDATE SET n = t.n + excluded.n"
+    with Upstream() as postgres:
+        for database in [cluster, postgres]:
+            database.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int); {LARGE_TABLE}")
+        cluster.sql(f"CREATE MATERIALIZED VIEW v (a, b, c) AS {SUMS}")
+        with refused("21000"):
+            cluster.sql(f"{upsert('1, 200000').replace('SELECT id', 'SELECT id % 199999')} {add}; SELECT 1")
+        for string in [
+            f"DELETE FROM t WHERE id % 9999 = 0; {upsert('100000, 300000')} {add} WHERE t.id % 3 > 0",
+            f"INSERT INTO t VALUES (0, 1), (7, 7); DELETE FROM t WHERE id < 3; {upsert('250000, 450000')} NOTHING",
+            f"{upsert('1, 3')} {add}; UPDATE t SET n = n + 1 WHERE id < 200000; {upsert('1, 150000')} {add}",
+            f"ALTER TABLE t ADD m int DEFAULT 2; {upsert('1, 200000')} {add} + t.m; ALTER TABLE t DROP m",
+            f"TRUNCATE t; {upsert('1, 150000')} {add}; {upsert('50000, 200000')} {add}",
+        ]:
+            with refused("22012"):
+                cluster.sql(f"{string}; SELECT 1 / 0")
+            assert answers(cluster, f"{string}; {SUMS}") == answers(postgres, f"{string}; {SUMS}"), string
+            assert cluster.sql(SUMS) == rows(cluster, "v") == postgres.sql(SUMS), string
+
+
+@contextlib.contextmanager
+def repeating(work):
+    """Calls `work` with 1, 2 and so on meanwhile. Yields the future of its last number."""
+    is_done = threading.Event()
+
+    def repeat():
+        for number in itertools.count(1):
+            work(number)
+            if is_done.wait(0.01):
+                return number
+
+    task = in_background(repeat)
+    try:
+        yield task
+    finally:
+        is_done.set()
+    task.result()
+
+
+def test_a_large_upsert_loses_no_concurrent_update_and_does_not_starve(large):
+    with repeating(lambda _: large.sql("UPDATE t SET n = n + 1 WHERE id = 1", worker=1)) as increments:
+        large.sql("INSERT INTO t SELECT * FROM u ON CONFLICT (id) DO UPDATE SET n = t.n + 1; SELECT 1")
+    assert large.value("SELECT * FROM total") == 900000 + increments.result()
+
+
+def test_a_bulk_update_that_its_string_has_read_commits_just_those_rows(large):
+    large.sql("CREATE TABLE archive (n bigint)")
+    with repeating(lambda _: large.sql("UPDATE t SET n = n + 1 WHERE id = 1 AND n > 0", worker=1)):
+        large.sql("UPDATE t SET n = -n; INSERT INTO archive SELECT sum(n) FROM t; SELECT pg_sleep(1)")
+    assert large.value("SELECT * FROM archive") == large.value("SELECT sum(n) FROM t")
+
+
+@pytest.mark.parametrize("form", ["{}", "BEGIN; {}; COMMIT", "{}; TRUNCATE u", "{}; CREATE INDEX ON u (id)"])
+def test_bulk_statements_under_a_stream_answer_with_the_counts_that_they_committed(large, form):
+    schema = pa.schema({"id": pa.int32(), "n": pa.int32()})
+    stream = Stream(large, "t", schema)
+
+    def send(offset):
+        stream.send_raw(pa.record_batch([[-offset], [0]], schema), json.dumps({"offset": offset}))
+
+    string = "INSERT INTO t VALUES (1, 0); UPDATE t SET n = 2; UPDATE t SET n = 3 WHERE id < 200000; SELECT pg_sleep(1)"
+    with repeating(send):
+        tags = [answer for answer in answers(large, form.format(string)) if "UPDATE" in answer]
+    assert tags == [f"UPDATE {large.value(f'SELECT count(*) FROM t WHERE n >= {n}')}" for n in [2, 3]]
+
+
 def test_a_string_updates_a_large_table_that_keeps_growing(large):
     with large.connect() as connection:
         string, key = in_background(outcome, connection, "UPDATE t SET n = 2; SELECT pg_sleep(2)"), 0

@@ -5,14 +5,14 @@ import random
 import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
 import sqlalchemy
 from sqlalchemy import orm
 
-from harness import Upstream, in_background, outcome, patiently, refused, until
+from harness import PATIENCE_S, Upstream, in_background, outcome, patiently, refused, until
 
 TABLES = """CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE log (id int);
     INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO log VALUES (0)"""
@@ -170,6 +170,17 @@ def test_only_a_flush_or_a_view_commits_a_strings_writes(cluster):
             assert (cluster.sql("FLUSH", "SELECT * FROM log"), rows(cluster, "f")) == ([(0,)], [(7,)]), statements
         cluster.sql("UPDATE t SET n = 1")
         until(lambda: rows(upstream, "first") == [(1, 1), (2, 1)], "the sink that was not dropped goes on")
+
+
+def test_a_string_needs_a_flush_to_read_a_table_that_its_rejects_had_blocked(cluster, mock):
+    cluster.sql(f"CREATE TABLE k (id int PRIMARY KEY) {mock.source('k')}")
+    cluster.sql("DELETE FROM k_rejected; SELECT * FROM k")
+    mock.send("k", [b"{"])
+    until(lambda: rows(cluster, "k_rejected"), "the message is rejected")
+    with refused("0A000", "a FLUSH before"):
+        cluster.sql("DELETE FROM k_rejected; SELECT * FROM k")
+    assert rows(cluster, "k_rejected")
+    cluster.sql("DELETE FROM k_rejected; FLUSH; SELECT * FROM k")
 
 
 def test_a_script_mixes_sources_with_writes_and_views(cluster):
@@ -448,6 +459,37 @@ def test_a_request_that_meets_a_conflict_is_run_again_and_answers_as_it_committe
 
     with ThreadPoolExecutor(24) as pool:
         assert sorted([(0,), *pool.map(draw, range(100))]) == rows(cluster, "log") == [(n,) for n in range(101)]
+
+
+def test_a_slow_string_gets_its_turn_at_a_row_that_others_keep_updating(cluster):
+    cluster.sql(TABLES)
+    string = "UPDATE t SET n = n + 1000000 WHERE id = 1; SELECT pg_sleep(1); SELECT n FROM t WHERE id = 1"
+    slow, count = in_background(cluster.sql, string), 0
+    while not slow.done():
+        cluster.sql(INCREMENT, worker=1)
+        count += 1
+    slow.result()
+    assert rows(cluster)[0] == (1, 1000000 + count)
+
+
+def test_strings_wait_their_turns_however_long_that_takes(cluster):
+    cluster.sql(TABLES)
+    string = f"{INCREMENT}; INSERT INTO log SELECT n FROM t WHERE id = 1; SELECT pg_sleep(0.7)"
+    for client in [in_background(cluster.sql, string, worker=number % 2) for number in range(20)]:
+        client.result()
+    assert rows(cluster, "log") == [(n,) for n in range(21)]
+
+
+def test_the_rows_of_a_string_that_never_comes_back_are_soon_free(cluster):
+    cluster.sql(TABLES)
+    with cluster.connect() as connection:
+        slow = in_background(outcome, connection, f"{INCREMENT} RETURNING n; SELECT pg_sleep(3)")
+        while not slow.done():
+            other = in_background(cluster.sql, INCREMENT, worker=1)
+            if wait([other], 1).not_done:
+                connection.cancel()
+            other.result(PATIENCE_S)
+        assert slow.result().sqlstate in ["57014", "40003"]
 
 
 def test_a_serializable_string_misses_no_row_that_came_before_its_commit(cluster):

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use seamline_core::write::{BulkWrite, Dml, Step};
+use seamline_core::write::{BulkWrite, Dml, Step, Ticket};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
 use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
@@ -160,11 +160,13 @@ pub(crate) struct Share {
     pub steps: BTreeMap<RelationId, Vec<Step>>,
     /// Its keys of the puts that have generated ones: see `write::generated`.
     pub proposed: BTreeMap<RelationId, Changes>,
-    /// How many rows the transaction writes to each table, on all workers.
+    /// How many rows the transaction writes to each table, on all workers, apart from its bulk statements.
     pub row_counts: BTreeMap<RelationId, u64>,
     /// Whether the transaction has puts, which follow the vote in rounds of their own.
     pub has_puts: bool,
     pub postponements: u32,
+    pub ticket: Option<Ticket>,
+    pub reserve_for: Option<std::time::Duration>,
 }
 
 /// All that one worker sends another in one round.

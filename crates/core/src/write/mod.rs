@@ -4,6 +4,7 @@
 //! columns as they are or once were, in order and with just their types, and have been checked against `NOT NULL`. A
 //! put may have the type `Null` in the place of an added column: its rows then get that column's missing value.
 
+mod digest;
 mod row_map;
 mod transaction;
 
@@ -15,15 +16,20 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
+pub use self::digest::Digest;
 pub use self::row_map::{RowKey, RowMap};
-pub use self::transaction::{BulkWrite, Layer, Operation, Step, Transaction, passing};
+pub use self::transaction::{BulkWrite, Layer, Operation, Step, Transaction, concurrent_update, passing};
 use crate::binding::Binding;
 use crate::catalog::Relation;
 use crate::expr::{Expr, Selection};
-use crate::{Error, RelationId, Result, SqlState};
+use crate::{Epoch, Error, RelationId, Result, SqlState};
 
 /// The type of the key that each row gets in a table without a primary key. It is stored after the table's columns.
 pub const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
+
+/// A SQL transaction's place among those that compete for rows: the epoch that it first read, and its session's process id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket(pub Epoch, pub i32);
 
 /// One statement, one transaction, or one batch of a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +66,24 @@ impl Write {
         }
     }
 
+    /// With one, it waits for the rows that older transactions have [reserved](Transaction::reserve_for).
+    pub fn ticket(&self) -> Option<Ticket> {
+        match self {
+            Self::Put(put) | Self::Replay(Replay { put, .. }) => put.ticket,
+            Self::Dml(dml) => dml.ticket,
+            Self::Transaction(transaction) => transaction.ticket,
+        }
+    }
+
+    /// See [`Self::ticket`].
+    pub fn set_ticket(&mut self, ticket: Option<Ticket>) {
+        match self {
+            Self::Put(put) | Self::Replay(Replay { put, .. }) => put.ticket = ticket,
+            Self::Dml(dml) => dml.ticket = ticket,
+            Self::Transaction(transaction) => transaction.ticket = ticket,
+        }
+    }
+
     /// The same write, on the further condition that `binding` holds.
     pub fn bound(mut self, binding: Binding) -> Self {
         match &mut self {
@@ -88,12 +112,14 @@ pub struct Put {
     /// The names by which its writer found the table and the columns. One that comes with an offset must have none
     /// when it is admitted, as an epoch can't leave it out.
     pub binding: Binding,
+    /// See [`Write::ticket`].
+    pub ticket: Option<Ticket>,
 }
 
 impl Put {
     /// The insertion of rows by a writer that knows the table by its id.
     pub fn new(table: RelationId, rows: RecordBatch) -> Self {
-        Self { table, rows, deletes: Vec::new(), generated: Vec::new(), binding: Binding::default() }
+        Self { table, rows, deletes: Vec::new(), generated: Vec::new(), binding: Binding::default(), ticket: None }
     }
 
     /// One or more insertions into the same columns of one table, as one.
@@ -146,12 +172,16 @@ pub struct Dml {
     pub promised: Option<u64>,
     /// How often it has been postponed. That decides its place among an epoch's DML statements.
     pub postponements: u32,
+    /// See [`Write::ticket`].
+    pub ticket: Option<Ticket>,
+    /// That of an update's new rows, if its transaction has read them. With any others, it does nothing.
+    pub digest: Option<Digest>,
 }
 
 impl Dml {
     /// One with no promise, that has yet to be tried.
     pub fn new(table: RelationId, binding: Binding, action: Action) -> Self {
-        Self { table, binding, action, promised: None, postponements: 0 }
+        Self { table, binding, action, promised: None, postponements: 0, ticket: None, digest: None }
     }
 }
 

@@ -9,12 +9,14 @@
 //! key alone, so a worker runs all steps for its own keys without hearing from any other, and one vote decides the transaction.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, new_empty_array};
 use serde::{Deserialize, Serialize};
 
 use super::row_map::RowMap;
-use super::{ConflictUpdate, Dml, Put};
+use super::{ConflictUpdate, Digest, Dml, Put, Ticket};
 use crate::binding::Binding;
 use crate::command::Command;
 use crate::expr::{Compiler, Expr};
@@ -37,12 +39,19 @@ pub struct Transaction {
     pub command: Option<Box<Command>>,
     /// See [`Dml::postponements`].
     pub postponements: u32,
+    /// See [`Write::ticket`](super::Write::ticket).
+    pub ticket: Option<Ticket>,
+    /// For how long after a conflict its rows are to be kept for its next attempt.
+    pub reserve_for: Option<Duration>,
+    /// Where the worker that admitted it leaves the count of each bulk statement, for its session.
+    #[serde(skip)]
+    pub bulk_counts: Arc<Mutex<Vec<u64>>>,
 }
 
 /// A part of a transaction whose rows the owners find themselves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BulkWrite {
-    /// An `UPDATE` or a `DELETE`, which must count the promised number of rows.
+    /// An `UPDATE` or a `DELETE`, which must count any promised number of rows.
     Dml(Box<Dml>),
     /// The insertion of all of a table's rows.
     Layer(Layer),
@@ -68,6 +77,8 @@ pub struct Layer {
     pub table: RelationId,
     /// Whether any key is [generated](Put::generated). The transaction then fails if the layer replaces a row.
     pub has_generated_keys: bool,
+    /// If its rows were computed from those that they replace, the digest of those. The transaction fails if it finds others.
+    pub replaced: Option<Digest>,
 }
 
 /// What one statement does to some keys.
@@ -155,6 +166,7 @@ fn evaluate(expr: &Expr, rows: &Changes, compiler: &dyn Compiler) -> Result<Arra
     }
 }
 
-fn concurrent_update() -> Error {
+/// The error of a transaction that finds other rows at its commit than it had seen.
+pub fn concurrent_update() -> Error {
     SqlState::CONFLICT.error("could not serialize access due to concurrent update; run the transaction again")
 }

@@ -51,7 +51,7 @@ use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::view::View;
-use crate::write::{ByTable, Rest, Searches, Stages, Writer, Written};
+use crate::write::{ByTable, Reservations, Rest, Searches, Stages, Writer, Written};
 use crate::{Caller, Host, Peers, Witness};
 
 /// A worker's place in a generation.
@@ -89,6 +89,7 @@ pub struct Dataflow {
     state: State,
     searches: Searches,
     rest: Rest,
+    reservations: Reservations,
     pacing: Pacing,
     slow_rescans: SlowRescans,
     stages: Stages,
@@ -124,6 +125,7 @@ impl Dataflow {
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
             searches: Searches::default(),
             rest: Rest::default(),
+            reservations: Reservations::default(),
             pacing: Pacing::new(&host, workers.len()),
             slow_rescans: SlowRescans::default(),
             stages: Stages::default(),
@@ -269,7 +271,15 @@ impl Dataflow {
         let write_count = writes.len();
         writes.extend(self.tick(barrier));
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let writer = Writer { host, exchange, catalog: &self.catalog, state, stages: &self.stages, barrier };
+        let writer = Writer {
+            host,
+            exchange,
+            catalog: &self.catalog,
+            state,
+            stages: &self.stages,
+            reservations: &self.reservations,
+            barrier,
+        };
         let mut written = writer.apply(writes, &mut self.searches, &mut self.rest).await?;
         written.outcomes.truncate(write_count);
         for &table in &written.restarted {

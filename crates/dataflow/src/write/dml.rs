@@ -7,14 +7,14 @@ use arrow::array::{RecordBatch, UInt32Array};
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, ConflictUpdate, duplicate_key, repeated_conflict};
+use seamline_core::write::{Action, ConflictUpdate, Digest, Dml, concurrent_update, duplicate_key, repeated_conflict};
 use seamline_core::{Changes, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Found, Key, Sorted, Trace, retry};
 
 use super::outbox::BYTES_PER_ROW;
 use super::put::one_for_each_key;
 use super::rest::Turn;
-use super::too_many_rows;
+use super::{Reservations, too_many_rows};
 use crate::exchange::{Exchange, Piece};
 use crate::host::pages;
 use crate::scalar::{Scalar, truth};
@@ -24,6 +24,8 @@ use crate::{Host, Tuning};
 const NEW_ROWS_AT_ONCE: usize = 4096;
 
 pub(super) struct DmlExecutor<'a> {
+    pub dml: &'a Dml,
+    pub reservations: &'a Reservations,
     pub host: &'a Host,
     pub exchange: &'a Exchange,
     pub table: &'a Relation,
@@ -55,13 +57,13 @@ struct Proposal {
 impl DmlExecutor<'_> {
     /// The inner result is the statement's, and the same on all workers: the rows that it wrote in all, and the changes
     /// here. The outer one is the exchange's.
-    pub async fn apply(&self, action: &Action) -> Result<Result<(u64, Sorted)>> {
-        let layout = self.latest.layout();
+    pub async fn apply(&self) -> Result<Result<(u64, Sorted)>> {
+        let (layout, action) = (self.latest.layout(), &self.dml.action);
         let sorted = |rows: &Changes| Sorted::new(layout, rows, self.partition_count());
-        let propose = || self.turn.run(self.propose(action));
-        let (vote, proposal) = match retry(propose).await {
-            Ok(proposal) => (Ok(proposal.row_count), proposal),
-            Err(error) => (Err(error), Proposal::default()),
+        let propose = || self.turn.run(async { self.checked(self.propose(action).await?) });
+        let (vote, (proposal, digest)) = match retry(propose).await {
+            Ok(checked) => (Ok(checked.0.row_count), checked),
+            Err(error) => (Err(error), Default::default()),
         };
         let new = proposal
             .new
@@ -78,7 +80,23 @@ impl DmlExecutor<'_> {
             let vote = retry(|| self.check_unique(&changes)).await.map(|()| proposal.row_count);
             (verdict, _) = self.exchange.vote(vote, Vec::new()).await?;
         }
+        if let (Ok(row_count), Some(expected)) = (verdict.clone(), self.dml.digest) {
+            let (sum, _) = self.exchange.vote(Ok(digest.vote()), Vec::new()).await?;
+            verdict = if Digest::of_votes(sum?) == expected { Ok(row_count) } else { Err(concurrent_update()) };
+        }
         Ok(verdict.map(|row_count| (row_count, changes)))
+    }
+
+    /// Fails if a proposal has rows that are reserved. Returns it with the digest of its new rows, if that is asked for.
+    fn checked(&self, proposal: Proposal) -> Result<(Proposal, Digest)> {
+        for rows in proposal.old.iter().chain(&proposal.new) {
+            self.reservations.check_rows(self.dml.ticket, self.dml.table, rows)?;
+        }
+        let mut digest = Digest::default();
+        for rows in proposal.new.iter().filter(|_| self.dml.digest.is_some()) {
+            digest.add(rows, self.table.columns.len())?;
+        }
+        Ok((proposal, digest))
     }
 
     async fn propose(&self, action: &Action) -> Result<Proposal> {

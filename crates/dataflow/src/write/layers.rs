@@ -6,13 +6,14 @@
 //! loads the delta and the staged layers into their table, and no other write comes in between.
 
 use arrow::array::new_null_array;
-use seamline_core::write::Layer;
+use seamline_core::write::{Digest, Layer, concurrent_update};
 use seamline_core::{Changes, Result};
 use seamline_store::{Cut, Key, retry};
 
 use super::{Resolved, Writer, generated, put};
 use crate::graph::rows_of;
-use crate::host::run_on;
+use crate::host::{pages, run_on};
+use crate::selection::Selector;
 
 impl Writer<'_> {
     /// Notes a layer that is to be [added](Self::add_layer).
@@ -31,7 +32,8 @@ impl Writer<'_> {
         layers.added += 1;
 
         let has_key = self.catalog.get(layer.delta).is_some_and(|delta| !delta.key().is_empty());
-        let (mut range, mut has_replaced) = (Key::everything(), false);
+        let (mut range, mut has_replaced, mut digest) = (Key::everything(), false, Digest::default());
+        let is_checked = layer.replaced.is_some();
         while has_key && !below.is_blank() && !range.is_empty() {
             let (host, spill, partition_count) =
                 (self.host.clone(), resolved.spill.clone(), self.exchange.ownership.partition_count());
@@ -47,19 +49,32 @@ impl Writer<'_> {
                 };
                 let columns = layout.types().iter().enumerate().map(column).collect();
                 let deletions = Changes { columns, weights: vec![-1; found.len()].into() };
+                if is_checked && !deletions.is_empty() {
+                    let selector =
+                        Selector::default().among(Some(deletions.project(&key).negated()), layout, partition_count);
+                    let mut next = Some(Key::default());
+                    while let Some(from) = next {
+                        let old = retry(|| selector.page(&host, &below, from.clone(), pages::MOST_BYTES, None)).await?;
+                        old.rows.iter().try_for_each(|rows| digest.add(rows, rows.columns.len()))?;
+                        next = old.next;
+                    }
+                }
                 let changed = match deletions.is_empty() {
                     true => Default::default(),
                     false => put::resolve(&host, &below, deletions, partition_count, bytes, &spill).await?,
                 };
-                Ok((changed, page.end))
+                Ok((changed, page.end, digest))
             };
             let changed;
-            (changed, range.start) = run_on(&self.host.foreground, retracting).await?;
+            (changed, range.start, digest) = run_on(&self.host.foreground, retracting).await?;
             has_replaced |= changed.rows() > 0;
             resolved.changes.entry(layer.delta).or_default().extend(changed);
             resolved.spill.make_room(self.host, self.state, &mut resolved.changes).await?;
         }
-        let vote = if has_replaced && layer.has_generated_keys { Err(generated::taken()) } else { Ok(0) };
-        Ok(self.exchange.vote(vote, Vec::new()).await?.0.map(drop))
+        let vote = if has_replaced && layer.has_generated_keys { Err(generated::taken()) } else { Ok(digest.vote()) };
+        Ok(self.exchange.vote(vote, Vec::new()).await?.0.and_then(|sum| match layer.replaced {
+            Some(expected) if expected != Digest::of_votes(sum) => Err(concurrent_update()),
+            _ => Ok(()),
+        }))
     }
 }

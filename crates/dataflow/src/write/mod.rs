@@ -15,6 +15,7 @@ mod layers;
 mod outbox;
 mod put;
 mod replay;
+mod reservations;
 mod rest;
 mod search;
 mod spill;
@@ -27,13 +28,14 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
-use seamline_core::write::{Action, Dml, Put, Replay, Transaction, Write};
+use seamline_core::write::{Action, BulkWrite, Dml, Put, Replay, Transaction, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
 use seamline_store::{Sorted, State, Trace, retry};
 use tokio::time::Instant;
 
 use self::dml::{BytesTaken, DmlExecutor};
 use self::outbox::{Outbox, Pass};
+pub(crate) use self::reservations::Reservations;
 pub(crate) use self::rest::Rest;
 use self::rest::Turn;
 use self::search::Found;
@@ -60,6 +62,7 @@ pub(crate) struct Writer<'a> {
     /// The tables as they were before this epoch.
     pub state: &'a State,
     pub stages: &'a Stages,
+    pub reservations: &'a Reservations,
     pub barrier: &'a Barrier,
 }
 
@@ -89,8 +92,8 @@ struct Dispatched<'a> {
     /// Those of the DML statements, at `dml_places`, are yet to come, and so are those of the `transactions`.
     outcomes: Vec<Result<u64>>,
     dml_places: Vec<usize>,
-    /// For each transaction that needs a vote, its place in `outcomes` and the puts that wait for the vote.
-    transactions: Vec<(usize, Vec<Put>)>,
+    /// For each transaction that needs a vote, its place in `outcomes`. Its puts wait for the vote.
+    transactions: Vec<(usize, Transaction)>,
 }
 
 /// A write that all workers vote on.
@@ -163,32 +166,38 @@ impl<'a> Writer<'a> {
                         demands.push(Demand { table: dml.table, rows, largest: rows });
                         rows
                     });
+                    self.reservations.conclude(dml.ticket, &outcome);
                     if is_own {
                         outcomes[dml_places[index]] = outcome;
                     }
                 }
                 Voted::Transaction(share) => {
                     let verdict = self.transact(&share, turn, &mut resolved, searches, &mut dml_changed_bytes).await?;
-                    if verdict.is_ok() {
-                        demands.extend(share.row_counts.iter().map(|(&table, &rows)| Demand {
-                            table,
-                            rows,
-                            largest: rows,
-                        }));
+                    self.reservations.conclude(share.ticket, &verdict);
+                    if verdict.as_ref().is_err_and(|error| error.state == SqlState::CONFLICT) {
+                        self.reservations.reserve(&share, self.state)?;
+                    } else if let Ok(counts) = &verdict {
+                        let mut all = share.row_counts.clone();
+                        let statements = share.bulk.iter().filter(|write| matches!(write, BulkWrite::Dml(_)));
+                        statements.zip(counts).for_each(|(dml, rows)| *all.entry(dml.table()).or_default() += rows);
+                        demands.extend(all.into_iter().map(|(table, rows)| Demand { table, rows, largest: rows }));
                     }
                     if verdict.is_ok() && share.has_puts {
-                        let puts = if is_own { take(&mut transactions[index].1) } else { Vec::new() };
+                        let puts = if is_own { take(&mut transactions[index].1.puts) } else { Vec::new() };
                         puts.into_iter().for_each(|put| outbox.push(put.into()));
                         self.send_rest(&mut outbox, &mut resolved).await?;
                         searches.forget_bulk(&resolved.changes);
                     }
                     if is_own {
-                        outcomes[transactions[index].0] = verdict.map(|()| 0);
+                        let (place, Transaction { bulk_counts, .. }) = &transactions[index];
+                        outcomes[*place] =
+                            verdict.map(|counts| *bulk_counts.lock().expect("never poisoned") = counts).map(|()| 0);
                     }
                 }
             }
             is_overdue = dmls_began.elapsed() > self.host.tuning.timeout;
         }
+        self.reservations.end_epoch(self.barrier.commit);
         rest.end_epoch(self.barrier.commit, is_overdue);
         let changes = resolved.changes;
         searches.follow(self.host, self.barrier, &changes);
@@ -440,6 +449,8 @@ impl<'a> Writer<'a> {
             turn,
             selectors,
             taken,
+            dml,
+            reservations: self.reservations,
             host: self.host,
             exchange: self.exchange,
             table: self.catalog.get(dml.table).expect("checked by its sender"),
@@ -447,7 +458,7 @@ impl<'a> Writer<'a> {
             latest: changes.applied_to(&self.state.trace(rows_of(dml.table))),
         };
         let outcome = match self.selectors(dml, turn, changes, searches).await? {
-            Ok(selectors) => executor(selectors).apply(&dml.action).await?,
+            Ok(selectors) => executor(selectors).apply().await?,
             Err(error) => Err(error),
         };
         if let Action::Delete(selection) | Action::Update(selection, _) = &dml.action {
@@ -489,8 +500,10 @@ impl<'a> Writer<'a> {
         };
         for write in writes {
             let tables = write.tables();
-            if let Err(conflict) = write.binding().check(self.catalog) {
-                outcomes.push(Err(conflict));
+            if let Err(error) =
+                write.binding().check(self.catalog).and_then(|()| self.reservations.check_tables(&write))
+            {
+                outcomes.push(Err(error));
                 continue;
             } else if tables
                 .iter()
@@ -551,7 +564,7 @@ impl<'a> Writer<'a> {
                 Write::Transaction(transaction) => {
                     let shares = transaction::shares(&transaction, self.state, self.exchange);
                     frames.iter_mut().zip(shares).for_each(|(frame, share)| frame.transactions.push(share));
-                    transactions.push((outcomes.len(), transaction.puts));
+                    transactions.push((outcomes.len(), Transaction { steps: BTreeMap::new(), ..transaction }));
                     outcomes.push(Ok(0));
                 }
             }

@@ -28,6 +28,9 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
         bulk: bulk.clone(),
         has_puts: !puts.is_empty(),
         postponements: *postponements,
+        ticket: transaction.ticket,
+        reserve_for: transaction.reserve_for,
+        steps: transaction.steps.keys().map(|&table| (table, Vec::new())).collect(),
         ..Share::default()
     };
     let mut shares = vec![blank; exchange.workers];
@@ -38,11 +41,6 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
         Vec::from_iter(owned.into_iter().map(|(owner, own)| (owner, rows.take(&own.into()))))
     };
     let mut row_counts = BTreeMap::<_, u64>::new();
-    for write in bulk {
-        if let BulkWrite::Dml(dml) = write {
-            *row_counts.entry(dml.table).or_default() += dml.promised.unwrap_or(0);
-        }
-    }
     for (&table, steps) in &transaction.steps {
         for Step { rows, operation } in steps {
             *row_counts.entry(table).or_default() +=
@@ -67,6 +65,7 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
 
 impl Writer<'_> {
     /// Has all workers vote on a transaction. If it passes, keeps its changes, and adds their size to `dml_changed_bytes`.
+    /// The inner result has the count of each bulk statement.
     pub(super) async fn transact(
         &self,
         share: &Share,
@@ -74,16 +73,17 @@ impl Writer<'_> {
         resolved: &mut Resolved,
         searches: &mut Searches,
         dml_changed_bytes: &mut usize,
-    ) -> Result<Result<()>> {
+    ) -> Result<Result<Vec<u64>>> {
         let mut tried = Ok(());
         // All are tried, so that their searches run at the same time.
         for predicate in &share.predicates {
             let changes = resolved.changes.entry(predicate.table).or_default();
             tried = tried.and(self.dml(predicate, turn, changes, searches, BytesTaken::default()).await?.map(drop));
         }
-        if tried.is_err() {
-            return Ok(tried);
+        if let Err(error) = tried {
+            return Ok(Err(error));
         }
+        let mut counts = Vec::new();
         // Each bulk statement adds one part to its table's changes, which the rest of the transaction reads.
         let (mut parts, mut taken) = (Vec::new(), BytesTaken { by_others: *dml_changed_bytes, own: 0 });
         for write in &share.bulk {
@@ -96,7 +96,8 @@ impl Writer<'_> {
                 BulkWrite::Layer(layer) => self.add_layer(layer, resolved).await?,
                 BulkWrite::Dml(dml) => {
                     let changes = resolved.changes.entry(dml.table).or_default();
-                    self.dml(dml, turn, changes, searches, taken).await?.map(|(_, edited)| {
+                    self.dml(dml, turn, changes, searches, taken).await?.map(|(rows, edited)| {
+                        counts.push(rows);
                         taken.own += edited.bytes();
                         changes.held.push(edited);
                         parts.push(dml.table);
@@ -112,7 +113,7 @@ impl Writer<'_> {
             tried = outcome.map(|bytes| *dml_changed_bytes += taken.own + bytes);
         }
         if tried.is_ok() {
-            return Ok(tried);
+            return Ok(Ok(counts));
         }
         if self.barrier.prepared.is_some() {
             // It is its epoch's only write, and its layers may have had any of its changes spilled.
@@ -128,7 +129,7 @@ impl Writer<'_> {
                 searches.conclude(dml.table, &selection.filter, &tried, self.barrier.at);
             }
         }
-        Ok(tried)
+        Ok(tried.map(|()| counts))
     }
 
     /// Has all workers vote on a transaction's steps. If they pass, keeps their changes and returns the size of those.
@@ -141,8 +142,11 @@ impl Writer<'_> {
     ) -> Result<Result<usize>> {
         let (so_far, partition_count) = (&*resolved, self.exchange.ownership.partition_count());
         let latest = |table| self.latest(table, so_far);
-        let own = retry(|| turn.run(changes(self.host, share, latest, partition_count, taken)));
-        let own = own.await;
+        let run = || turn.run(changes(self.host, share, latest, partition_count, taken));
+        let free = share.steps.iter().try_for_each(|(&table, steps)| {
+            steps.iter().try_for_each(|step| self.reservations.check_rows(share.ticket, table, &step.rows))
+        });
+        let own = if let Err(reserved) = free { Err(reserved) } else { retry(run).await };
         let (verdict, _) = self.exchange.vote(own.as_ref().map(|_| 0).map_err(Error::clone), Vec::new()).await?;
         Ok(verdict.and(own).map(|changes| {
             let bytes = changes.values().map(Sorted::bytes).sum();
@@ -167,7 +171,7 @@ async fn changes(
         bytes += rows.bytes();
         make_room(host, taken, bytes)
     };
-    for (&table, steps) in &share.steps {
+    for (&table, steps) in share.steps.iter().filter(|(_, steps)| !steps.is_empty()) {
         let trace = latest(table);
         let (layout, key) = (trace.layout(), trace.layout().key_columns());
         let mut rows = RowMap::new(layout.types(), key.clone())?;

@@ -12,6 +12,7 @@ mod effects;
 mod held;
 mod interrupt;
 mod load;
+mod recount;
 mod recovery;
 mod rows;
 mod settings;
@@ -30,7 +31,7 @@ use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Login;
 use seamline_core::memory::Account;
 use seamline_core::user::Role;
-use seamline_core::write::Write;
+use seamline_core::write::{Ticket, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{
     Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Field, Parsed, Serials, Statement, Type,
@@ -43,6 +44,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::cursors::Cursors;
 use self::held::{Change, refusal};
 pub use self::interrupt::Interrupt;
+pub use self::recount::{Place, Recounts};
 pub use self::rows::Rows;
 pub use self::settings::Settings;
 pub use self::transaction::Restart;
@@ -106,6 +108,7 @@ pub struct Session {
     login: Login,
     pub registration: Registration,
     notices: mpsc::UnboundedSender<Notice>,
+    pub recounts: Arc<Recounts>,
     settings: Arc<Settings>,
     /// Begun by the first statement that needs one.
     transaction: Option<Transaction>,
@@ -135,6 +138,7 @@ impl Session {
             login,
             registration,
             notices,
+            recounts: Arc::default(),
             settings: Arc::new(settings),
             transaction: None,
             cursors: Cursors::default(),
@@ -424,22 +428,26 @@ impl Session {
             return self.apply_write(write, interrupt).await;
         }
         self.transaction().held.claim = claim;
-        loop {
-            match interrupt.guard(self.hold_unseen(&write)).await {
-                Ok(rows) => return Ok(rows),
-                Err(error) if self.spill_for(&error, interrupt).await? => {}
-                Err(error) => return Err(error),
-            }
-        }
+        self.hold_in_parts(write, interrupt).await
     }
 
     async fn apply_write(&mut self, mut write: Write, interrupt: &Interrupt) -> Result<u64> {
         // Of the transactions that compete for a row in one epoch, the one that has lost most often goes first.
         if let Write::Transaction(transaction) = &mut write {
             transaction.postponements = self.transaction().restarts;
+            transaction.reserve_for = self.transaction().time_for_restart();
         }
+        let pid = self.registration.pid;
+        write.set_ticket(self.transaction().first_epoch.map(|epoch| Ticket(epoch, pid)));
         let (cluster, write) = (self.cluster.clone(), write.bound(Binding::to_role(&self.login, Role::Writer)));
-        self.apply(async move { cluster.write(write).await }, interrupt).await
+        let written = self.apply(async move { cluster.write(write).await }, interrupt).await;
+        self.transaction().has_lost_vote = written.is_err();
+        written
+    }
+
+    /// How often the transaction has been run again, if it was the rows' owners who refused it last.
+    pub fn restarts_if_refused(&self) -> Option<u32> {
+        self.transaction.as_ref().filter(|it| it.has_lost_vote).map(|it| it.restarts)
     }
 
     /// How the transaction stands, unless it holds changes.
@@ -671,12 +679,14 @@ impl Session {
 
     fn notice(&self, message: String) {
         if self.settings.wants_notices() {
+            self.recounts.set_end(None);
             let _ = self.notices.send(Notice { severity: "NOTICE", content: SUCCESS.error(message) });
         }
     }
 
     fn warn(&self, content: Error) {
         if self.settings.wants_warnings() {
+            self.recounts.set_end(None);
             let _ = self.notices.send(Notice { severity: "WARNING", content });
         }
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use seamline_core::cluster::Snapshot;
-use seamline_core::{Error, Result, SqlState};
+use seamline_core::{Epoch, Error, Result, SqlState};
 use seamline_sql::{Statement, TransactionMode};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +23,10 @@ use super::settings::{MAX_PIN, Settings, on_or_off};
 
 const INVALID_SAVEPOINT: SqlState = SqlState::new("3B001");
 const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
+
+/// The least and the most time for which rows are reserved. Others may wait that long for a transaction that never comes back.
+const MIN_RESERVATION: Duration = Duration::from_secs(1);
+const MAX_RESERVATION: Duration = Duration::from_secs(60);
 
 pub struct Transaction {
     pub block: Block,
@@ -36,6 +40,11 @@ pub struct Transaction {
     pub applied: usize,
     /// How often it has been run again after a conflict.
     pub restarts: u32,
+    attempt_began: Instant,
+    /// Whether the rows' owners have refused this attempt.
+    pub has_lost_vote: bool,
+    /// The first that any attempt has read.
+    pub first_epoch: Option<Epoch>,
     /// What a rollback restores.
     pub settings_before: Arc<Settings>,
     pub pin: Option<Pin>,
@@ -74,6 +83,9 @@ impl Transaction {
             isolation: settings.default_isolation(),
             applied: 0,
             restarts: 0,
+            attempt_began: Instant::now(),
+            has_lost_vote: false,
+            first_epoch: None,
             settings_before: settings.clone(),
             pin: None,
             held: Held::default(),
@@ -85,6 +97,7 @@ impl Transaction {
     /// What `now()` gives in its writes: when it began, unless a commit shows that this worker's clock is behind. Rows
     /// that were stamped by such a clock would expire too soon.
     pub fn now(&mut self, snapshot: &dyn Snapshot) -> SystemTime {
+        self.first_epoch.get_or_insert(snapshot.epoch());
         *self.now.get_or_insert_with(|| self.started_at.max(snapshot.confirmed_time() - self.began.elapsed()))
     }
 
@@ -166,9 +179,14 @@ impl Transaction {
     pub fn restart(&mut self, start: &Restart) -> Option<Arc<Settings>> {
         (self.applied == start.applied).then(|| {
             (self.block, self.read_only, self.held, self.pin) = (start.block, start.read_only, Held::default(), None);
-            self.restarts += 1;
+            (self.restarts, self.attempt_began, self.has_lost_vote) = (self.restarts + 1, Instant::now(), false);
             start.settings.clone()
         })
+    }
+
+    /// Ample time for another attempt like this one, unless this is its first.
+    pub fn time_for_restart(&self) -> Option<Duration> {
+        (self.restarts > 0).then(|| (MIN_RESERVATION + 2 * self.attempt_began.elapsed()).min(MAX_RESERVATION))
     }
 
     /// Refuses a statement that changes something, if this transaction can't. Outside a block, a write is serializable

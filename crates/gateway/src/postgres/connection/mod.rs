@@ -25,7 +25,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use self::extended::Prepared;
-use self::retry::{Attempt, Call};
+use self::retry::{Attempt, Call, correct_counts};
 use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
@@ -34,7 +34,7 @@ use crate::guard::{compute, panicked};
 use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
-use crate::session::{Block, Interrupt, Notice, Response, Rows, Session, Settings, counted};
+use crate::session::{Block, Interrupt, Notice, Place, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
 
 const IDLE_IN_TRANSACTION: SqlState = SqlState::new("25P03");
@@ -170,7 +170,11 @@ impl<'a> Connection<'a> {
 
     /// Commits the request's changes. If that fails, its last statement is not reported as complete, as in PostgreSQL.
     async fn commit_request(&mut self) -> Result<(), Failure> {
-        while let Err(error) = self.session.commit_request(&self.interrupt()).await {
+        loop {
+            self.mark_output();
+            let committed = self.session.commit_request(&self.interrupt()).await;
+            correct_counts(self.wire, &self.session.recounts).await?;
+            let Err(error) = committed else { return Ok(()) };
             // Drivers report each statement of a pipeline as done, failed or skipped. Only the end of the connection says none.
             if let Some(answers) = self.unsent_pipeline().filter(|_| error.state == SqlState::OUTCOME_UNKNOWN) {
                 self.wire.output.truncate(answers);
@@ -185,7 +189,12 @@ impl<'a> Connection<'a> {
                 return Err(failure);
             }
         }
-        Ok(())
+    }
+
+    /// Tells the session where the output ends. A notice that waits would have it sent.
+    fn mark_output(&self) {
+        let end = Place { flushes: self.wire.flushes, offset: self.wire.output.len() };
+        self.session.recounts.set_end(self.notices.is_empty().then_some(end));
     }
 
     async fn end_request(&mut self) -> Result<(), Failure> {
@@ -289,20 +298,25 @@ impl<'a> Connection<'a> {
     async fn start(&mut self, call: &Call, interrupt: &Interrupt) -> Result<Option<Rows>, Failure> {
         let Call { statement, parameters, described, is_last } = call;
         let described = described.as_ref().map(|(fields, _)| &fields[..]);
+        self.mark_output();
+        let recounts = self.session.recounts.clone();
         let response = {
             let mut executing =
                 std::pin::pin!(self.session.execute(statement, parameters.clone(), described, *is_last, interrupt));
             loop {
                 tokio::select! {
                     biased;
-                    response = self.wire.unless_closed(&mut executing) => break response??,
+                    response = self.wire.unless_closed(&mut executing) => break response?,
                     Some(notice) = self.notices.recv() => {
+                        correct_counts(self.wire, &recounts).await?;
                         self.wire.send_notice(notice);
                         self.wire.flush().await?;
                     }
                 }
             }
         };
+        correct_counts(self.wire, &recounts).await?;
+        let response = response?;
         if let Some(control) = statement.control() {
             self.prepared.follow(control, &self.session)?;
         }

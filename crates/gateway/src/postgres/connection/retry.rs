@@ -7,17 +7,22 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Buf;
+use pgwire::messages::response::{CommandComplete, MESSAGE_TYPE_BYTE_COMMAND_COMPLETE};
 use seamline_core::SqlState;
 use seamline_sql::{Control, Field, Parsed};
 use tokio::time::Instant;
 
 use super::Connection;
-use crate::postgres::wire::Failure;
-use crate::session::{Block, Parameter, Restart};
+use crate::postgres::wire::{Failure, Wire};
+use crate::session::{Block, Parameter, Recounts, Restart};
 use crate::value::Format;
 
 /// For how long after its first conflict a transaction is tried again.
 const RETRY_TIME: Duration = Duration::from_secs(10);
+/// Up to so many restarts, one whose rows others have changed goes on after that time. Its rows are reserved from its second conflict,
+/// and it then waits its turn, however long that takes.
+const RESTARTS: u32 = 16;
 /// The most bytes of statements and parameters that are kept for another attempt.
 const MAX_KEPT_BYTES: usize = 4 << 20;
 /// A syntax tree takes 160 times its text.
@@ -90,7 +95,8 @@ impl Connection<'_> {
             call.is_last |= attempt.start.block == Block::Outside && self.session.restart_point().is_some();
         }
         while matches!(&failure, Failure::Statement(error, _) if error.state == SqlState::CONFLICT)
-            && attempt.first_conflict.get_or_insert_with(Instant::now).elapsed() < RETRY_TIME
+            && (attempt.first_conflict.get_or_insert_with(Instant::now).elapsed() < RETRY_TIME
+                || self.session.restarts_if_refused().is_some_and(|restarts| restarts < RESTARTS))
             && attempt.flushes == self.wire.flushes
             && self.session.restart(&attempt.start)
         {
@@ -130,4 +136,24 @@ impl Connection<'_> {
         self.wire.output.extend_from_slice(&old[copied..]);
         Ok(repeated)
     }
+}
+
+/// Gives the answers of bulk statements the counts that they have been committed with. That moves later answers, so all are then sent.
+pub(super) async fn correct_counts(wire: &mut Wire, recounts: &Recounts) -> Result<(), Failure> {
+    let corrections = recounts.take();
+    for &(mut start, rows) in &corrections {
+        let end_of = |start: usize| start + 1 + (&wire.output[start + 1..]).get_u32() as usize;
+        while wire.output[start] != MESSAGE_TYPE_BYTE_COMMAND_COMPLETE {
+            start = end_of(start);
+        }
+        let end = end_of(start);
+        let old = String::from_utf8_lossy(&wire.output[start + 1 + size_of::<u32>()..end - 1]);
+        let (verb, told) = old.split_once(' ').expect("a tag with a count");
+        let tag = format!("{verb} {}", told.parse::<i64>().expect("a count") + rows);
+        let later = wire.output.split_off(end);
+        wire.output.truncate(start);
+        wire.send(CommandComplete::new(tag));
+        wire.output.extend_from_slice(&later);
+    }
+    if corrections.is_empty() { Ok(()) } else { wire.flush().await }
 }

@@ -1,7 +1,9 @@
 //! A *bulk* statement: an `UPDATE` or a `DELETE` with more rows than its session can hold.
 //!
 //! The session only tries and counts the rows, and keeps the statement. It applies that to whatever the transaction later reads of the
-//! table. At the commit the rows' owners [run it whole](seamline_core::write::Transaction::bulk), and must come to the same count.
+//! table. At the commit the rows' owners [run it whole](seamline_core::write::Transaction::bulk), and must come to the same count;
+//! or to the same rows, if a query has read them. If nothing at all has been read since, the statement may as well have run at
+//! the commit, and is [recounted](crate::session::recount).
 //!
 //! > A table's bulk statements precede every statement that holds a committed row of it.
 
@@ -10,9 +12,11 @@ use std::sync::Arc;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::expr::{Compiler, Expr};
-use seamline_core::write::{Action, Dml, Operation};
+use seamline_core::write::{Action, Digest, Dml, Operation};
 use seamline_core::{Catalog, Error, RelationId, SqlState};
 use seamline_sql::{Claim, SqlCompiler};
+
+use crate::session::Place;
 
 #[derive(Clone)]
 pub struct Bulk {
@@ -24,6 +28,12 @@ pub struct Bulk {
     pub relation: Arc<Relation>,
     /// What does the same to any part of the rows. A statement that is random or changes keys has none, so nothing can read its rows.
     pub operation: Option<Operation>,
+    /// Its number among the transaction's statements that have changed something, from 1.
+    pub number: usize,
+    /// Where its answer begins, if the owners' count could correct that.
+    pub answer: Option<Place>,
+    /// That of an update's new rows.
+    pub digest: Digest,
 }
 
 impl Bulk {
@@ -46,7 +56,16 @@ impl Bulk {
         };
         let binding = Binding::from_iter(layers.first().and_then(|&it| Some(Premise::columns(it, committed.get(it)?))));
         let (dml, layers, relation) = (Dml::new(*id, binding, action.clone()), layers.len(), relation.clone());
-        (!selection.filter.iter().any(is_volatile)).then_some(Self { dml, layers, relation, operation })
+        let (number, answer, digest) = Default::default();
+        (!selection.filter.iter().any(is_volatile)).then_some(Self {
+            dml,
+            layers,
+            relation,
+            operation,
+            number,
+            answer,
+            digest,
+        })
     }
 
     /// The same, with the count that its client has been told.

@@ -20,6 +20,7 @@ use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 use super::bulk::too_large;
 use super::draft::Draft;
+use super::spill::Spill;
 use super::write_set::{Finished, WriteSet};
 use super::{Change, Held, refusal};
 use crate::guard::compute;
@@ -42,8 +43,13 @@ enum Route {
 }
 
 impl Held {
-    /// Fails if a table of the draft `catalog` can't be written, because it has been altered since a bulk statement.
+    /// Fails if a table of the draft `catalog` can't be written, because it has been altered since a bulk statement or a
+    /// spill with a digest.
     pub(super) fn check_bulk_columns(&self, catalog: &Catalog, table: RelationId) -> Result<()> {
+        let is_altered = |spill: &Spill| catalog.get(table).is_some_and(|it| !has_same_domains(&spill.relation, it));
+        if self.spills(table).iter().any(|spill| spill.replaced.is_some() && is_altered(spill)) {
+            return Err(too_large());
+        }
         let writes = self.write_sets.get(&(table, self.origin(table).since));
         writes.zip(catalog.get(table)).map_or(Ok(()), |(writes, table)| check_planned_for(writes, table))
     }
@@ -67,9 +73,14 @@ impl Held {
 
     /// A table's layers, as those of a `delta`.
     fn beneath(&self, table: RelationId, delta: RelationId) -> Vec<Layer> {
-        let spilled = self.spills(table).iter().map(|spill| (spill.staging.id, spill.has_generated_keys));
-        let layers = self.origin(table).stored.map(|stored| (stored, false)).into_iter().chain(spilled);
-        layers.map(|(table, has_generated_keys)| Layer { delta, table, has_generated_keys }).collect()
+        let stored = |table| Layer { delta, table, has_generated_keys: false, replaced: None };
+        let spilled = |&Spill { ref staging, has_generated_keys, replaced, .. }: &Spill| Layer {
+            delta,
+            table: staging.id,
+            has_generated_keys,
+            replaced,
+        };
+        self.origin(table).stored.map(stored).into_iter().chain(self.spills(table).iter().map(spilled)).collect()
     }
 }
 
@@ -139,9 +150,34 @@ impl Session {
         binding.check(&committed)?;
         let tables =
             take(&mut held.write_sets).into_iter().map(|((table, _), writes)| (table, Vec::new(), writes)).collect();
-        let rest = Transaction { predicates: take(&mut held.predicates), ..Transaction::default() };
+        let rest = Transaction { binding, predicates: take(&mut held.predicates), ..Transaction::default() };
+        self.apply_write_sets(tables, rest, held, committed, interrupt).await
+    }
+
+    /// Makes [`one_write`], and has the answers of its bulk statements corrected.
+    async fn apply_write_sets(
+        &mut self,
+        mut tables: Vec<(RelationId, Vec<Layer>, WriteSet)>,
+        rest: Transaction,
+        held: &Held,
+        committed: Arc<Catalog>,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let (flushes, counts, mut told) =
+            (self.recounts.end().map(|end| end.flushes), rest.bulk_counts.clone(), Vec::new());
+        for bulk in tables.iter_mut().flat_map(|(.., writes)| writes.bulk_mut()) {
+            let unsent =
+                bulk.answer.filter(|it| Some(it.flushes) == flushes && bulk.number > held.statements_before_read);
+            told.push(unsent.and_then(|answer| Some((answer, bulk.dml.promised.take()?))));
+        }
         let write = interrupt.guard(one_write(tables, rest, committed)).await?;
-        self.apply_write(write.bound(binding), interrupt).await.map(drop)
+        self.apply_write(write, interrupt).await?;
+        for (told, &count) in told.into_iter().zip(&*counts.lock().expect("never poisoned")) {
+            if let Some((answer, told)) = told {
+                self.recounts.correct(answer, count as i64 - told as i64);
+            }
+        }
+        Ok(())
     }
 
     async fn release_with_commands(
@@ -202,9 +238,8 @@ impl Session {
             return self.command(Command::Together(commands), interrupt).await.map(drop);
         }
         let command = Some(Box::new(self.with_rights(Command::Together(commands))));
-        let rest = Transaction { predicates: take(&mut held.predicates), command, ..Transaction::default() };
-        let write = interrupt.guard(one_write(voted, rest, committed)).await?;
-        self.apply_write(write.bound(binding), interrupt).await?;
+        let rest = Transaction { binding, predicates: take(&mut held.predicates), command, ..Transaction::default() };
+        self.apply_write_sets(voted, rest, held, committed, interrupt).await?;
         notices.into_iter().for_each(|notice| self.notice(notice));
         Ok(())
     }
@@ -280,6 +315,7 @@ async fn one_write(
                 rest.bulk.push(BulkWrite::Dml(Box::new(Dml {
                     table,
                     binding: Binding::default(),
+                    digest: (bulk.is_update() && bulk.number <= writes.statements_before_query).then_some(bulk.digest),
                     ..bulk.dml.clone()
                 })));
             }
@@ -303,5 +339,5 @@ fn combined(parts: Vec<(RelationId, Finished)>, mut all: Transaction) -> Write {
         && all.predicates.is_empty()
         && all.steps.is_empty()
         && all.puts.len() == 1;
-    if is_one_put { Write::Put(all.puts.remove(0)) } else { Write::Transaction(all) }
+    if is_one_put { Write::Put(all.puts.remove(0)).bound(all.binding) } else { Write::Transaction(all) }
 }

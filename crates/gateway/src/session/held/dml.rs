@@ -8,7 +8,7 @@ use futures::{TryStreamExt, stream};
 use seamline_core::cluster::Snapshot;
 use seamline_core::expr::Selection;
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, ConflictUpdate, Operation, RowMap, Step, duplicate_key, repeated_conflict};
+use seamline_core::write::{Action, ConflictUpdate, Digest, Operation, RowMap, Step, duplicate_key, repeated_conflict};
 use seamline_core::{Changes, Result};
 use seamline_sql::SqlCompiler;
 
@@ -148,7 +148,8 @@ impl DmlExecutor<'_> {
 
 impl Table {
     /// Counts the committed rows that an `UPDATE` or a `DELETE` selects, and fails if it would on any of them.
-    pub async fn try_out(&self, commit: &Arc<dyn Snapshot>, action: &Action) -> Result<u64> {
+    /// Also returns the digest of an update's new rows.
+    pub async fn try_out(&self, commit: &Arc<dyn Snapshot>, action: &Action) -> Result<(u64, Digest)> {
         let (selection, columns, operation) = match action {
             Action::Delete(selection) => (selection, Vec::new(), Operation::Delete(None)),
             Action::Update(selection, row) => {
@@ -158,13 +159,17 @@ impl Table {
         };
         let (mut parts, mut count) =
             (stream::select_all(self.committed_rows(commit, selection.clone(), columns).await?), 0);
+        let mut digest = Digest::default();
         while let Some(part) = parts.try_next().await? {
             for start in (0..part.len()).step_by(NEW_ROWS_AT_ONCE) {
                 let rows = part.slice(start..part.len().min(start + NEW_ROWS_AT_ONCE));
-                metered(|| operation.results(&rows, &rows, &SqlCompiler))??;
+                let (_, new) = metered(|| operation.results(&rows, &rows, &SqlCompiler))??;
+                if let Action::Update(..) = action {
+                    digest.add(&new, self.relation.columns.len())?;
+                }
             }
             count += part.len() as u64;
         }
-        Ok(count)
+        Ok((count, digest))
     }
 }

@@ -59,6 +59,8 @@ pub struct Held {
     /// What numbers its rows, once it has any.
     serials: Option<Arc<Serials>>,
     statements: usize,
+    /// How many of those preceded the last statement that has settled which rows it finds.
+    statements_before_read: usize,
     /// Whether its first change came before any `BEGIN`. Then it takes several commits where a block would be refused.
     is_implicit: bool,
     /// Whether its last change came after a `BEGIN`.
@@ -146,6 +148,10 @@ impl Held {
             tables.insert(id, nothing.table(self.layers(id)).await?);
         }
         for &id in read {
+            self.statements_before_read = self.statements;
+            if let Some(writes) = self.write_sets.get_mut(&(id, self.origin(id).since)) {
+                writes.statements_before_query = self.statements;
+            }
             if self.has_changed(id) {
                 tables.insert(id, self.table(&catalog, id).await?);
             }

@@ -2,17 +2,21 @@
 //!
 //! Inserted rows go to staging tables, which the commit loads. They are *layers* over the table's committed rows: a key has the
 //! row of the highest layer that has one. The rows of an `UPDATE` or a `DELETE` are dropped, and a [bulk](super::bulk) statement on
-//! the layers so far stands for them.
+//! the layers so far stands for them. Where none can, as for `ON CONFLICT`, the resulting rows become a layer, and the commit
+//! checks that it replaces just the rows that they were computed from.
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
+use arrow::row::{RowConverter, SortField};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
-use seamline_core::write::{Put, Write};
+use seamline_core::write::{Action, Digest, Dml, Put, Write, repeated_conflict};
 use seamline_core::{Error, RelationId, Result};
 
 use super::Change;
 use super::bulk::is_too_large;
+use crate::guard::compute;
 use crate::session::load::Staging;
 use crate::session::{Block, Interrupt, Session};
 
@@ -23,51 +27,115 @@ pub struct Spill {
     pub relation: Arc<Relation>,
     pub changes: usize,
     pub has_generated_keys: bool,
+    /// See [`seamline_core::write::Layer::replaced`].
+    pub replaced: Option<Digest>,
 }
 
 impl Session {
+    /// Holds a write whose rows are not shown to the client, and returns their count. It spills, and splits an `ON CONFLICT`, as it must.
+    pub(in crate::session) async fn hold_in_parts(&mut self, write: Write, interrupt: &Interrupt) -> Result<u64> {
+        let (mut parts, mut count, statements) = (vec![write], 0, self.transaction().held.statements);
+        while let Some(part) = parts.pop() {
+            match interrupt.guard(self.hold_unseen(&part)).await {
+                Ok(rows) => count += rows,
+                Err(error) if self.spill_for(&error, interrupt).await? => parts.push(part),
+                Err(error) => parts.extend(interrupt.guard(self.halve_for(error, part)).await?.into_iter().rev()),
+            }
+        }
+        let held = &mut self.transaction().held;
+        (held.statements, held.statements_before_read) = (statements + 1, held.statements_before_read.min(statements));
+        Ok(count)
+    }
+
+    /// The halves of a write that has failed with `error`, if they might not.
+    async fn halve_for(&mut self, error: Error, write: Write) -> Result<[Write; 2]> {
+        let Write::Dml(dml @ Dml { action: Action::Insert { rows, on_conflict }, .. }) = &write else {
+            return Err(error);
+        };
+        if !is_too_large(&error) || self.block() != Block::Outside || rows.num_rows() < 2 {
+            return Err(error);
+        }
+        if on_conflict.is_some() {
+            let commit = self.snapshot().await?;
+            let catalog = self.transaction().held.catalog(commit.catalog()).await?;
+            dml.binding.check(&catalog)?;
+            let keys = rows.project(catalog.get(dml.table).expect("its binding names it").key())?;
+            compute(move || check_distinct(&keys)).await?;
+        }
+        let half = rows.num_rows() / 2;
+        Ok([rows.slice(0, half), rows.slice(half, rows.num_rows() - half)].map(|rows| {
+            Write::Dml(Dml { action: Action::Insert { rows, on_conflict: on_conflict.clone() }, ..dml.clone() })
+        }))
+    }
+
     /// Makes room, if a statement has failed with `error` for lack of it. Says whether the statement is worth another try.
     pub(in crate::session) async fn spill_for(&mut self, error: &Error, interrupt: &Interrupt) -> Result<bool> {
         if !is_too_large(error) || self.block() != Block::Outside {
             return Ok(false);
         }
         self.recent = None;
-        let write_sets = &self.transaction().held.write_sets;
-        let keys = Vec::from_iter(write_sets.iter().filter(|(_, writes)| writes.can_spill()).map(|(key, _)| *key));
-        for &key in &keys {
-            interrupt.guard(self.spill(key)).await?;
+        let mut has_spilled = false;
+        for key in Vec::from_iter(self.transaction().held.write_sets.keys().copied()) {
+            has_spilled |= interrupt.guard(self.spill(key)).await?;
         }
-        Ok(!keys.is_empty())
+        Ok(has_spilled)
     }
 
-    /// Empties the log of the write set with this `key`.
-    async fn spill(&mut self, key @ (table, since): (RelationId, usize)) -> Result<()> {
+    /// Takes what it can out of the write set with this `key`, and says whether that was anything.
+    async fn spill(&mut self, key @ (table, since): (RelationId, usize)) -> Result<bool> {
         let cluster = self.cluster.clone();
         let held = &mut self.transaction().held;
         let origin = held.origin(table);
         if origin.since != since {
-            held.write_sets.remove(&key);
-            return Ok(());
+            return Ok(held.write_sets.remove(&key).is_some());
+        } else if !(held.write_sets[&key].can_spill() || held.write_sets[&key].can_spill_rows()) {
+            return Ok(false);
         }
         let (writes, spills) =
             (held.write_sets.get_mut(&key).expect("just listed"), held.spills.entry(key).or_default());
+        let mut has_spilled = writes.can_spill();
         loop {
-            let layers = usize::from(origin.stored.is_some()) + spills.len();
-            let Some(put) = writes.spill_next(layers)? else { break };
-            let (relation, has_generated_keys) = (writes.relation().clone(), put.generated.contains(&true));
-            let is_alike = |last: &Spill| last.relation == relation && last.has_generated_keys == has_generated_keys;
-            if !spills.last().is_some_and(is_alike) || writes.bulk().any(|bulk| bulk.layers == layers) {
-                let staging = Staging::create(&cluster, &relation, true).await?;
-                spills.push(Spill { staging, relation, changes: writes.changes, has_generated_keys });
+            let layers = |spills: &[Spill]| usize::from(origin.stored.is_some()) + spills.len();
+            let puts = if writes.can_spill() {
+                writes.spill_next(layers(spills))?.into_iter().map(|put| (put, None)).collect()
+            } else {
+                let mut rest = writes.clone();
+                let puts;
+                (*writes, puts) = compute(move || rest.spill_rows(table).map(|puts| (rest, puts))).await?;
+                puts
+            };
+            for (put, replaced) in puts {
+                let (relation, has_generated_keys) = (writes.relation().clone(), !put.generated.is_empty());
+                let can_join = |last: &Spill| {
+                    (&last.relation, last.has_generated_keys) == (&relation, has_generated_keys)
+                        && last.replaced.or(replaced).is_none()
+                };
+                if !spills.last().is_some_and(can_join) || writes.bulk().any(|bulk| bulk.layers == layers(spills)) {
+                    let staging = Staging::create(&cluster, &relation, true).await?;
+                    spills.push(Spill { staging, relation, changes: writes.changes, has_generated_keys, replaced });
+                }
+                let table = spills.last().expect("found or added").staging.id;
+                Staging::write(&*cluster, Write::Put(Put { table, ..put })).await?;
+                has_spilled = true;
             }
-            let table = spills.last().expect("found or added").staging.id;
-            Staging::write(&*cluster, Write::Put(Put { table, ..put })).await?;
+            if !writes.can_spill() {
+                break;
+            }
         }
         if !spills.is_empty() && !held.has_commands() {
             // The loads will be commands, and so need a draft.
             held.changes.push((0, Change::Command(Command::Together(Vec::new()))));
             held.commands += 1;
         }
-        Ok(())
+        Ok(has_spilled)
     }
+}
+
+/// Fails if an `ON CONFLICT DO UPDATE` proposes any of these `keys` twice.
+fn check_distinct(keys: &RecordBatch) -> Result<()> {
+    let fields = keys.columns().iter().map(|column| SortField::new(column.data_type().clone()));
+    let encoded = RowConverter::new(fields.collect())?.convert_columns(keys.columns())?;
+    let mut sorted = Vec::from_iter(encoded.iter().map(|key| key.data()));
+    sorted.sort_unstable();
+    if sorted.windows(2).any(|pair| pair[0] == pair[1]) { Err(repeated_conflict()) } else { Ok(()) }
 }

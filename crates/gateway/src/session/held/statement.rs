@@ -154,7 +154,7 @@ impl Session {
     }
 
     /// Holds a write whose rows are not shown to the client, and returns their count.
-    pub(in crate::session) async fn hold_unseen(&mut self, write: &Write) -> Result<u64> {
+    pub(super) async fn hold_unseen(&mut self, write: &Write) -> Result<u64> {
         match (self.hold(write.clone(), false).await, write) {
             (Err(error), Write::Dml(dml)) if is_too_large(&error) => self.hold_bulk(dml.clone()).await,
             (rows, _) => Ok(rows?.num_rows() as u64),
@@ -209,9 +209,10 @@ impl Session {
         };
         let (effect, recomputed, rows) = self.evaluate(running).await?;
         self.transaction().held.reserve(WriteSet::bytes_of(&effect)).await?;
-        let savepoints = self.begin_change();
+        let (savepoints, answer) = (self.begin_change(), self.recounts.end());
         let held = &mut self.transaction().held;
-        let bulk = bulk.map(|bulk| bulk.counting(rows.num_rows() as u64));
+        held.statements_before_read = held.statements - 1;
+        let bulk = bulk.map(|bulk| Bulk { number: held.statements, answer, ..bulk.counting(rows.num_rows() as u64) });
         held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed, bulk);
         Ok(rows)
     }
@@ -220,12 +221,20 @@ impl Session {
     async fn hold_bulk(&mut self, dml: Dml) -> Result<u64> {
         let (commit, id) = (self.snapshot().await?, dml.table);
         self.recent = None;
+        let (answer, may_spill) =
+            (self.recounts.end(), self.block() == Block::Outside && self.transaction().restarts > 0);
         let held = &mut self.transaction().held;
         let catalog = held.catalog(commit.catalog()).await?;
         dml.binding.check(&catalog)?;
         held.check_bulk_columns(&catalog, id)?;
         let (table, bytes_left) = (held.table(&catalog, id).await?, held.bytes_left().unwrap_or(0));
-        let has_read = held.write_sets.get(&(id, held.origin(id).since)).is_some_and(WriteSet::has_read);
+        let writes = held.write_sets.get(&(id, held.origin(id).since));
+        let has_read = writes.is_some_and(WriteSet::has_read);
+        // The owners can't tell which rows the transaction's own replace, unless those are spilled. After a conflict that is worth its cost.
+        let can_recount = table.own.is_empty() || table.relation.key().is_empty();
+        if !can_recount && may_spill && writes.is_some_and(WriteSet::can_spill) {
+            return Err(too_large());
+        }
         let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
             .filter(|bulk| !has_read && (bulk.is_readable() || table.own.is_empty()))
             .ok_or_else(too_large)?;
@@ -240,14 +249,15 @@ impl Session {
             };
             let table = &Table { layers: Vec::new(), ..table };
             let (effect, own) = DmlExecutor { table, snapshot: &commit, bytes_left }.run(dml.action).await?;
-            Ok((promised, committed + own.len() as u64, (!own.is_empty()).then_some(effect)))
+            Ok((promised, committed.0 + own.len() as u64, (!own.is_empty()).then_some(effect)))
         };
-        let (promised, rows, effect) = self.evaluate(running).await?;
+        let ((promised, digest), rows, effect) = self.evaluate(running).await?;
         self.transaction().held.reserve(effect.as_ref().map_or(0, WriteSet::bytes_of)).await?;
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
+        let (number, answer) = (held.statements, answer.filter(|_| can_recount));
         let writes = held.write_set(&catalog, id, dml.binding, savepoints);
-        writes.add_bulk(savepoints, bulk.counting(promised));
+        writes.add_bulk(savepoints, Bulk { number, answer, digest, ..bulk.counting(promised) });
         if let Some(effect) = effect {
             writes.dml(savepoints, effect, Vec::new(), None);
         }

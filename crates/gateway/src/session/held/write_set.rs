@@ -5,10 +5,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::Decimal128Array;
+use arrow::array::{BooleanArray, Decimal128Array};
+use arrow::compute::filter_record_batch;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
-use seamline_core::write::{HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
+use seamline_core::write::{Digest, HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
 use super::bulk::Bulk;
@@ -39,7 +40,9 @@ pub struct WriteSet {
     log: Vec<(usize, Entry)>,
     /// How many changes the transaction had made after its first write to this version of the table.
     pub changes: usize,
-    /// What it was before that write, and the number of savepoints by then. A rollback of an alteration returns to this.
+    /// How many of the transaction's statements preceded its last query of the table.
+    pub statements_before_query: usize,
+    /// What it was before its first write to this version, and the number of savepoints by then. A rollback of an alteration returns to this.
     earlier: Option<(usize, Arc<WriteSet>)>,
     size: Size,
     index: Option<Index>,
@@ -76,7 +79,18 @@ struct Index {
 impl WriteSet {
     pub fn new(relation: Arc<Relation>) -> Self {
         let (bulk, log, changes, earlier, size, index, recomputed, computed_columns) = Default::default();
-        Self { relation, bulk, log, changes, earlier, size, index, recomputed, computed_columns }
+        Self {
+            relation,
+            bulk,
+            log,
+            changes,
+            statements_before_query: 0,
+            earlier,
+            size,
+            index,
+            recomputed,
+            computed_columns,
+        }
     }
 
     pub fn relation(&self) -> &Arc<Relation> {
@@ -96,6 +110,10 @@ impl WriteSet {
         self.bulk.iter().map(|(_, bulk)| bulk)
     }
 
+    pub fn bulk_mut(&mut self) -> impl Iterator<Item = &mut Bulk> {
+        self.bulk.iter_mut().map(|(_, bulk)| bulk)
+    }
+
     /// Adds a bulk statement, which came after so many `savepoints`.
     pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk) {
         self.bulk.push((savepoints, bulk));
@@ -107,13 +125,15 @@ impl WriteSet {
     }
 
     /// Turns the DML statements that begin its log into bulk ones on so many `layers`, and takes out the insertions that follow them.
-    pub fn spill_next(&mut self, layers: usize) -> Result<Option<Put>> {
+    /// Rows with generated keys come apart from the others, which may replace rows.
+    pub fn spill_next(&mut self, layers: usize) -> Result<Vec<Put>> {
         let (mut log, mut puts) = (std::mem::take(&mut self.log).into_iter().peekable(), Vec::new());
         while let Some((made, entry)) = log.next_if(|(_, entry)| puts.is_empty() || matches!(entry, Entry::Insert(_))) {
             match entry {
                 Entry::Insert(put) => puts.push(put),
-                Entry::Dml(_, bulk) => {
+                Entry::Dml(effect, bulk) => {
                     let mut bulk = *bulk.expect("it can spill");
+                    bulk.digest.add(&effect.written, self.relation.columns.len())?;
                     bulk.layers = layers;
                     self.bulk.extend((layers > 0).then_some((made, bulk)));
                 }
@@ -122,7 +142,52 @@ impl WriteSet {
         self.log = log.collect();
         (self.recomputed, self.computed_columns) = Default::default();
         self.recount();
-        (!puts.is_empty()).then(|| Put::concat(&puts)).transpose()
+        if puts.is_empty() { Ok(puts) } else { generated_apart(Put::concat(&{ puts })?) }
+    }
+
+    /// Takes out the resulting rows of a table with a key, whatever has written them. Those that rest on the rows that they
+    /// replace come with the digest of those. Only deletions remain.
+    pub fn spill_rows(&mut self, table: RelationId) -> Result<Vec<(Put, Option<Digest>)>> {
+        let index = self.take_index()?;
+        let unindexed = &self.log[index.entries..];
+        let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
+        let (read, all) = (self.read(), rows.select(|_| true)?);
+        let (read_keys, present, deleted) =
+            (BTreeSet::from_iter(rows.keys_of(&read)?), all.added(), all.negated().added().negated());
+        let (keys, deleted_keys) = (rows.keys_of(&present)?, BTreeSet::from_iter(rows.keys_of(&deleted)?));
+        let having = |some: &Changes, test: &dyn Fn(&RowKey) -> bool| {
+            rows.keys_of(some).map(|keys| some.filter(&keys.iter().map(test).collect()))
+        };
+
+        let mut replaced = Digest::default();
+        replaced.add(&having(&read, &|key| !deleted_keys.contains(key))?.added(), self.relation.columns.len())?;
+        let computed = Put::new(table, having(&present, &|key| read_keys.contains(key))?.to_batch());
+        let mut inserted = Put::new(table, having(&present, &|key| !read_keys.contains(key))?.to_batch());
+        inserted.generated =
+            keys.iter().filter(|key| !read_keys.contains(*key)).map(|key| generated.contains(key)).collect();
+
+        let rest = Effect {
+            read: having(&read, &|key| deleted_keys.contains(key))?,
+            written: having(&deleted, &|key| !generated.contains(key))?,
+            step: None,
+        };
+        self.log = Vec::from_iter((!rest.written.is_empty()).then_some((0, Entry::Dml(rest, None))));
+        (self.recomputed, self.computed_columns) = Default::default();
+        self.recount();
+        let puts = generated_apart(inserted)?.into_iter().map(|put| (put, None)).chain([(computed, Some(replaced))]);
+        Ok(puts.filter(|(put, _)| put.rows.num_rows() > 0).collect())
+    }
+
+    /// What the commit had for the keys that its DML statements have read. It must have such a statement.
+    fn read(&self) -> Changes {
+        let dmls =
+            self.log.iter().filter_map(|(_, it)| if let Entry::Dml(effect, _) = it { Some(effect) } else { None });
+        Changes::concat(dmls.map(|effect| &effect.read))
+    }
+
+    /// Whether [`Self::spill_rows`] applies to it.
+    pub fn can_spill_rows(&self) -> bool {
+        self.size.dmls > 0 && !self.relation.key().is_empty()
     }
 
     pub fn only_inserts(&self) -> bool {
@@ -263,9 +328,7 @@ impl WriteSet {
         let index = self.take_index()?;
         let unindexed = &self.log[index.entries..];
         let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
-        let dmls =
-            self.log.iter().filter_map(|(_, it)| if let Entry::Dml(effect, _) = it { Some(effect) } else { None });
-        let read = Changes::concat(dmls.map(|effect| &effect.read));
+        let read = self.read();
         let read_keys = BTreeSet::from_iter(rows.keys_of(&read)?);
 
         let unread = rows.select(|key| !read_keys.contains(key))?;
@@ -312,6 +375,24 @@ impl WriteSet {
         }
         Ok(steps)
     }
+}
+
+/// An insertion's rows that have generated keys, and then the others.
+fn generated_apart(put: Put) -> Result<Vec<Put>> {
+    if !put.generated.contains(&true) {
+        return Ok(vec![Put { generated: Vec::new(), ..put }]);
+    } else if !put.generated.contains(&false) {
+        return Ok(vec![put]);
+    }
+    let part = |is_generated: bool| {
+        let rows = filter_record_batch(
+            &put.rows,
+            &BooleanArray::from_iter(put.generated.iter().map(|&it| it == is_generated)),
+        )?;
+        let generated = vec![true; if is_generated { rows.num_rows() } else { 0 }];
+        Ok(Put { generated, ..Put::new(put.table, rows) })
+    };
+    [true, false].into_iter().map(part).collect()
 }
 
 impl Size {
