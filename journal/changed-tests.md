@@ -32,3 +32,17 @@ between `c85acb54` and `f5b0a632`. No person has. A replacement had to be as str
 
 Four seeds that were expected to fail [began to pass](long-runs.md) with their bugs unfixed, so their place among the regressions proves nothing about those. Two have stories that fail for the same reason.
 The other two, a refused view and a trailing one behind a tiny cache, have no test. The 180 seeds from 5640000 on showed neither, which is far too few to say more.
+
+## After `f5b0a632`
+
+Another model, which had written none of them, reviewed the changes up to `80f4097c` in the tests of transactions, Kafka and followed tables, and the restorations above.
+
+| tests | verdict |
+| --- | --- |
+| Six marks of known issues, removed | As strict. No assertion is gone. |
+| `test_blocks`: two refusals, removed | Right, as those blocks now commit. But no test had a block create one table and insert into another. One is added. |
+| A large string that had to get `54000`, deleted | Its replacement is stricter: it demands all rows, or after an error none. |
+| `test_copies` waits until upstream has noticed a killed copy | This changes a fault test's timing, but the test was wrong. While a slot is held, `ADOPT SOURCES` is the right advice, and its other case demands just that. No assertion changed. That this caused its one failure is inferred, and was not reproduced. |
+| `test_sinks`: columns may be blamed in any order | As strict. Each must still hold the sink, and no order is promised. |
+| `test_decoding`, `test_trailing`, `test_kafka_gaps`, `test_documents`, `scenarios/membership`, `doors/copy` | Stricter. |
+| The simulation's prepared writes | They change the workload of the seeds from 8,000,000 on, by adding to it. No check is eased. |

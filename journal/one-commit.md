@@ -37,4 +37,4 @@ The session counts the rows and keeps the statement, which the owners run at the
 The second was kept, and given the first's savepoints, its shared limit on memory and its tests. The session also computes and discards the new rows, so an error comes at its statement.
 A block may not query a table after a bulk `UPDATE`: its client could act on values that the commit can't check.
 
-The promised count is the weak point. If a stream keeps adding rows that match, the transaction never commits. Dropping the check would make the count in the command's tag wrong.
+The promised count is the weak point. If a stream keeps adding rows that match, the transaction never commits. Dropping the check would make the count in the command's tag wrong. [The tag is now corrected](starvation.md).

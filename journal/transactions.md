@@ -35,7 +35,7 @@ Committing each `CREATE` at once would have been less code, but a failed script 
 
 A string never got `40001` for a row before. Its answers wait in the output buffer, so the connection runs it again and replaces them. This also took the place of the code
 that gathered pipelined inserts. A limit of 16 tries would fail most of 32 clients on one row, as one wins in each commit. So the limit is 10 s, and the transaction that
-has lost most often goes first in its epoch.
+has lost most often goes first in its epoch. [That was not enough](starvation.md).
 
 A string larger than an eighth of the memory used to work, and can't be held. At first it was committed in parts if it had only created and inserted, and otherwise refused. [Now it spills](one-commit.md).
 

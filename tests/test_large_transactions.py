@@ -310,6 +310,46 @@ def test_an_update_after_an_alteration_loses_no_concurrent_write(large, last):
     assert large.sql("SELECT * FROM total, t WHERE id = 1") == [(600000 + 3 * last + added, 1, 4 + added)]
 
 
+def test_large_strings_take_effect_once_or_never_beside_other_writes_while_nodes_fail(launch):
+    """Each adds 1 to every row's `n`, and its number to `log`. Meanwhile single statements count in `hits`."""
+    cluster = launch(workers=3, memory="128MiB")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, hits int)", "CREATE TABLE log (id int)")
+    insert = "INSERT INTO t SELECT generate_series(1, 150000), 0, 0"
+    cluster.sql(insert, "CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM t GROUP BY n")
+    strings = [
+        f"{insert} ON CONFLICT (id) DO UPDATE SET n = t.n + 1",
+        "UPDATE t SET n = n + 1",
+        "ALTER TABLE t ADD m int DEFAULT 1; UPDATE t SET n = n + m; ALTER TABLE t DROP m",
+        "UPDATE t SET n = n + 1; SELECT max(n) FROM t",
+    ]
+    totals = "SELECT n, count(*) FROM t GROUP BY n UNION ALL SELECT * FROM v UNION ALL SELECT count(*), 150000 FROM log"
+    outcomes, hits = {}, []
+
+    def write(number):
+        outcomes[number] = outcome(one, f"INSERT INTO log VALUES ({number}); {strings[number % 4]}").sqlstate
+
+    def read(_):
+        found = patiently(cluster.sql, totals)
+        assert found == found[:1] * 3
+
+    def hit(_):
+        hits.append(outcome(other, "UPDATE t SET hits = hits + 1 WHERE id = 1").sqlstate)
+
+    with cluster.connect(0) as one, cluster.connect(1) as other, repeating(read), repeating(hit), repeating(write):
+        for kills_leader in [False, True] * int(os.environ.get("SEAMLINE_TRANSACTION_SEEDS", "2")):
+            before = list(outcomes.values()).count(None)
+            until(lambda before=before: list(outcomes.values()).count(None) > before, "another string has committed")
+            time.sleep(2 * random.random())
+            node = cluster.leader() if kills_leader else cluster.workers[2]
+            cluster.stop(node, signal.SIGKILL)
+            cluster.revive(node)
+    logged = [number for [number] in patiently(cluster.sql, "FLUSH", "SELECT * FROM log ORDER BY 1")]
+    assert {*outcomes.values(), *hits} <= {None, "40003", "57P03"}
+    assert logged == [it for it, state in outcomes.items() if state is None or (state == "40003" and it in logged)]
+    assert 0 <= patiently(cluster.value, "SELECT sum(hits) FROM t") - hits.count(None) <= hits.count("40003")
+    until(lambda: not patiently(cluster.sql, STAGING), "the staging tables are gone")
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEAMLINE_TRANSACTION_SEEDS", "3"))))
 def test_random_large_strings_do_what_they_do_in_postgresql(launch, seed):
     cluster, dice, key = launch(workers=2, memory="128MiB"), random.Random(seed), ["id", "", "s, id"][seed % 3]

@@ -238,6 +238,16 @@ def test_a_new_column_and_its_update_in_one_string_share_a_commit(launch, form):
     assert rows(cluster) == [(1, 0, 1), (2, 0, 1)]
 
 
+def test_a_block_creates_and_drops_tables_as_it_writes_to_another(cluster):
+    cluster.sql(TABLES)
+    tables = "SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1"
+    with cluster.connect() as connection, connection.transaction():
+        for statement in ["CREATE TABLE w (k int)", "INSERT INTO t VALUES (3, 0)", INCREMENT, "DROP TABLE log"]:
+            connection.execute(statement)
+        assert (cluster.sql("FLUSH", tables), rows(cluster)) == ([("log",), ("t",)], [(1, 0), (2, 0)])
+    assert (cluster.sql(tables), rows(cluster)) == ([("t",), ("w",)], [(1, 1), (2, 0), (3, 0)])
+
+
 def test_a_block_rolls_back_an_alteration_and_the_writes_after_it(oracle):
     oracle.run(TABLES)
     for undone in ["ALTER TABLE t ADD m text DEFAULT 'a'", "ALTER TABLE t ALTER n TYPE bigint", "TRUNCATE log; " * 4]:
