@@ -45,4 +45,4 @@ Another model, which had written none of them, reviewed the changes up to `80f40
 | `test_copies` waits until upstream has noticed a killed copy | This changes a fault test's timing, but the test was wrong. While a slot is held, `ADOPT SOURCES` is the right advice, and its other case demands just that. No assertion changed. That this caused its one failure is inferred, and was not reproduced. |
 | `test_sinks`: columns may be blamed in any order | As strict. Each must still hold the sink, and no order is promised. |
 | `test_decoding`, `test_trailing`, `test_kafka_gaps`, `test_documents`, `scenarios/membership`, `doors/copy` | Stricter. |
-| The simulation's prepared writes | They change the workload of the seeds from 8,000,000 on, by adding to it. No check is eased. |
+| The simulation's prepared writes | They change the workload of the seeds from 8,000,000 on, by adding to it. None of those had found a bug before, and no check is eased. |

@@ -155,15 +155,15 @@ def test_one_large_insert_leaves_unrelated_views_fresh(counted):
 
 
 @known_issue("all commits wait while the keys that a string has spilled are looked up", strict=False)
-@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes")
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it loads 80 million rows: set LONG_DRILLS")
 def test_a_huge_string_of_inserts_into_a_keyed_table_leaves_unrelated_views_fresh(launch):
     cluster = launch(workers=2, memory="512MiB")
     cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, n int)")
-    part = "INSERT INTO t SELECT 20 * id + {}, {} FROM generate_series(1, 1000000) id".format
-    cluster.sql(*(part(place, 0) for place in range(20)))
+    part = "INSERT INTO t SELECT 40 * id + {}, {} FROM generate_series(1, 1000000) id".format
+    cluster.sql(*(part(place, 0) for place in range(40)))
     pulse = Pulse(cluster)
     pulse.control()
-    pulse.assert_fresh(600, [in_background(cluster.sql, "; ".join(part(place, 1) for place in range(20)))])
+    pulse.assert_fresh(600, [in_background(cluster.sql, "; ".join(part(place, 1) for place in range(40)))])
 
 
 def test_a_drop_gets_through_an_overload(counted):

@@ -12,7 +12,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import Stream, Upstream, in_background, outcome, patiently, refused, until
+from harness import Stream, Upstream, in_background, known_issue, outcome, patiently, refused, until
 
 LARGE_LOAD = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 15000);" * 4
 STAGING = "SELECT * FROM pg_tables WHERE tablename LIKE 'transaction%'"
@@ -223,7 +223,8 @@ def test_large_upserts_do_what_they_do_in_postgresql(launch):
             cluster.sql(f"{upsert('1, 200000').replace('SELECT id', 'SELECT id % 199999')} {add}; SELECT 1")
         for string in [
             f"DELETE FROM t WHERE id % 9999 = 0; {upsert('100000, 300000')} {add} WHERE t.id % 3 > 0",
-            f"INSERT INTO t VALUES (0, 1), (7, 7); DELETE FROM t WHERE id < 3; {upsert('250000, 450000')} NOTHING",
+            "INSERT INTO t VALUES (0, 1), (400000, 7), (500000, 7); DELETE FROM t WHERE id < 3;"
+            f"{upsert('250000, 450000')} NOTHING",
             f"{upsert('1, 3')} {add}; UPDATE t SET n = n + 1 WHERE id < 200000; {upsert('1, 150000')} {add}",
             f"ALTER TABLE t ADD m int DEFAULT 2; {upsert('1, 200000')} {add} + t.m; ALTER TABLE t DROP m",
             f"TRUNCATE t; {upsert('1, 150000')} {add}; {upsert('50000, 200000')} {add}",
@@ -266,7 +267,9 @@ def test_a_bulk_update_that_its_string_has_read_commits_just_those_rows(large):
     assert large.value("SELECT * FROM archive") == large.value("SELECT sum(n) FROM t")
 
 
-@pytest.mark.parametrize("form", ["{}", "BEGIN; {}; COMMIT", "{}; TRUNCATE u", "{}; CREATE INDEX ON u (id)"])
+@pytest.mark.parametrize(
+    "form", ["INSERT INTO t VALUES (1, 0); {}", "BEGIN; {}; COMMIT", "{}; TRUNCATE u", "{}; CREATE INDEX ON u (id)"]
+)
 def test_bulk_statements_under_a_stream_answer_with_the_counts_that_they_committed(large, form):
     schema = pa.schema({"id": pa.int32(), "n": pa.int32()})
     stream = Stream(large, "t", schema)
@@ -274,7 +277,7 @@ def test_bulk_statements_under_a_stream_answer_with_the_counts_that_they_committ
     def send(offset):
         stream.send_raw(pa.record_batch([[-offset], [0]], schema), json.dumps({"offset": offset}))
 
-    string = "INSERT INTO t VALUES (1, 0); UPDATE t SET n = 2; UPDATE t SET n = 3 WHERE id < 200000; SELECT pg_sleep(1)"
+    string = "UPDATE t SET n = 2; UPDATE t SET n = 3 WHERE id < 200000; SELECT pg_sleep(1)"
     with repeating(send):
         tags = [answer for answer in answers(large, form.format(string)) if "UPDATE" in answer]
     assert tags == [f"UPDATE {large.value(f'SELECT count(*) FROM t WHERE n >= {n}')}" for n in [2, 3]]
@@ -286,6 +289,21 @@ def test_a_string_updates_a_large_table_that_keeps_growing(large):
         while not string.done():
             large.sql(f"INSERT INTO t VALUES ({(key := key - 1)}, 0)")
         assert string.result().sqlstate is None
+
+
+@known_issue("a string that has read its rows never commits while a stream keeps changing them", strict=False)
+def test_a_string_updates_and_reads_a_row_that_a_stream_keeps_changing(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)")
+    schema = pa.schema({"id": pa.int32(), "n": pa.int32()})
+    stream = Stream(cluster, "t", schema)
+    with repeating(lambda n: stream.send_raw(pa.record_batch([[1], [n]], schema), json.dumps({"offset": n}))):
+        until(lambda: rows(cluster) != [(1, 0)], "the stream runs")
+        cluster.sql("UPDATE t SET n = -n RETURNING n; SELECT pg_sleep(0.5)")
+
+
+@known_issue("a string is refused if it must hold more rows than fit, as for many deletions")
+def test_a_string_deletes_more_rows_than_it_can_hold_in_many_statements(large):
+    large.sql("".join(f"DELETE FROM t WHERE id <= {last};" for last in [*range(1, 70), 300000]))
 
 
 @pytest.mark.parametrize("last", [5, 300000])

@@ -485,8 +485,8 @@ def test_a_slow_string_gets_its_turn_at_a_row_that_others_keep_updating(cluster)
 def test_strings_wait_their_turns_however_long_that_takes(cluster):
     cluster.sql(TABLES)
     string = f"{INCREMENT}; INSERT INTO log SELECT n FROM t WHERE id = 1; SELECT pg_sleep(0.7)"
-    for client in [in_background(cluster.sql, string, worker=number % 2) for number in range(20)]:
-        client.result()
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(lambda number: cluster.sql(string, worker=number % 2), range(20)))
     assert rows(cluster, "log") == [(n,) for n in range(21)]
 
 
@@ -495,7 +495,7 @@ def test_the_rows_of_a_string_that_never_comes_back_are_soon_free(cluster):
     with cluster.connect() as connection:
         slow = in_background(outcome, connection, f"{INCREMENT} RETURNING n; SELECT pg_sleep(3)")
         while not slow.done():
-            other = in_background(cluster.sql, INCREMENT, worker=1)
+            other = in_background(cluster.sql, INCREMENT)
             if wait([other], 1).not_done:
                 connection.cancel()
             other.result(PATIENCE_S)

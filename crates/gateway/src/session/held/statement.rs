@@ -14,8 +14,9 @@ use seamline_sql::{Explain, Serials, Statement};
 use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
 use super::dml::DmlExecutor;
 use super::table::Table;
-use super::write_set::WriteSet;
+use super::write_set::{MAX_BULK_FORMS, WriteSet};
 use super::{Change, Held, refusal};
+use crate::session::transaction::Transaction;
 use crate::session::{Block, Session};
 
 impl Held {
@@ -155,10 +156,35 @@ impl Session {
 
     /// Holds a write whose rows are not shown to the client, and returns their count.
     pub(super) async fn hold_unseen(&mut self, write: &Write) -> Result<u64> {
+        if let Write::Dml(dml) = write
+            && self.prefers_bulk(dml)
+        {
+            match self.hold_bulk(dml.clone(), true).await {
+                Err(error) if is_too_large(&error) => {}
+                held => return held,
+            }
+        }
         match (self.hold(write.clone(), false).await, write) {
-            (Err(error), Write::Dml(dml)) if is_too_large(&error) => self.hold_bulk(dml.clone()).await,
+            (Err(error), Write::Dml(dml)) if is_too_large(&error) => self.hold_bulk(dml.clone(), false).await,
             (rows, _) => Ok(rows?.num_rows() as u64),
         }
+    }
+
+    /// Whether a statement of any size is to be a bulk one. After a conflict it is, if finding its rows now would keep an earlier one
+    /// from being recounted; unless that would keep later statements from reading the table.
+    fn prefers_bulk(&mut self, dml: &Dml) -> bool {
+        let Transaction { held, restarts, block, .. } = &*self.transaction();
+        let all = || held.write_sets.values().flat_map(WriteSet::bulk);
+        let stays_readable = || match &dml.action {
+            Action::Update(..) => {
+                *block == Block::Outside || all().any(|it| it.dml.table == dml.table && it.is_update())
+            }
+            action => matches!(action, Action::Delete(_)),
+        };
+        *restarts > 0
+            && all().any(|it| it.number > held.statements_before_read)
+            && all().count() < MAX_BULK_FORMS
+            && stays_readable()
     }
 
     /// Holds a write. Returns the rows that it counts, as it leaves them or as it deletes them. If they are to be `shown` to the
@@ -218,7 +244,7 @@ impl Session {
     }
 
     /// Holds a [`Bulk`] statement without its committed rows, and returns its count.
-    async fn hold_bulk(&mut self, dml: Dml) -> Result<u64> {
+    async fn hold_bulk(&mut self, dml: Dml, must_be_readable: bool) -> Result<u64> {
         let (commit, id) = (self.snapshot().await?, dml.table);
         self.recent = None;
         let (answer, may_spill) =
@@ -236,7 +262,7 @@ impl Session {
             return Err(too_large());
         }
         let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
-            .filter(|bulk| !has_read && (bulk.is_readable() || table.own.is_empty()))
+            .filter(|bulk| !has_read && (bulk.is_readable() || !must_be_readable && table.own.is_empty()))
             .ok_or_else(too_large)?;
         let running = async move {
             let committed = table.try_out(&commit, &dml.action).await?;

@@ -21,7 +21,7 @@ use crate::guard::compute;
 /// sends its resulting rows instead, on condition that the old ones are unchanged.
 const MAX_STEPS: usize = 4096;
 /// The most statements of a log that are turned into bulk statements. Each may cost the commit a scan.
-const MAX_BULK_FORMS: usize = 64;
+pub const MAX_BULK_FORMS: usize = 64;
 /// The size up to which consecutive inserts are joined into one batch, in bytes.
 const SMALL_INSERT_BYTES: usize = 1 << 20;
 /// About the bytes that an array takes beside its values.
