@@ -112,3 +112,12 @@ def test_a_run_on_kept_tables_refuses_another_seed_and_notices_lost_rows(cluster
     assert other.returncode != 0 and "--seed 1" in other.stderr and "exact=" not in other.stdout
     cluster.sql("DELETE FROM tracking WHERE shipment_id >= 2000")  # those of the live changes
     assert last_line(seamline(*keeping(cluster, tmp_path / "kept", 2000)).stdout)["exact"] == "false"
+
+
+def test_a_steady_run_reports_what_a_change_costs():
+    own = ["--workers", "1", "--threads", "1", "--memory", "1GiB", "--max-staleness", "unlimited"]
+    bench = seamline("bench", *SMALL, *own, "--scenario", "steady", "--seconds", "3", "--views", "speeding")
+    figures = last_line(bench.stdout)
+    assert figures["exact"] == "true", bench.stderr
+    for name in ["cpu_us_per_change", "written_bytes_per_change", "standing_ready_s"]:
+        assert 0 < float(figures[name]) < float("inf")

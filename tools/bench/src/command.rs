@@ -300,8 +300,9 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
     let day_views = (options.scenario == Scenario::WholeDay).then(|| workload.day_views());
     let views = day_views.as_deref().unwrap_or(views);
 
+    let mut standing_ready = None;
     if !kept.as_ref().is_some_and(|kept| kept.is_loaded) {
-        fill(&cluster, &workload, &standing, options).await?;
+        standing_ready = fill(&cluster, &workload, &standing, options).await?;
         kept.iter().try_for_each(Kept::create)?;
     }
 
@@ -354,6 +355,8 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
             progress,
             storage,
             peak_rss_mib: None,
+            upkeep: *run.upkeep.lock(),
+            standing_ready,
         }))
     };
     let report = Run::under_load(cluster.clone(), workload, standing.clone(), options.rate, shard, kept, async |run| {
@@ -382,8 +385,8 @@ fn new_views_to_check<'a>(
     (0..kinds).filter_map(|kind| copies_of(kind).find(is_built)).collect()
 }
 
-/// Loads the history, and creates the standing views.
-async fn fill(cluster: &Cluster, workload: &Arc<Workload>, standing: &[View], options: &Options) -> Result<()> {
+/// Loads the history, and creates the standing views. Returns how long those took, to the shard that creates them.
+async fn fill(cluster: &Cluster, workload: &Arc<Workload>, standing: &[View], options: &Options) -> Result<Option<Duration>> {
     let began = Instant::now();
     Run::load_history(cluster, workload, options.shard, |_| ()).await?;
     let seconds = began.elapsed().as_secs_f64();
@@ -397,8 +400,9 @@ async fn fill(cluster: &Cluster, workload: &Arc<Workload>, standing: &[View], op
         let began = Instant::now();
         Run::create_standing(cluster, standing, || ()).await?;
         eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());
+        return Ok(Some(began.elapsed()));
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Once the views are built, checks this shard's part of them. Returns all shards' verdicts, by view.

@@ -23,6 +23,7 @@ mod sources;
 mod staleness;
 mod storage;
 mod trace;
+mod upkeep;
 
 pub use command::{Options, bench};
 pub use kept::Kept;

@@ -9,6 +9,7 @@ use crate::progress::Findings;
 use crate::run::Run;
 use crate::staleness::Ages;
 use crate::storage::Storage;
+use crate::upkeep::Upkeep;
 
 pub(crate) struct Report {
     pub(crate) views: Vec<Line>,
@@ -26,6 +27,10 @@ pub(crate) struct Report {
     pub(crate) storage: Storage,
     /// None for a cluster whose processes aren't ours to see.
     pub(crate) peak_rss_mib: Option<u64>,
+    /// What a change cost, if the scenario measures that.
+    pub(crate) upkeep: Option<Upkeep>,
+    /// How long the standing views took together, unless an earlier run has left them.
+    pub(crate) standing_ready: Option<Duration>,
 }
 
 pub(crate) struct Line {
@@ -74,7 +79,10 @@ impl Display for Report {
             seconds(times().max().unwrap_or_default()),
             seconds(times().sum()),
             self.refused,
-        )
+        )?;
+        let Some(Upkeep { cpu_micros, written_bytes }) = self.upkeep else { return Ok(()) };
+        let ready = self.standing_ready.map_or("nan".into(), seconds);
+        write!(out, " cpu_us_per_change={cpu_micros:.1} written_bytes_per_change={written_bytes:.0} standing_ready_s={ready}")
     }
 }
 

@@ -21,6 +21,7 @@ use crate::oracle::{Reading, Slice, Verdict, recompute};
 use crate::progress::Progress;
 use crate::shard::{self, Shard};
 use crate::staleness::{Ages, Staleness};
+use crate::upkeep::Upkeep;
 use crate::workload::{Table, Variant, View, Workload};
 
 /// How many standing views are backfilled at a time, unless there are so many that this would take more turns.
@@ -40,6 +41,8 @@ pub struct Run {
     pub(crate) standing: Vec<View>,
     /// The names of the new views that were refused with `53000`, or that read one that was.
     pub(crate) refused: Mutex<BTreeSet<String>>,
+    /// What a change has cost, if the scenario measures that.
+    pub(crate) upkeep: Mutex<Option<Upkeep>>,
 }
 
 /// A view that has become ready.
@@ -129,8 +132,8 @@ impl Run {
             load.resume(kept, &load.offsets(&offsets)?)?;
         }
         let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(load));
-        let (progress, refused) = Default::default();
-        let run = Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused });
+        let (progress, refused, upkeep) = Default::default();
+        let run = Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused, upkeep });
 
         // Tasks of their own, so that nothing in `work` can make them late.
         let mut tasks = JoinSet::new();

@@ -24,6 +24,7 @@ use futures::future::try_join_all;
 
 use self::faults::Fault;
 use crate::run::{Built, Run};
+use crate::upkeep::Upkeep;
 use crate::workload::View;
 
 /// What happens while the new views are built.
@@ -219,7 +220,10 @@ impl Scenario {
         match self {
             Self::Standard | Self::SmallMemory | Self::SlowStore => {}
             Self::HeavyLoad => return offer.await,
-            Self::Steady => steady::watch(run, Duration::from_secs(details.seconds)).await?,
+            Self::Steady => {
+                let upkeep = Upkeep::during(run, steady::watch(run, Duration::from_secs(details.seconds))).await?;
+                *run.upkeep.lock() = Some(upkeep);
+            }
             Self::HeavyLoadControl | Self::Overload => {
                 return steady::watch(run, Duration::from_secs(details.seconds)).await.map(|()| Vec::new());
             }
