@@ -27,6 +27,7 @@ ROOTS = {
         "dataflow/runtime:Positions",
         "dataflow/backfill:RelativeProgress",
         "dataflow/graph:StoredGraph",
+        "dataflow/graph:Finalizer",
         "sql/scalar:Instruction",
         "sql/value:Type",
         "connectors/kafka:Settings",

@@ -83,6 +83,11 @@ pub trait Compiler: Send + Sync {
         Vec::new()
     }
 
+    /// Whether `expr` can't fail while each column that `is_sum` has digits that fit in 64 bits. False is always a safe answer.
+    fn fails_only_beyond_64_bits(&self, _expr: &Expr, _is_sum: &dyn Fn(usize) -> bool) -> bool {
+        false
+    }
+
     /// Tests over the same row that are all true just when `test` is.
     fn conjuncts(&self, test: &Expr) -> Vec<Expr> {
         vec![test.clone()]

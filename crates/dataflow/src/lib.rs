@@ -30,7 +30,9 @@ mod write;
 
 pub use broadcast::Broadcasts;
 pub use exchange::{Frame, Peers};
-pub use graph::{PhysicalPlanner, find_hot_keys, inherit_key, list_index_candidates, list_seeds, replan};
+pub use graph::{
+    Finalizer, PhysicalPlanner, find_hot_keys, inherit_key, list_index_candidates, list_seeds, pending_of, replan,
+};
 pub use host::pages::Pages;
 pub use host::panics::is_panic_contained;
 pub use host::quota::{Quota, TableCosts};

@@ -6,13 +6,14 @@ use seamline_core::{Extent, RelationId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::graph::pending_of;
 use crate::host::spending::{FlowNumber, FlowWork};
 
 /// One view's figures, measured or estimated.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Profile {
     pub flows: BTreeMap<FlowNumber, FlowWork>,
-    /// By their index within the view.
+    /// By their index within the view. Pending totals count among its rows.
     pub arrangements: BTreeMap<u32, Size>,
 }
 
@@ -28,15 +29,21 @@ impl Profile {
     pub async fn of_worker(host: &Host, view: RelationId, manifest: Extent) -> Result<Self> {
         let manifest = host.store.manifest(manifest).await?;
         let own = manifest.traces.iter().filter(|(id, _)| id.relation == view);
-        let sizes = own.map(|(id, it)| (id.index, Size { rows: it.stored_rows(), bytes: it.bytes_in_bucket() }));
-        Ok(Self { flows: host.spending.of_flows(view), arrangements: sizes.collect() })
+        let mut profile = Self { flows: host.spending.of_flows(view), ..Self::default() };
+        for (&id, trace) in own {
+            let index = if id == pending_of(view) { 0 } else { id.index };
+            profile.grow(index, Size { rows: trace.stored_rows(), bytes: trace.bytes_in_bucket() });
+        }
+        Ok(profile)
     }
 
     pub fn add(&mut self, other: Self) {
         other.flows.into_iter().for_each(|(flow, work)| *self.flows.entry(flow).or_default() += work);
-        for (index, Size { rows, bytes }) in other.arrangements {
-            let sum = self.arrangements.entry(index).or_default();
-            *sum = Size { rows: sum.rows + rows, bytes: sum.bytes + bytes };
-        }
+        other.arrangements.into_iter().for_each(|(index, size)| self.grow(index, size));
+    }
+
+    fn grow(&mut self, index: u32, Size { rows, bytes }: Size) {
+        let sum = self.arrangements.entry(index).or_default();
+        *sum = Size { rows: sum.rows + rows, bytes: sum.bytes + bytes };
     }
 }

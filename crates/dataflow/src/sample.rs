@@ -4,6 +4,7 @@
 //! at random. Of a partition too large to read quickly only the first rows are seen, and they have its lowest keys.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use arrow::array::UInt32Array;
 use seamline_core::cluster::Sample;
@@ -12,7 +13,9 @@ use seamline_store::{ArrangementId, Cut, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::graph::Finalizer;
 use crate::host::run_on;
+use crate::selection::rows_in;
 
 /// The most bytes of rows that are read for one sample, counting all their columns.
 const MAX_READ_BYTES: usize = 64 << 20;
@@ -24,6 +27,7 @@ const MAX_SAMPLE_BYTES: usize = 16 << 20;
 pub(crate) struct SampleRead {
     pub manifest: Extent,
     pub arrangement: ArrangementId,
+    pub finalizer: Option<Arc<Finalizer>>,
     pub columns: Vec<usize>,
     pub rows: usize,
     /// How many partitions that worker has.
@@ -32,20 +36,31 @@ pub(crate) struct SampleRead {
 
 impl SampleRead {
     /// The sample, with the size of that worker's part.
-    pub async fn run(self, host: &Host) -> Result<Sample> {
+    pub async fn run(mut self, host: &Host) -> Result<Sample> {
         let manifest = host.store.manifest(self.manifest).await?;
-        let Some(trace) = manifest.traces.get(&self.arrangement).cloned() else { return Ok(Sample::default()) };
+        let Some(trace) = rows_in(&manifest, self.arrangement, &mut self.finalizer) else {
+            return Ok(Sample::default());
+        };
         let (store, is_beyond_memory) = (host.store.for_reads(), trace.bytes_in_bucket() > host.memory_bytes / 2);
+        let compiler = host.compiler.clone();
         run_on(&host.reading, async move {
             let wanted = self.rows.min(trace.rows_in(MAX_SAMPLE_BYTES));
             // A page ends between partitions if it can, so room for two is sure to give a whole one.
             let partition_rows = trace.stored_rows() as usize / self.partitions.max(1);
             let max_rows = (2 * partition_rows.max(wanted)).min(trace.rows_in(MAX_READ_BYTES));
             let page = trace.page(&store, &Key::everything(), max_rows, Cut::Anywhere).await?;
-            let rows = if page.rows() > 0 { page.present(Some(&self.columns)) } else { trace.layout().nothing() };
+            let (rows, relation_rows) = match &self.finalizer {
+                Some(finalizer) => {
+                    let rows = finalizer.rows(&*compiler, trace.layout().key().len(), page.sorted(None).changes())?;
+                    let all = (rows.len() as u64 * trace.stored_rows()).div_ceil(page.rows().max(1) as u64);
+                    (rows, all)
+                }
+                None if page.rows() > 0 => (page.present(Some(&self.columns)), trace.net_rows()),
+                None => (trace.layout().nothing(), trace.net_rows()),
+            };
             let (rows, count) = (rows.project(&self.columns), rows.len().min(wanted));
             let places = UInt32Array::from(scattered(count, rows.len()));
-            Ok(Sample { rows: rows.take(&places), relation_rows: trace.net_rows(), is_beyond_memory })
+            Ok(Sample { rows: rows.take(&places), relation_rows, is_beyond_memory })
         })
         .await
     }

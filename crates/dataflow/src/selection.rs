@@ -10,10 +10,11 @@ use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::memory::metered;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Epoch, Extent, Member, Partition, Result, SqlState, batches};
-use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Rows, Sorted, Trace};
+use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Manifest, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::graph::Finalizer;
 use crate::host::run_on;
 use crate::scalar::{Scalar, truth};
 
@@ -38,6 +39,8 @@ pub(crate) struct Selector {
     pub keys: Option<Block>,
     pub span: Option<Span>,
     filter: Option<Expr>,
+    /// If it is given a view's totals in place of its rows.
+    finalizer: Option<Arc<Finalizer>>,
 }
 
 /// A range of keys. They are hashed, so it has a part in every partition.
@@ -60,12 +63,17 @@ pub(crate) struct Selected {
 impl Selector {
     pub fn new(selection: &Selection, layout: &Layout, partition_count: usize) -> Self {
         let (span, filter) = (Span::of(selection, layout, partition_count), selection.filter.clone());
-        Self { keys: None, span, filter }.among(pinned_keys(&selection.pins, layout), layout, partition_count)
+        Self { span, filter, ..Self::default() }.among(pinned_keys(&selection.pins, layout), layout, partition_count)
     }
 
     /// Is greater for one that is likely to look at fewer rows.
     pub fn narrowness(&self) -> impl Ord + use<> {
         (self.keys.is_some(), self.span.as_ref().map(|span| span.columns))
+    }
+
+    /// The same, for a [`PageRead`] of a view that may have pending totals.
+    pub fn finalizing(self, finalizer: Option<Arc<Finalizer>>) -> Self {
+        Self { finalizer, ..self }
     }
 
     /// Looks only at the rows with these keys, if any are given.
@@ -85,6 +93,9 @@ impl Selector {
     ) -> Result<Selected> {
         let wanted = columns.map(|columns| [columns, self.filter.as_ref().map_or(&[], Expr::columns)].concat());
         let (mut rows, next) = self.candidates(host, trace, from, bytes, wanted.as_deref()).await?;
+        if let Some(finalizer) = &self.finalizer {
+            rows = metered(|| finalizer.rows(&*host.compiler, trace.layout().key().len(), &rows))??;
+        }
         if let Some(filter) = &self.filter {
             rows = rows.filter(&truth(&metered(|| Scalar::from(filter).evaluate(&*host.compiler, &rows))??));
         }
@@ -135,7 +146,9 @@ impl Selector {
             if page.end < end {
                 page.shorten_end(host.tuning.position_bytes);
             }
-            parts.extend((page.rows() > 0).then(|| page.present(wanted)));
+            let rows =
+                || if self.finalizer.is_some() { page.sorted(None).changes().clone() } else { page.present(wanted) };
+            parts.extend((page.rows() > 0).then(rows));
             bytes_left = bytes_left.saturating_sub(page.bytes());
             if page.end < end {
                 next = Some(page.end);
@@ -191,15 +204,18 @@ impl PageRead {
         }
     }
 
-    pub async fn run(self, host: &Host) -> Result<Selected> {
+    pub async fn run(mut self, host: &Host) -> Result<Selected> {
         let trace = match self.between {
             Some(commits) => host.store.changes(self.manifest, self.arrangement, commits).await?,
-            None => host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).map(|it| Trace::clone(it)),
+            None => {
+                rows_in(&*host.store.manifest(self.manifest).await?, self.arrangement, &mut self.selector.finalizer)
+            }
         };
         let Some(trace) = trace else {
             return Ok(Selected { rows: None, next: None });
         };
-        let trace = if let Some(layout) = self.layout.clone() { trace.in_layout(layout) } else { trace };
+        let layout = self.layout.clone().filter(|_| self.selector.finalizer.is_none());
+        let trace = if let Some(layout) = layout { trace.in_layout(layout) } else { trace };
         let Selector { keys, span, .. } = &self.selector;
         let begins_scan = keys.is_none() && span.is_none() && self.from == Key::default();
         let is_small = begins_scan || keys.as_ref().is_some_and(|keys| keys.rows() <= FEW_KEYS);
@@ -233,6 +249,13 @@ impl PageRead {
         }
         run_on(&host.long_reading, page(host.for_long_reads())).await
     }
+}
+
+/// A view's totals in a manifest, if it has a `finalizer` and some are pending. Or else the arrangement itself, and no finalizer.
+pub(crate) fn rows_in(manifest: &Manifest, id: ArrangementId, finalizer: &mut Option<Arc<Finalizer>>) -> Option<Trace> {
+    let totals = finalizer.as_ref().and_then(|it| it.totals_in(manifest, id.relation));
+    finalizer.take_if(|_| totals.is_none());
+    totals.or_else(|| manifest.traces.get(&id).map(|it| Trace::clone(it)))
 }
 
 /// A read of an arrangement's history, without the commits through `since`.

@@ -386,7 +386,12 @@ fn new_views_to_check<'a>(
 }
 
 /// Loads the history, and creates the standing views. Returns how long those took, to the shard that creates them.
-async fn fill(cluster: &Cluster, workload: &Arc<Workload>, standing: &[View], options: &Options) -> Result<Option<Duration>> {
+async fn fill(
+    cluster: &Cluster,
+    workload: &Arc<Workload>,
+    standing: &[View],
+    options: &Options,
+) -> Result<Option<Duration>> {
     let began = Instant::now();
     Run::load_history(cluster, workload, options.shard, |_| ()).await?;
     let seconds = began.elapsed().as_secs_f64();

@@ -82,7 +82,10 @@ impl Display for Report {
         )?;
         let Some(Upkeep { cpu_micros, written_bytes }) = self.upkeep else { return Ok(()) };
         let ready = self.standing_ready.map_or("nan".into(), seconds);
-        write!(out, " cpu_us_per_change={cpu_micros:.1} written_bytes_per_change={written_bytes:.0} standing_ready_s={ready}")
+        write!(
+            out,
+            " cpu_us_per_change={cpu_micros:.1} written_bytes_per_change={written_bytes:.0} standing_ready_s={ready}"
+        )
     }
 }
 

@@ -65,7 +65,9 @@ fn list(folder: &Path, files: &mut Files) {
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         match entry.metadata() {
             Ok(facts) if facts.is_dir() => list(&entry.path(), files),
-            Ok(facts) if !entry.file_name().to_string_lossy().contains('#') => _ = files.insert(entry.path(), facts.len()),
+            Ok(facts) if !entry.file_name().to_string_lossy().contains('#') => {
+                _ = files.insert(entry.path(), facts.len())
+            }
             _ => {}
         }
     }

@@ -32,6 +32,8 @@ marks! {
 
     BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost HotKeySpread
 
+    TotalsPending TrailedWithTotalsPending
+
     RebuiltForBacklog RebuiltWhenOutgrown RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
     SwappedWithReaders Upgraded ViewPinned RebuiltForUpgrade
 

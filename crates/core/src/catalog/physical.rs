@@ -17,8 +17,10 @@ use crate::index::IndexCandidate;
 /// A view as it is run. Only the engine can read the bytes.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct PhysicalPlan {
-    /// The layout of its rows, which is all that a read needs.
+    /// The layout of its rows.
     pub rows: Bytes,
+    /// How its rows follow from its totals, if a read may have to compute them. A read needs no more than these two.
+    pub finalizer: Option<Bytes>,
     /// Its arrangements and flows, under the numbers that its state and its scan positions go by.
     pub graph: Bytes,
     /// The operators, functions and types that it uses, [versioned](crate::semantics::versioned).

@@ -120,7 +120,7 @@ async fn samples(
         let layout = Graphs::default().get(catalog, id.relation).layout().clone();
         let columns = Vec::from_iter(0..layout.types().len());
         let Sample { rows, relation_rows, .. } =
-            sample(host, caller, commit, id.relation, columns, SAMPLE_ROWS).await?;
+            sample(host, caller, (commit, catalog), id.relation, columns, SAMPLE_ROWS).await?;
         let sample = if rows.is_empty() { layout.nothing() } else { Changes::of(&rows.to_batch(), 1) };
         Ok((id, Arranged { rows: Rows { count: relation_rows as f64, sample }, key: layout.key_columns() }))
     });

@@ -18,6 +18,7 @@
 
 mod aggregate;
 mod broadcast;
+mod finalizer;
 mod fingerprint;
 mod index_candidate;
 mod join;
@@ -43,6 +44,8 @@ use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::finalizer::Failure;
+pub use self::finalizer::{Finalizer, pending_of};
 pub(crate) use self::fingerprint::Fingerprint;
 pub use self::seed::list_seeds;
 pub use self::skew::find_hot_keys;
@@ -78,6 +81,7 @@ pub(crate) struct Graph {
     /// Those of its arrangements that may have a seed, or be the donor of one.
     contents: Vec<Contents>,
     pub fingerprint: Fingerprint,
+    pub finalizer: Option<Arc<Finalizer>>,
     /// The relations whose graphs it was lowered from.
     dependencies: BTreeSet<RelationId>,
 }
@@ -112,6 +116,12 @@ impl Graph {
         &self.layouts[0]
     }
 
+    /// Each arrangement of the `relation` that it is, with its layout.
+    pub fn arrangements(&self, relation: RelationId) -> impl Iterator<Item = (ArrangementId, &Arc<Layout>)> {
+        let pending = self.finalizer.as_ref().map(|it| (pending_of(relation), &self.layouts[it.totals as usize]));
+        (0..).map(move |index| ArrangementId { relation, index }).zip(&self.layouts).chain(pending)
+    }
+
     fn built_in(types: Vec<DataType>, key: &[usize]) -> Self {
         Self { layouts: vec![Arc::new(Layout::new(types, key, &[]).vital())], ..Self::of_table(Vec::new(), &[]) }
     }
@@ -124,6 +134,7 @@ impl Graph {
             index_candidates: Vec::new(),
             contents: Vec::new(),
             fingerprint: Fingerprint::default(),
+            finalizer: None,
             dependencies: BTreeSet::new(),
         }
     }
@@ -215,6 +226,14 @@ impl Graphs {
         match relation.index() {
             Some(index) => Arc::new(physical::layout_on(&self.layout(catalog, index.on), index)),
             None => with_added_columns(physical::rows_layout(plan), relation),
+        }
+    }
+
+    /// The same for its finalizer.
+    pub fn finalizer(&mut self, catalog: &Catalog, id: RelationId) -> Option<Arc<Finalizer>> {
+        match &catalog.get(id)?.view()?.physical {
+            Some(plan) => physical::finalizer(plan),
+            None => self.get(catalog, id).finalizer.clone(),
         }
     }
 

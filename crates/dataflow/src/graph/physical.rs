@@ -16,7 +16,7 @@ use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::lower::{index_layout, round_after};
-use super::{Fingerprint, Flow, Graph};
+use super::{Finalizer, Fingerprint, Flow, Graph};
 use crate::operator::{Operator, TopN};
 use crate::output::{Target, Transform};
 
@@ -40,6 +40,7 @@ impl Graph {
         let graph = zstd::bulk::compress(&self.encode(id), zstd::DEFAULT_COMPRESSION_LEVEL).expect("writing to memory");
         PhysicalPlan {
             rows: tagged::encode(self.layout(), Vec::new()).into(),
+            finalizer: self.finalizer.as_ref().map(|it| tagged::encode(it, Vec::new()).into_boxed_slice().into()),
             graph: graph.into_boxed_slice().into(),
             parts: parts.iter().map(|part| versioned(part)).collect(),
         }
@@ -59,6 +60,10 @@ impl Graph {
 /// The layout that a view's rows had when its `plan` was stored.
 pub(super) fn rows_layout(plan: &PhysicalPlan) -> Layout {
     tagged::decode(&plan.rows).expect("a layout of a released format")
+}
+
+pub(super) fn finalizer(plan: &PhysicalPlan) -> Option<Arc<Finalizer>> {
+    plan.finalizer.as_ref().map(|bytes| tagged::decode(bytes).expect("a finalizer of a released format"))
 }
 
 /// The layout of an `index` on rows in this layout.
@@ -115,6 +120,7 @@ pub(super) fn link(
         index_candidates: stored.index_candidates.into_iter().map(placed).collect(),
         contents: Vec::new(),
         fingerprint: stored.fingerprint,
+        finalizer: finalizer(plan),
         dependencies: BTreeSet::new(),
     }
 }

@@ -40,7 +40,7 @@ impl Lowering<'_> {
 
 /// The input column of which an output column is a copy, if it is one and if all transforms are projections, which keep
 /// every row.
-fn origin(transforms: &[Transform], column: usize) -> Option<usize> {
+pub(super) fn origin(transforms: &[Transform], column: usize) -> Option<usize> {
     transforms.iter().rev().try_fold(column, |column, transform| match transform {
         Transform::Project(values) => match values[column].expr() {
             Expr::Column(column) => Some(*column),

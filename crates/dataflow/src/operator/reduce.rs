@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, Int64Array, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{nullif, take};
 use arrow::datatypes::{DataType, Int64Type};
@@ -44,6 +44,19 @@ impl Reading {
             Self::Sum { sum: column, .. } | Self::Value(column) => input[column].clone(),
         }
     }
+
+    /// Its value for each of some groups, from their `weights` or else from their `sums`, which are in their input's columns.
+    pub fn of_totals(self, weights: &[i64], sums: &[ArrayRef]) -> ArrayRef {
+        match self {
+            Self::Weight => Arc::new(Int64Array::from(weights.to_vec())),
+            Self::Count(column) => sums[column].clone(),
+            Self::Sum { sum, count } => {
+                let is_empty = BooleanArray::from_unary(sums[count].as_primitive::<Int64Type>(), |count| count == 0);
+                nullif(&sums[sum], &is_empty).expect("a count for each sum")
+            }
+            Self::Value(_) => unreachable!("it is no total"),
+        }
+    }
 }
 
 impl Reduce {
@@ -76,13 +89,8 @@ impl Reduce {
         let mut columns = keys.changes().columns.clone();
         for &(input, reading) in &self.readings {
             columns.push(match reading {
-                Reading::Weight => Arc::new(Int64Array::from(weights[&input].clone())),
-                Reading::Count(column) => sums[&input][column].clone(),
-                Reading::Sum { sum, count } => {
-                    let counts = sums[&input][count].as_primitive::<Int64Type>();
-                    let is_empty = BooleanArray::from_unary(counts, |count| count == 0);
-                    nullif(&sums[&input][sum], &is_empty).expect("a count for each sum")
-                }
+                Reading::Weight => reading.of_totals(&weights[&input], &[]),
+                Reading::Count(_) | Reading::Sum { .. } => reading.of_totals(&[], &sums[&input]),
                 Reading::Value(column) => {
                     let first = &firsts[&input];
                     let rows = first.by_key(keys.len()).map(|mut rows| rows.next().map(|row| row as u32));

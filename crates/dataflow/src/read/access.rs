@@ -26,7 +26,8 @@ impl Access {
     ) -> Self {
         let mut through = |relation, place: &dyn Fn(usize) -> usize| {
             let layout = graphs.layout(catalog, relation);
-            let selector = Selector::new(&read.selection.moved(place), &layout, partition_count);
+            let selector = Selector::new(&read.selection.moved(place), &layout, partition_count)
+                .finalizing(graphs.finalizer(catalog, relation));
             Self { relation, selector, columns: read.columns.iter().map(|&column| place(column)).collect() }
         };
         let mut best = through(read.relation, &|column| column);

@@ -13,7 +13,7 @@ use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Catalog, Commit, Epoch, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, History};
 
-use crate::graph::{Graphs, rows_of};
+use crate::graph::{Finalizer, Graphs, rows_of};
 use crate::read::Reader;
 use crate::request::{Ask, Reply};
 use crate::selection::{HistoryRead, PageRead, Selector};
@@ -68,9 +68,10 @@ pub async fn change_feed(
 
     let columns = Vec::from_iter(0..subject.columns.len());
     let layout = (subject.evolution.version > 0).then(|| Graphs::default().layout(catalog, relation));
+    let selector = Selector::default().finalizing(Finalizer::of(catalog, relation).filter(|_| since.is_none()));
     let tell = move |Span { after, epoch, changed }| {
         let pages = changed.into_iter().map(|owner| {
-            let all = PageRead::first(&owners[owner], arrangement, Selector::default(), columns.clone());
+            let all = PageRead::first(&owners[owner], arrangement, selector.clone(), columns.clone());
             reader
                 .pages(
                     &owners[owner],

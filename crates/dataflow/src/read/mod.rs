@@ -21,7 +21,7 @@ use seamline_core::source::{SourceState, rejects_of};
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, PeerAddress, RelationId, Result, SqlState};
 
-use crate::graph::{Graphs, errors_of, rows_of};
+use crate::graph::{Finalizer, Graphs, errors_of, pending_of, rows_of};
 use crate::host::pages::Lease;
 use crate::read::access::Access;
 use crate::request::{Ask, Reply};
@@ -74,16 +74,18 @@ pub fn read_unchecked(
 pub async fn sample(
     host: &Host,
     caller: &Arc<dyn Caller>,
-    commit: &Commit,
+    (commit, catalog): (&Commit, &Catalog),
     relation: RelationId,
     columns: Vec<usize>,
     rows: usize,
 ) -> Result<Sample> {
     let (reader, workers) = (Reader::new(host, caller), commit.members.len());
     let partitions = |worker: usize| commit.ownership.partitions_of(worker).count();
+    let finalizer = Finalizer::of(catalog, relation);
     let ask = async |worker: usize| {
         let (member, arrangement, partitions) = (&commit.members[worker], rows_of(relation), partitions(worker));
-        let read = SampleRead { manifest: member.manifest, arrangement, columns: columns.clone(), rows, partitions };
+        let (columns, finalizer) = (columns.clone(), finalizer.clone());
+        let read = SampleRead { manifest: member.manifest, arrangement, finalizer, columns, rows, partitions };
         match reader.ask(&mut Some(member.address.clone()), || Ask::Sample(read.clone())).await? {
             Reply::Sample(sample) => Ok(sample),
             _ => Err(SqlState::INTERNAL.error("the wrong reply to a request for a sample")),
@@ -136,7 +138,8 @@ pub async fn storage(host: &Host, manifests: &[Extent]) -> Result<BTreeMap<Relat
     let mut storage = BTreeMap::<_, Stored>::new();
     for (id, trace) in manifests.iter().flat_map(|manifest| &manifest.traces) {
         let Stored { rows_bytes, state_bytes } = storage.entry(id.relation).or_default();
-        *(if *id == rows_of(id.relation) { rows_bytes } else { state_bytes }) += trace.bytes_in_bucket();
+        let is_result = [rows_of(id.relation), pending_of(id.relation)].contains(id);
+        *(if is_result { rows_bytes } else { state_bytes }) += trace.bytes_in_bucket();
     }
     Ok(storage)
 }

@@ -131,8 +131,8 @@ impl Dataflow {
     }
 
     pub(super) fn create_arrangements(&mut self, relation: RelationId) {
-        for (index, layout) in (0..).zip(&self.graphs.get(&self.catalog, relation).layouts) {
-            self.state.create(ArrangementId { relation, index }, layout.clone());
+        for (id, layout) in self.graphs.get(&self.catalog, relation).arrangements(relation) {
+            self.state.create(id, layout.clone());
         }
     }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use seamline_core::catalog::Definition;
 use seamline_core::{Barrier, Epoch, Overrun, RelationId, Result, SqlState};
-use seamline_store::ArrangementId;
 
 use super::Dataflow;
 use crate::backfill::ScanPositions;
@@ -22,9 +21,7 @@ impl Dataflow {
                 continue;
             }
             if graph.fingerprint == view.made_by {
-                for (index, layout) in (0..).zip(&graph.layouts) {
-                    self.state.evolve(ArrangementId { relation: id, index }, layout.clone());
-                }
+                graph.arrangements(id).for_each(|(id, layout)| self.state.evolve(id, layout.clone()));
             }
             view.build.iter_mut().for_each(|build| build.abandon_steps());
             view.graph = graph;

@@ -9,6 +9,7 @@ pub mod witness;
 
 pub(crate) mod bulk_shuffle;
 mod checkpoint;
+mod deferral;
 mod definitions;
 mod evolve;
 mod maintenance;
@@ -46,6 +47,7 @@ use crate::host::budget::{EpochBudget, Workload};
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
 use crate::runtime::bulk_shuffle::Shipper;
+use crate::runtime::deferral::{Deferrals, Gains};
 use crate::runtime::maintenance::Traffic;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
@@ -92,6 +94,7 @@ pub struct Dataflow {
     reservations: Reservations,
     pacing: Pacing,
     slow_rescans: SlowRescans,
+    gains: Gains,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
@@ -128,6 +131,7 @@ impl Dataflow {
             reservations: Reservations::default(),
             pacing: Pacing::new(&host, workers.len()),
             slow_rescans: SlowRescans::default(),
+            gains: Gains::new(),
             stages: Stages::default(),
             views: BTreeMap::new(),
             failed: None,
@@ -328,8 +332,10 @@ impl Dataflow {
             delta.insert(rows_of(table), take(&mut changed.held));
         }
         let (views, failed) = (&self.views, &mut self.failed);
+        let mut deferrals = Deferrals::new((host, state), (&self.catalog, barrier), views, &mut self.gains);
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
-        let (appends, stopped) = rounds.run(delta, carried).await?;
+        let (appends, stopped) = rounds.run(delta, carried, &mut deferrals).await?;
+        let moves = deferrals.moves;
         let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);
         self.slow_rescans.observe(&budget.rescan_times.lock(), max_rescan);
         let view_times = budget.view_times();
@@ -351,7 +357,7 @@ impl Dataflow {
             changed.move_runs(&mut self.state, table, barrier.epoch);
             changed.spilled.into_iter().for_each(|runs| self.state.ingest(rows_of(table), barrier.epoch, runs));
         }
-        appends.into_iter().for_each(|(id, block)| self.state.append(id, barrier.epoch, block));
+        moves.apply(&mut self.state, barrier.epoch, appends, |view| stopped.contains_key(&view));
         Ok((stopped, view_times))
     }
 

@@ -19,7 +19,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use seamline_core::memory::{self, Reservation};
 use seamline_core::{Overrun, RelationId, Result, SqlState, batches};
-use seamline_store::{ArrangementId, Block, Sorted, State, retry};
+use seamline_store::{ArrangementId, Block, Cut, Key, Sorted, State, Trace, retry};
 
 use crate::broadcast::SharedRescans;
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus};
@@ -31,6 +31,7 @@ use crate::host::run_on;
 use crate::host::spending::{FlowWork, Work};
 use crate::operator::{Operator, Region, Update};
 use crate::output::Output;
+use crate::runtime::deferral::{Deferrals, Moves};
 use crate::runtime::shared_lookups::{Handles, SharedLookups};
 use crate::runtime::view::View;
 use crate::{Host, Tuning, shard};
@@ -63,10 +64,11 @@ pub(crate) struct Rounds<'a> {
 
 impl Rounds<'_> {
     /// Given the changes to tables, returns what to append to each arrangement, and the views that have been stopped.
-    pub async fn run(
+    pub(super) async fn run(
         mut self,
         mut delta: Delta,
         mut carried: Carried,
+        deferrals: &mut Deferrals<'_>,
     ) -> Result<(Vec<(ArrangementId, Block)>, Stopped)> {
         let flows = Vec::from_iter(self.views.values().filter(|it| it.is_in_epoch()).flat_map(|it| &it.graph.flows));
         let rounds: BTreeSet<_> = flows.iter().map(|flow| flow.round).chain(carried.keys().copied()).collect();
@@ -85,10 +87,14 @@ impl Rounds<'_> {
         }
         for round in rounds {
             let mut emitted = carried.remove(&round).unwrap_or_default();
+            deferrals.decide(round, &appends);
+            let moves = &deferrals.moves;
+            delta.retain(|id, _| !moves.deferred.contains(id));
             let due = flows.iter().filter(|flow| flow.round == round && !stopped.contains_key(&flow.view()));
             let mut due = Vec::from_iter(due.copied()).into_iter();
             while !due.as_slice().is_empty() {
-                let mut tasks = FuturesUnordered::from_iter(self.start_all(self.next_wave(&mut due, &delta)));
+                let wave = self.next_wave(&mut due, &delta, moves);
+                let mut tasks = FuturesUnordered::from_iter(self.start_all(wave, moves));
                 while let Some((view, outcome)) = tasks.next().await {
                     let outcome = outcome.inspect_err(|_| *self.failed = Some(view))?;
                     for view in self.accept(view, outcome, |id| read.contains(&id), &mut emitted) {
@@ -99,7 +105,7 @@ impl Rounds<'_> {
                 }
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
-            let goes_on = !carried.is_empty() || changed.any(|id| read.contains(id));
+            let goes_on = !carried.is_empty() || !moves.settled.is_empty() || changed.any(|id| read.contains(id));
             let own = RoundStatus { goes_on, overruns: std::mem::take(&mut self.overruns) };
             let (pieces, all) = self.exchange.route(emitted, own).await?;
             if !all.overruns.is_empty() {
@@ -127,13 +133,15 @@ impl Rounds<'_> {
         &self,
         due: &mut impl Iterator<Item = &'a Arc<Flow>>,
         delta: &Delta,
+        moves: &Moves,
     ) -> Vec<(&'a Arc<Flow>, Update)> {
         let max_bytes = (memory::available() / 2).max(self.host.tuning.output_bytes as usize / 8);
         let (mut wave, mut bytes) = (Vec::new(), 0);
         while bytes < max_bytes
-            && let Some((flow, update)) = due.find_map(|flow| Some((flow, self.update(flow, delta)?)))
+            && let Some((flow, update)) = due.find_map(|flow| Some((flow, self.update(flow, delta, moves)?)))
         {
-            bytes += FLOW_BYTES + COPIES * update.bytes();
+            let settled_bytes: u64 = moves.settled_in(&flow.inputs).map(|(_, it)| it.unpacked_bytes()).sum();
+            bytes += FLOW_BYTES + COPIES * (update.bytes() + settled_bytes as usize);
             wave.push((flow, update));
         }
         wave
@@ -231,11 +239,13 @@ impl Rounds<'_> {
     }
 
     /// A flow's update, if any of its inputs has changed, unless this worker has already stopped its view or some of them.
-    fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
+    /// It lacks any pending totals that are settled, which its task reads.
+    fn update(&self, flow: &Flow, delta: &Delta, moves: &Moves) -> Option<Update> {
         let is_stopped = |(view, _): &(RelationId, _)| {
             flow.view() == *view || flow.inputs.iter().any(|input| input.relation == *view)
         };
         if flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty)
+            && moves.settled_in(&flow.inputs).next().is_none()
             || self.overruns.iter().any(is_stopped)
         {
             return None;
@@ -250,6 +260,7 @@ impl Rounds<'_> {
     fn start_all<'a>(
         &self,
         updates: Vec<(&'a Arc<Flow>, Update)>,
+        moves: &Moves,
     ) -> Vec<impl Future<Output = (RelationId, Budgeted<Vec<Piece>>)> + use<>> {
         let own = Vec::from_iter(self.exchange.ownership.partitions_of(self.exchange.me));
         // One change costs a join or a top-N a hundred times what it costs a filter, so flows are weighed by their past.
@@ -263,7 +274,7 @@ impl Rounds<'_> {
         let whole = updates.iter().filter(|(nanos, _, update)| shards(*nanos, update) == 1).map(|it| &**it.1);
         let (lookups, mut tasks) = (SharedLookups::start(self.host, self.state, whole), Vec::new());
         for (nanos, flow, update) in updates {
-            let count = shards(nanos, &update);
+            let count = if moves.settled_in(&flow.inputs).next().is_some() { 1 } else { shards(nanos, &update) };
             let mut parts = update.split(count, self.host, &own);
             match count == 1 && parts.len() == 1 {
                 true => tasks.push((flow, parts.remove(0), lookups.handles(flow))),
@@ -274,17 +285,19 @@ impl Rounds<'_> {
         tasks.sort_by_key(|(_, _, handles)| handles.is_empty());
         let rescans = SharedRescans::new();
         let start = |(flow, update, handles): (&Arc<Flow>, _, _)| {
+            let settled = moves.settled_in(&flow.inputs).map(|(input, it)| (input, it.clone())).collect();
             let view = flow.view();
-            self.start(flow, update, handles, &rescans).map(move |outcome| (view, outcome))
+            self.start(flow, update, settled, handles, &rescans).map(move |outcome| (view, outcome))
         };
         tasks.into_iter().map(start).collect()
     }
 
-    /// Starts a task that runs an update through its flow.
+    /// Starts a task that runs an update through its flow, with the pending totals that are `settled` in its inputs.
     fn start(
         &self,
         flow: &Arc<Flow>,
         mut update: Update,
+        settled: Vec<(usize, Trace)>,
         lookups: Handles,
         rescans: &SharedRescans,
     ) -> impl Future<Output = Budgeted<Vec<Piece>>> + use<> {
@@ -295,10 +308,23 @@ impl Rounds<'_> {
         host.broadcasts.rescans = matches!(flow.operator, Operator::Pipeline(_)).then(|| rescans.for_flow().into());
         let budget = self.budget.clone();
         run_on(&self.host.foreground, async move {
-            let given = Given { rows: update.rows() as u64, bytes: update.bytes() as u64 };
+            let mut given = Given { rows: update.rows() as u64, bytes: update.bytes() as u64 };
+            for (_, pending) in &settled {
+                given =
+                    Given { rows: given.rows + pending.stored_rows(), bytes: given.bytes + pending.unpacked_bytes() };
+            }
             let meter = Meter::default();
             let output = || Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
             let work = async {
+                for (input, pending) in &settled {
+                    let mut rest = Key::everything();
+                    while !rest.is_empty() {
+                        let page =
+                            retry(|| pending.page(&host.store, &rest, host.tuning.batch_rows, Cut::Anywhere)).await?;
+                        update.changes[*input].push(page.sorted(None));
+                        rest.start = page.end;
+                    }
+                }
                 if winners.is_some() || !lookups.is_empty() {
                     let prune = || async { flow.operator.prune(&update, winners.as_ref(), &mut output()).await };
                     update.changes = retry(prune).await?;

@@ -16,7 +16,7 @@ use crate::Host;
 use crate::backfill::Progress;
 use crate::backfill::chunked_catch_up::Cursor;
 use crate::exchange::Exchange;
-use crate::graph::Flow;
+use crate::graph::{Flow, pending_of};
 use crate::host::meter::Meter;
 use crate::output::{Output, negate};
 use crate::runtime::view::View;
@@ -75,6 +75,10 @@ impl Witness {
             for flow in &view.graph.flows {
                 let targets = flow.sinks.iter().map(|sink| sink.target.id).chain([flow.errors.id]);
                 held.extend(targets.map(|id| (id, state.trace(id))));
+            }
+            if let Some((finalizer, flow)) = view.graph.finalizer.as_ref().zip(view.graph.flows.first()) {
+                let totals = ArrangementId { relation: flow.view(), index: finalizer.totals };
+                held.insert(totals, state.trace(totals).plus(&[state.trace(pending_of(flow.view()))]));
             }
             for (flow, backfill) in view.backfills() {
                 let positions = Vec::from_iter(backfill.progress().iter().map(|(it, progress)| (it, progress.at(it))));

@@ -67,7 +67,8 @@ impl Snapshots {
     pub async fn list_index_candidates(&self, commit: &Commit, catalog: &Catalog, view: &mut View) {
         list_index_candidates(catalog, view);
         let sample = |relation, columns| {
-            seamline_dataflow::sample(&self.host, &self.caller, commit, relation, columns, SAMPLE_ROWS).map(Result::ok)
+            seamline_dataflow::sample(&self.host, &self.caller, (commit, catalog), relation, columns, SAMPLE_ROWS)
+                .map(Result::ok)
         };
         find_hot_keys(catalog, view, &self.host.tuning, sample).await;
     }
@@ -304,7 +305,7 @@ impl Snapshot for Pinned {
 
     async fn sample(&self, relation: RelationId, columns: Vec<usize>, rows: usize) -> Result<Sample> {
         let Snapshots { host, caller, .. } = &*self.pin.snapshots;
-        seamline_dataflow::sample(host, caller, &self.commit, relation, columns, rows).await
+        seamline_dataflow::sample(host, caller, (&self.commit, &self.catalog), relation, columns, rows).await
     }
 
     fn workers_and_threads(&self) -> (usize, usize) {

@@ -28,6 +28,17 @@ impl Compiler for SqlCompiler {
         decode(expr).iter().flat_map(Scalar::parts).collect()
     }
 
+    /// A sum of `int`s is cast to `bigint`.
+    fn fails_only_beyond_64_bits(&self, expr: &Expr, is_sum: &dyn Fn(usize) -> bool) -> bool {
+        let Some(mut scalar) = decode(expr) else { return false };
+        scalar.replace(&|part| {
+            let Node::Call(Function::Cast, from) = &part.node else { return None };
+            let sum = from[0].as_var().filter(|var| var.ty.digits().is_some() && part.ty == Type::BigInt)?;
+            is_sum(expr.columns()[sum.id as usize]).then(|| Scalar::null(part.ty))
+        });
+        !scalar.can_fail()
+    }
+
     fn conjuncts(&self, test: &Expr) -> Vec<Expr> {
         let Some(scalar) = decode(test) else { return vec![test.clone()] };
         let row = Vec::from_iter((0..test.columns().len() as Id).map(|id| Var { id, ty: Type::Boolean }));

@@ -294,6 +294,16 @@ impl Block {
         })
     }
 
+    /// No decimal sum in it is further from 0 than this, which is `u64::MAX` if one may be further still.
+    pub fn max_sum(&self, layout: &Layout) -> u64 {
+        let of = |column| match self.integers(column).map(Integers::bounds) {
+            Some((least, most)) => least.unsigned_abs().max(most.unsigned_abs()).try_into().unwrap_or(u64::MAX),
+            None => u64::MAX,
+        };
+        let sums = layout.first_sum()..layout.types().len();
+        sums.filter(|&column| matches!(layout.types()[column], DataType::Decimal128(..))).map(of).max().unwrap_or(0)
+    }
+
     /// A column's values, if they are packed as integers.
     pub(crate) fn integers(&self, column: usize) -> Option<Integers<'_>> {
         if let Values::Packed(integers) = self.values(column) { Some(integers) } else { None }

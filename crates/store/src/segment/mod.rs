@@ -40,6 +40,8 @@ pub(crate) struct Segment {
     pub last: Key,
     /// Its highest key in any partition, as a place in partition 0.
     pub highest: Option<Key>,
+    /// See [`Block::max_sum`].
+    pub max_sum: u64,
 }
 
 /// Where a segment is stored.
@@ -116,9 +118,10 @@ impl Segment {
         let first = first.columns(layout.order()).key(first.span().start, 0);
         let last = last.columns(layout.order()).key(last.span().end - 1, last.rows() - 1);
         let highest = blocks.iter().filter_map(|(block, _)| block.highest_key(layout)).max();
+        let max_sum = blocks.iter().map(|(block, _)| block.max_sum(layout)).max()?;
         let size = blocks.iter().map(|(block, _)| block.size()).sum();
         let index = index.map(|index| (index.encode(), index)).map(|(encoded, index)| (Arc::new(index), encoded));
-        Some(Self { blocks, index, size, first, last, highest })
+        Some(Self { blocks, index, size, first, last, highest, max_sum })
     }
 }
 

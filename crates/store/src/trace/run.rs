@@ -26,6 +26,9 @@ pub(crate) struct Run {
     pub size: Size,
     /// No key is higher, partitions aside. It is kept only for stored runs, where finding it would need a read.
     pub highest: Option<Key>,
+    /// The greatest [`Block::max_sum`]. It too is kept only for stored runs. Those that lack the field have no sums.
+    #[serde(default)]
+    pub max_sum: u64,
     /// Its layer, unless that is named after its own first segment.
     pub layer: Option<Layer>,
     /// The objects that the blocks lie in, with their whole sizes.
@@ -153,7 +156,7 @@ impl Run {
     /// Adds a segment, which has been `stored`.
     ///
     /// Bounds are in every manifest, so they are cut short; but never so short that they fail to tell two neighbours apart.
-    pub fn push(&mut self, Segment { size, first, last, highest, .. }: Segment, stored: Stored) {
+    pub fn push(&mut self, Segment { size, first, last, highest, max_sum, .. }: Segment, stored: Stored) {
         let mut bounds = first.lower_bound(MIN_BOUND_BYTES)..last.upper_bound(MIN_BOUND_BYTES);
         if let Some((before, its_last)) = self.entries.last_mut().zip(self.last_row.as_ref()) {
             let len = its_last.bytes_to_tell_from(&first).max(MIN_BOUND_BYTES);
@@ -162,6 +165,7 @@ impl Run {
         self.entries.push(Entry { bounds, place: Place::Stored(stored), size, kept: None, is_negated: false });
         self.size += size;
         self.highest = self.highest.take().max(highest);
+        self.max_sum = self.max_sum.max(max_sum);
         self.last_row = Some(last);
     }
 
@@ -172,6 +176,7 @@ impl Run {
             entries: entries.clone(),
             size: *size,
             highest: highest.clone(),
+            max_sum: self.max_sum,
             layer: *layer,
             objects: objects.clone(),
             ..Self::default()
@@ -187,7 +192,8 @@ impl Run {
         let negate =
             |entry: &Entry| Entry { size: entry.size.negated(), is_negated: !entry.is_negated, ..entry.clone() };
         let (entries, size) = (self.entries.iter().map(negate).collect(), self.size.negated());
-        Self { entries, size, holds: self.holds.clone(), objects: self.objects.clone(), ..Self::default() }
+        let (holds, objects) = (self.holds.clone(), self.objects.clone());
+        Self { entries, size, max_sum: self.max_sum, holds, objects, ..Self::default() }
     }
 
     /// Whether it is in the bucket.
@@ -225,6 +231,13 @@ impl Run {
         match &self.entries[..] {
             [Entry { place: Place::Memory(block), .. }] => block.clone().padded(layout).highest_key(layout),
             _ => self.highest.clone(),
+        }
+    }
+
+    pub fn max_sum(&self, layout: &Layout) -> u64 {
+        match &self.entries[..] {
+            [Entry { place: Place::Memory(block), .. }] => block.max_sum(layout),
+            _ => self.max_sum,
         }
     }
 
@@ -292,6 +305,7 @@ impl Run {
             entries,
             size,
             highest: self.highest.clone().max(other.highest.clone()),
+            max_sum: self.max_sum.max(other.max_sum),
             layer: self.layer.and(other.layer),
             objects: Vec::from_iter(BTreeSet::from_iter(self.objects.iter().chain(&other.objects).copied())),
             holds: Vec::from_iter(BTreeSet::from_iter(self.holds.iter().chain(&other.holds).cloned())),
@@ -313,6 +327,7 @@ impl Run {
                 retractions: scaled(size.retractions),
             },
             highest: self.highest.clone(),
+            max_sum: self.max_sum,
             layer: if keeps_name { self.layer } else { Some(self.layer()) },
             objects: self.objects.iter().copied().filter(|(name, _)| used.contains(name)).collect(),
             holds: self.holds.iter().filter(|hold| used.contains(hold)).cloned().collect(),

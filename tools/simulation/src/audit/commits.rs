@@ -11,6 +11,7 @@ use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewStat
 use seamline_core::cluster::PartitionScan;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, Overrun, RelationId, Result, SqlState};
+use seamline_dataflow::{Finalizer, pending_of};
 use seamline_model::{Row, clock_at, recompute, rows_of};
 use seamline_store::{ArrangementId, Catalogs, Manifest};
 
@@ -100,7 +101,7 @@ impl Audit {
         let objects = earlier.chain(own_objects.iter().copied()).collect();
         self.objects.named_by_commit(&objects);
 
-        for offsets in self.stored(&commit, &manifests, RelationId::OFFSETS, 0) {
+        for offsets in self.stored((&commit, &catalog), &manifests, RelationId::OFFSETS, 0) {
             let (names, last) = (offsets.columns[1].as_string::<i32>(), offsets.columns[2].as_primitive::<Int64Type>());
             assert!(offsets.weights.iter().all(|&weight| weight == 1), "a producer has two offsets");
             (0..offsets.len()).for_each(|row| self.ledger.offset_committed(names.value(row), last.value(row) as usize));
@@ -136,12 +137,14 @@ impl Audit {
                 let mut since_built = self.history.values().rev().take_while(is_ready);
                 let expected = since_built.find(|it| it.is_readable(id)).map(|it| it.commit.epoch);
                 assert_eq!(commit.last_whole(id).map(|it| it.epoch), expected, "{}'s last whole result", relation.name);
+                Mark::TrailedWithTotalsPending
+                    .hit_if(manifests.iter().any(|it| it.traces.contains_key(&pending_of(id))));
                 Mark::TrailedWithUpstream.hit_if(trailing_upstream.is_some());
                 Mark::TrailedFromItsFirstEpoch.hit_if(expected.is_none());
                 rows.insert(id, Err(SqlState::NOT_READY.error("trailing")));
                 continue;
             }
-            let stored = copies(&self.stored(&commit, &manifests, id, 0), &relation.visible());
+            let stored = copies(&self.stored((&commit, &catalog), &manifests, id, 0), &relation.visible());
             let mut expected = match relation.view() {
                 Some(view) => recompute(&view.plan, &|upstream| rows[&upstream].clone()),
                 None => {
@@ -149,7 +152,8 @@ impl Audit {
                     Ok(self.ledger.rows_of(relation, before.map(Arc::as_ref), &definitions, &stored))
                 }
             };
-            let has_errors = self.stored(&commit, &manifests, id, 1).iter().any(|errors| !errors.is_empty());
+            let has_errors =
+                self.stored((&commit, &catalog), &manifests, id, 1).iter().any(|errors| !errors.is_empty());
             let inherits_errors = relation.upstream().iter().any(|upstream| rows[upstream].is_err());
             let name = &relation.name;
             assert_eq!(has_errors || inherits_errors, expected.is_err(), "whether {name} fails at epoch {epoch}");
@@ -175,16 +179,27 @@ impl Audit {
         Mark::CommitChecked.hit();
     }
 
-    /// Each member's part of one of a relation's arrangements.
-    fn stored(&self, commit: &Commit, manifests: &[Arc<Manifest>], relation: RelationId, index: u32) -> Vec<Changes> {
+    /// Each member's part of one of a relation's arrangements. Its rows are finalized where totals are pending.
+    fn stored(
+        &self,
+        (commit, catalog): (&Commit, &Catalog),
+        manifests: &[Arc<Manifest>],
+        relation: RelationId,
+        index: u32,
+    ) -> Vec<Changes> {
         let part = |(member, manifest): (usize, &Arc<Manifest>)| {
-            let trace = manifest.traces.get(&ArrangementId { relation, index })?;
+            let is_pending = index == 0 && manifest.traces.contains_key(&pending_of(relation));
+            let finalizer = is_pending.then(|| Finalizer::of(catalog, relation).expect("a view of totals"));
+            let totals = finalizer.as_ref().and_then(|it| it.totals_in(manifest, relation));
+            let trace = totals.as_ref().or(manifest.traces.get(&ArrangementId { relation, index }).map(Arc::as_ref))?;
             let rows = contents(&self.host.store, trace).expect("a commit's rows");
             assert!(
                 rows.partitions().iter().all(|&p| commit.ownership.owner(p) == member),
                 "a row is not at its owner"
             );
-            Some(rows.changes().clone())
+            let Some(finalizer) = finalizer else { return Some(rows.changes().clone()) };
+            Mark::TotalsPending.hit();
+            Some(finalizer.rows(&*self.host.compiler, trace.layout().key().len(), rows.changes()).expect("no error"))
         };
         manifests.iter().enumerate().filter_map(part).collect()
     }

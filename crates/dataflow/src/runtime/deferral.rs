@@ -1,0 +1,169 @@
+//! Which views of counts and sums are finalized by reads and not by epochs: merge on read, for aggregates.
+//!
+//! To keep such a view's rows, an epoch looks up each changed group's totals, retracts its old row and adds the new one. To
+//! *defer* a change, it only appends it to the view's [pending totals](crate::graph::pending_of): no lookup, and one stored row in
+//! place of three. Compaction adds up a busy group's changes there. To *settle* them, an epoch takes all pending totals as one
+//! more change of the stored ones.
+//!
+//! Pending totals are bounded, so settling fits in an epoch however large the view is. They are settled in the first epoch in which
+//! anyone needs the stored rows or their changes. A view that trails keeps them; its readers wait for it to rejoin anyway.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use seamline_core::{Barrier, Catalog, Epoch, RelationId};
+use seamline_store::{ArrangementId, Block, State, Trace};
+
+use super::view::View;
+use crate::graph::{Failure, pending_of};
+use crate::{Host, Tuning};
+
+/// Deferring has paid if the deferred changes have come to no more than this share of their rows. A change that is deferred and
+/// then settled by itself costs about a third more than one that is applied at once.
+const BREAK_EVEN_SHARE: f64 = 0.7;
+/// After deferring has not paid, this many times as many changes are applied at once. That bounds the waste to 2%.
+const BACK_OFF_FACTOR: u64 = 16;
+
+/// What deferring has gained each view lately.
+pub(super) type Gains = BTreeMap<RelationId, Gain>;
+
+#[derive(Default)]
+pub(super) struct Gain {
+    /// The changes that have been deferred since it was last settled.
+    deferred_rows: u64,
+    /// The changes to apply at once before deferring is tried again.
+    back_off_rows: u64,
+}
+
+/// One epoch's decisions.
+pub(super) struct Deferrals<'a> {
+    host: &'a Host,
+    state: &'a State,
+    views: &'a BTreeMap<RelationId, View>,
+    gains: &'a mut Gains,
+    /// The views whose stored rows must be true.
+    needed: BTreeSet<RelationId>,
+    /// How many more pending rows it may settle just for their number. Similar views fill up together.
+    spare_rows: u64,
+    pub moves: Moves,
+}
+
+/// What those decisions do to arrangements of totals.
+#[derive(Default)]
+pub(super) struct Moves {
+    /// Those whose changes are deferred.
+    pub deferred: BTreeSet<ArrangementId>,
+    /// Those that are settled, with their pending totals.
+    pub settled: BTreeMap<ArrangementId, Trace>,
+}
+
+impl<'a> Deferrals<'a> {
+    pub fn new(
+        (host, state): (&'a Host, &'a State),
+        (catalog, barrier): (&Catalog, &Barrier),
+        views: &'a BTreeMap<RelationId, View>,
+        gains: &'a mut Gains,
+    ) -> Self {
+        gains.retain(|id, _| views.contains_key(id));
+        let flows = views.values().flat_map(|view| &view.graph.flows);
+        let read = flows.flat_map(|flow| flow.inputs.iter().map(|it| it.relation).filter(|&it| it != flow.view()));
+        let subscribed = catalog.retentions().iter().filter(|(_, it)| barrier.uptime < it.until).map(|(&id, _)| id);
+        // A view may keep its own rows as it takes over a shadow's totals.
+        let rebuilt = catalog.shadows().flat_map(|(id, _, shadow)| [id, shadow.of]);
+        let needed = read.chain(subscribed).chain(rebuilt).collect();
+        let spare_rows = (host.tuning.batch_rows * host.threads) as u64;
+        let mut this = Self { host, state, views, gains, needed, spare_rows, moves: Moves::default() };
+        for (&id, view) in views.iter().filter(|(_, view)| view.is_in_epoch()) {
+            // The steps of one that rejoins have changed its stored totals.
+            if let Some(finalizer) = &view.graph.finalizer
+                && (this.needed.contains(&id) || view.build.is_some())
+            {
+                let (totals, pending) =
+                    (ArrangementId { relation: id, index: finalizer.totals }, state.trace(pending_of(id)));
+                if !pending.is_blank() && !this.may_be_pending(totals, &pending, &[]) {
+                    this.moves.settled.insert(totals, pending);
+                }
+            }
+        }
+        this
+    }
+
+    /// Decides for the totals that are due to be finalized in this `round`, given all that the epoch is to append so far.
+    pub fn decide(&mut self, round: u32, appends: &[(ArrangementId, Block)]) {
+        let mut due = BTreeMap::<_, Vec<_>>::new();
+        for (id, block) in appends {
+            let graph = &self.views[&id.relation].graph;
+            if graph.finalizer.as_ref().is_some_and(|it| it.totals == id.index)
+                && graph.flows.iter().any(|flow| flow.round == round && flow.inputs == [*id])
+            {
+                due.entry(*id).or_default().push(block);
+            }
+        }
+        due.retain(|totals, _| !self.moves.settled.contains_key(totals));
+        due.into_iter().for_each(|(totals, changes)| self.decide_for(totals, &changes));
+    }
+
+    fn decide_for(&mut self, totals: ArrangementId, changes: &[&Block]) {
+        let pending = self.state.trace(pending_of(totals.relation));
+        if !self.may_be_pending(totals, &pending, changes) {
+            return self.moves.settled.extend((!pending.is_blank()).then_some((totals, pending)));
+        }
+        let Tuning { batch_rows, batch_bytes, .. } = self.host.tuning;
+        let is_batch = |rows: u64, bytes: u64| rows > batch_rows as u64 || bytes > batch_bytes as u64;
+        let [rows, bytes] = [Block::rows, Block::unpacked_bytes].map(|of| changes.iter().map(|it| of(it) as u64).sum());
+        let (gain, pending_rows) = (self.gains.entry(totals.relation).or_default(), pending.stored_rows());
+        gain.back_off_rows = gain.back_off_rows.saturating_sub(rows);
+        if !is_batch(pending_rows, pending.unpacked_bytes()) {
+            if gain.back_off_rows == 0 && !is_batch(rows, bytes) {
+                gain.deferred_rows += rows;
+                self.moves.deferred.insert(totals);
+            }
+        } else if self.spare_rows > 0 {
+            self.spare_rows = self.spare_rows.saturating_sub(pending_rows);
+            let deferred_rows = take(&mut gain.deferred_rows);
+            if pending_rows as f64 > BREAK_EVEN_SHARE * deferred_rows as f64 {
+                gain.back_off_rows = BACK_OFF_FACTOR * deferred_rows;
+            }
+            self.moves.settled.insert(totals, pending);
+        }
+    }
+
+    /// Whether nobody can tell that the view has pending totals, whichever way these `changes` go.
+    fn may_be_pending(&self, totals: ArrangementId, pending: &Trace, changes: &[&Block]) -> bool {
+        let finalizer = self.views[&totals.relation].graph.finalizer.as_ref().expect("a view of totals");
+        let sums_fit = || {
+            let stored = [self.state.trace(totals).max_sum(), pending.max_sum()];
+            let all = changes.iter().map(|block| block.max_sum(pending.layout())).chain(stored);
+            all.fold(0, u64::saturating_add) <= i64::MAX as u64
+        };
+        !self.needed.contains(&totals.relation)
+            && match finalizer.failure(&*self.host.compiler, pending.layout().key().len()) {
+                Failure::Never => true,
+                Failure::OnOverflow => sums_fit(),
+                Failure::AnyTime => false,
+            }
+    }
+}
+
+impl Moves {
+    /// The pending totals that are among the changes of these inputs, each with its input's index.
+    pub fn settled_in(&self, inputs: &[ArrangementId]) -> impl Iterator<Item = (usize, &Trace)> {
+        inputs.iter().enumerate().filter_map(|(input, id)| Some((input, self.settled.get(id)?)))
+    }
+
+    /// Makes the moves, but for the views that were stopped, and the epoch's `appends`.
+    pub fn apply(
+        self,
+        state: &mut State,
+        epoch: Epoch,
+        appends: Vec<(ArrangementId, Block)>,
+        is_stopped: impl Fn(RelationId) -> bool,
+    ) {
+        for totals in self.settled.into_keys().filter(|totals| !is_stopped(totals.relation)) {
+            state.move_rows(pending_of(totals.relation), totals, epoch);
+        }
+        for (id, block) in appends {
+            state.append(if self.deferred.contains(&id) { pending_of(id.relation) } else { id }, epoch, block);
+        }
+    }
+}
