@@ -42,6 +42,9 @@ impl Region {
 
     /// The rows that lie in it.
     pub fn select(&self, layout: &Layout, rows: &Sorted) -> Sorted {
+        if self.is_everything() {
+            return rows.clone();
+        }
         rows.filter(&self.contains(&rows.rows(layout), rows.len()))
     }
 
