@@ -298,7 +298,8 @@ class Sources:
         upstream.sql(f"CREATE TABLE t {KEYED}", "INSERT INTO t " + ROWS.format(1, 99))
         upstream.sql("CREATE TABLE bag AS TABLE t", "ALTER TABLE bag REPLICA IDENTITY FULL")
         upstream.sql(f"CREATE TABLE fickle {KEYED}")
-        self.clauses = [f"{columns} {broker.source('rows')}" for columns in (KEYED, "(k int, g int, x int)")]
+        # By default its reject would make the keyed table unreadable, and so keep its views from being checked.
+        self.clauses = [f"{KEYED} {broker.source('rows', on_error='skip')}", f"(k int, g int, x int) {broker.source('rows')}"]
         self.clauses += map(upstream.source, ["t", "bag", "fickle"])
 
     def stir(self):
