@@ -76,10 +76,14 @@ def test_pending_totals_follow_their_partitions(cluster):
     [
         (
             "MATERIALIZED VIEW w AS SELECT n, max(total) FROM v GROUP BY n",
-            "TABLE w",
+            "SELECT * FROM w",
             "n, max(total) FROM {} GROUP BY n",
         ),
-        ("MATERIALIZED VIEW w AS SELECT g, sum(x) FROM t GROUP BY g", "TABLE w", "g, sum(total) FROM {} GROUP BY g"),
+        (
+            "MATERIALIZED VIEW w AS SELECT g, sum(x) FROM t GROUP BY g",
+            "SELECT * FROM w",
+            "g, sum(total) FROM {} GROUP BY g",
+        ),
         ("INDEX w ON v (n) INCLUDE (g)", "SELECT g FROM v WHERE n = 4", "g FROM {} WHERE n = 4"),
     ],
 )
@@ -133,7 +137,7 @@ def test_a_sum_that_overflows_fails_reads_of_other_groups_too_until_it_fits_agai
     with pytest.raises(psycopg.errors.NumericValueOutOfRange):
         cluster.sql(other)
     cluster.sql("DELETE FROM t WHERE k = 1")
-    assert sorted(cluster.sql("TABLE v")) == [(1, 3 * 2**61), (2, 1)]
+    assert sorted(cluster.sql("SELECT * FROM v")) == [(1, 3 * 2**61), (2, 1)]
 
 
 def test_a_view_whose_last_step_may_fail_is_never_deferred(cluster):

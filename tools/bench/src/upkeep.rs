@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::cluster::until;
-use crate::run::Run;
+use crate::cluster::{Cluster, until};
+use crate::load::Load;
 
 /// How often the store's folder is listed. No object is deleted that soon after it was written.
 const LIST_EVERY: Duration = Duration::from_millis(200);
@@ -27,13 +27,13 @@ type Files = HashMap<PathBuf, u64>;
 
 impl Upkeep {
     /// The average while `work` lasts. It is taken from one commit to another, so that it covers whole epochs.
-    pub(crate) async fn during(run: &Run, work: impl Future<Output = Result<()>>) -> Result<Self> {
-        let Some(processes) = run.cluster.processes() else {
+    pub(crate) async fn during(cluster: &Cluster, load: &Load, work: impl Future<Output = Result<()>>) -> Result<Self> {
+        let Some(processes) = cluster.processes() else {
             return work.await.map(|()| Self { cpu_micros: f64::NAN, written_bytes: f64::NAN });
         };
         let (store, mut files) = (processes.dir.join("store"), Files::new());
         let totals = async |files: &mut Files| {
-            let changes = next_commit(run).await?;
+            let changes = next_commit(load).await?;
             let cpu_micros = processes.processor_time()?.as_micros() as u64;
             list(&store, files);
             anyhow::Ok([changes, cpu_micros, files.values().sum()])
@@ -53,10 +53,10 @@ impl Upkeep {
 }
 
 /// Waits until more changes are acknowledged, unless none is waiting for that. Returns how many are.
-async fn next_commit(run: &Run) -> Result<u64> {
-    let acknowledged = || run.load.acknowledged().iter().sum::<u64>();
+async fn next_commit(load: &Load) -> Result<u64> {
+    let acknowledged = || load.acknowledged().iter().sum::<u64>();
     let before = acknowledged();
-    until("a commit", async || Ok(acknowledged() > before || run.load.unacknowledged() == 0)).await?;
+    until("a commit", async || Ok(acknowledged() > before || load.unacknowledged() == 0)).await?;
     Ok(acknowledged())
 }
 

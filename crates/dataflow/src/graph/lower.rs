@@ -13,7 +13,7 @@ use seamline_core::{RelationId, semantics};
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
-use super::{Contents, Finalizer, Fingerprint, Flow, Graph, errors_of, rows_of};
+use super::{Contents, Fingerprint, Flow, Graph, errors_of, rows_of};
 use crate::operator::{Compare, FilterProject, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
 use crate::scalar::Scalar;
@@ -61,8 +61,7 @@ pub(super) fn lower(
     lowering.feed(&rows, rows_of(id));
     lowering.find_winners();
     lowering.describe(rows_of(id), &view.plan, &Vec::from_iter(0..rows.types.len()), &[]);
-    let graph = lowering.finish(view);
-    Graph { finalizer: Finalizer::find(id, &graph).map(Arc::new), ..graph }
+    lowering.finish(view)
 }
 
 /// The first round in which all `inputs` of one of a `view`'s flows are whole. Only its `earlier` flows may feed them, and those upstream.

@@ -249,7 +249,8 @@ impl Graphs {
     pub fn lower(&mut self, catalog: &Catalog, id: RelationId, view: &View) -> Graph {
         // A view that has just lost a donor is moved to its own upstream later in the same barrier.
         let seeds = if catalog.has_donors_of(view) { &view.seeds[..] } else { &[] };
-        self.made_from(catalog, |upstream| lower::lower(id, view, seeds, upstream))
+        let graph = self.made_from(catalog, |upstream| lower::lower(id, view, seeds, upstream));
+        Graph { finalizer: Finalizer::find(id, &graph).map(Arc::new), ..graph }
     }
 
     /// The graph that `make` gives, which may ask for those of other relations.

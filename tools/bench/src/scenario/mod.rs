@@ -221,7 +221,9 @@ impl Scenario {
             Self::Standard | Self::SmallMemory | Self::SlowStore => {}
             Self::HeavyLoad => return offer.await,
             Self::Steady => {
-                let upkeep = Upkeep::during(run, steady::watch(run, Duration::from_secs(details.seconds))).await?;
+                let upkeep =
+                    Upkeep::during(&run.cluster, &run.load, steady::watch(run, Duration::from_secs(details.seconds)))
+                        .await?;
                 *run.upkeep.lock() = Some(upkeep);
             }
             Self::HeavyLoadControl | Self::Overload => {
