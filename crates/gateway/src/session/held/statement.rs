@@ -16,7 +16,6 @@ use super::dml::DmlExecutor;
 use super::table::Table;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
 use super::{Change, Held, refusal};
-use crate::session::transaction::Transaction;
 use crate::session::{Block, Session};
 
 impl Held {
@@ -173,15 +172,15 @@ impl Session {
     /// Whether a statement of any size is to be a bulk one. After a conflict it is, if finding its rows now would keep an earlier one
     /// from being recounted; unless that would keep later statements from reading the table.
     fn prefers_bulk(&mut self, dml: &Dml) -> bool {
-        let Transaction { held, restarts, block, .. } = &*self.transaction();
+        let (block, restarts, held) = (self.block(), self.transaction().restarts, &self.transaction().held);
         let all = || held.write_sets.values().flat_map(WriteSet::bulk);
         let stays_readable = || match &dml.action {
             Action::Update(..) => {
-                *block == Block::Outside || all().any(|it| it.dml.table == dml.table && it.is_update())
+                block == Block::Outside || all().any(|it| it.dml.table == dml.table && it.is_update())
             }
             action => matches!(action, Action::Delete(_)),
         };
-        *restarts > 0
+        restarts > 0
             && all().any(|it| it.number > held.statements_before_read)
             && all().count() < MAX_BULK_FORMS
             && stays_readable()
