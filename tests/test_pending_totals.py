@@ -1,4 +1,4 @@
-"""Views of counts and sums whose rows are computed when they are read. Nobody may be able to tell, but by their cost."""
+"""Views of counts and sums whose rows are computed when they are read. Only their cost may show that."""
 
 import re
 from collections import Counter
