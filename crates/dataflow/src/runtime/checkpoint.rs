@@ -81,13 +81,16 @@ impl Dataflow {
         for &partition in &self.partitions {
             inherited.entry(commit.ownership.owner(partition)).or_default().insert(partition);
         }
-        let manifests = inherited.keys().map(|&owner| {
+        // Replicated arrangements come from the first manifest, and only its own copies of those are in its caches.
+        let mut inherited = Vec::from_iter(inherited);
+        inherited.sort_by_key(|(owner, _)| commit.members[*owner].name != self.names[self.exchange.me]);
+        let manifests = inherited.iter().map(|&(owner, _)| {
             let store = &store;
             retry(move || store.manifest(commit.members[owner].manifest))
         });
         let (mut made_by, mut places, mut distinct) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
-            let had = BTreeSet::from_iter(commit.ownership.partitions_of(owner));
+        for ((owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
+            let had = BTreeSet::from_iter(commit.ownership.partitions_of(*owner));
             let theirs =
                 if manifest.scans.is_empty() { Positions::default() } else { tagged::decode(&manifest.scans)? };
             let manifest = self.usable(Arc::unwrap_or_clone(manifest), &theirs.made_by);

@@ -262,6 +262,10 @@ impl Run {
     /// What a new owner of the partitions `kept` takes over of a stored run, whose old owner `had` those and maybe
     /// others. No rows are read.
     pub fn restricted_to(&self, kept: &BTreeSet<Partition>, had: &BTreeSet<Partition>) -> Option<Self> {
+        if kept.len() == had.len() {
+            let entries = self.entries.iter().filter(|entry| entry.reached(kept).next().is_some());
+            return self.with_entries(entries.cloned().collect(), self.size, 1.0);
+        }
         let (mut entries, mut kept_count, mut had_count) = (Vec::new(), 0, 0);
         for entry in &self.entries {
             let (ours, all) = (BTreeSet::from_iter(entry.reached(kept)), entry.reached(had).count());
@@ -276,8 +280,13 @@ impl Run {
 
     /// Adds an inherited run to a worker's others, joined with those that were split from the same run. So a worker lists
     /// each segment once, through however many owners its parts have come.
+    ///
+    /// Only a run that a boundary has cut is compared with the others. A layer has few of those, however many runs it has.
     pub fn inherit(mut self, runs: &mut Vec<Arc<Self>>) {
-        while let Some((at, joined)) = runs.iter().enumerate().find_map(|(at, it)| Some((at, self.joined(it)?))) {
+        let is_cut = self.entries.iter().any(|entry| entry.kept.is_some());
+        while is_cut
+            && let Some((at, joined)) = runs.iter().enumerate().find_map(|(at, it)| Some((at, self.joined(it)?)))
+        {
             runs.remove(at);
             self = joined;
         }
