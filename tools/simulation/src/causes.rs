@@ -28,6 +28,7 @@ pub struct Causes {
     lacking: Spells,
     /// Those of them that may be left out, as another has had it meanwhile.
     stranded: Vec<Name>,
+    checked_at: Duration,
     recoveries_until: Duration,
     recoveries: u64,
     /// Since when no epoch had ended, the last time that a drop waited behind one that hung for the bucket.
@@ -62,6 +63,11 @@ impl Causes {
             self.recoveries_until = clock::now() + AFTERMATH;
         }
         self.stranded = stranded;
+        // A recovery shows only once the leader has mirrored its entry, so its time stands still while that is impossible.
+        let elapsed = clock::now() - std::mem::replace(&mut self.checked_at, clock::now());
+        if clock::now() < self.recoveries_until && self.leader.as_ref().is_some_and(is_lacking) {
+            self.recoveries_until += elapsed;
+        }
 
         // Taking one back needs a commit first, so the time for that runs from when the bucket is well for all.
         let ails = |name| {
