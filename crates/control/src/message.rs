@@ -6,7 +6,7 @@ use std::time::Duration;
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
     Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, LargestWorkers, ObjectName,
-    Ownership, Partition, PeerAddress, RelationId, Result, Upload,
+    Ownership, Pace, Partition, PeerAddress, RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub struct Introduction {
     pub addresses: Addresses,
     /// Its `--memory`, if it is a worker.
     pub memory_bytes: Option<u64>,
+    /// Its `--zone`, if it has one.
+    pub zone: Option<String>,
 }
 
 /// The kinds of node that follow a leader.
@@ -137,6 +139,8 @@ pub enum Dials {
 pub enum Progress {
     /// It has run this epoch.
     Ran(Epoch, EpochReport),
+    /// What the first member has learned by the end of a data epoch. All members come to about the same figures.
+    Paced(Pace),
     /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
     Uploaded(Upload),
     /// It needs this of the given epoch or a later one, and would rather not wait for the timer.
@@ -213,9 +217,16 @@ pub struct Start {
     pub suspects_damage: bool,
     /// It need not be a member.
     pub largest_workers: LargestWorkers,
+    /// What earlier generations have learned.
+    pub pace: Pace,
 }
 
 impl Start {
+    /// Its members' names.
+    pub fn names(&self) -> Vec<&str> {
+        self.workers.iter().map(|(name, _)| name.as_str()).collect()
+    }
+
     /// The epoch before the generation's first.
     pub fn epoch(&self) -> Epoch {
         Epoch(self.commit.as_ref().map_or(0, |commit| commit.epoch.0) + self.skipped_epochs)

@@ -1,6 +1,7 @@
 //! A barrier ends an epoch on every worker, and each worker answers it with a report.
 
-use std::time::SystemTime;
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +90,10 @@ pub struct EpochReport {
     pub time: Option<SystemTime>,
     /// Whether the barrier's [prepared write](Barrier::prepared) was made, if it is this worker's.
     pub verdict: Option<Result<()>>,
+    /// How long the epoch took it, less its exchanges with peers.
+    pub busy_time: Duration,
+    /// Whether a request of its to the store has lately failed. Its times then include retries.
+    pub is_retrying: bool,
 }
 
 impl EpochReport {
@@ -96,6 +101,16 @@ impl EpochReport {
     pub fn is_congested(&self) -> bool {
         self.memory_used > 1.0
     }
+}
+
+/// What sizes data epochs. It passes from one generation to the next, whose first have a backlog to take, and whose members may
+/// have measured nothing yet.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pace {
+    /// The seconds of rows that each worker may let in for each table.
+    pub limit: f64,
+    /// For each table, the seconds that a row adds to an epoch, and how many views read it when that was measured.
+    pub costs: BTreeMap<RelationId, (f64, usize)>,
 }
 
 /// A ready view whose broadcast joins have become too large on one worker.

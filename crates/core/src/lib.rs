@@ -40,7 +40,7 @@ mod id;
 mod identity;
 mod partition;
 
-pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Outgrown, Overrun, Scanner};
+pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Outgrown, Overrun, Pace, Scanner};
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{

@@ -11,7 +11,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Barrier, EpochReport, Generation};
+use seamline_core::{Barrier, EpochReport, Generation, Partition};
 use seamline_dataflow::Dataflow;
 use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
@@ -35,6 +35,8 @@ pub struct Environment {
     pub clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     /// Moves bytes, heartbeats and barriers. If queries or dataflows ran here too, a busy node would seem dead.
     pub runtime: Handle,
+    /// Names the nodes that may fail together with this one, such as those of a rack or an availability zone.
+    pub zone: Option<String>,
     /// What peers must prove that they know. Empty for none.
     pub secret: Vec<u8>,
     /// Who it is to them. No two nodes may share these.
@@ -50,6 +52,8 @@ pub struct Environment {
 pub struct Hooks {
     /// Is shown each epoch's barrier, with the worker's dataflow and its report at the end of that epoch.
     pub observer: Option<Observer>,
+    /// Is shown the partitions of which the worker is the second home in each generation.
+    pub second_home_observer: Option<SecondHomeObserver>,
     /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
     pub one_slot_queues: bool,
     /// Has frames go by way of relays even in a small cluster. All nodes must agree on it.
@@ -58,6 +62,9 @@ pub struct Hooks {
 
 /// See [`Hooks::observer`].
 pub type Observer = Arc<dyn Fn(Generation, &Barrier, &Dataflow, &EpochReport) + Send + Sync>;
+
+/// See [`Hooks::second_home_observer`].
+pub type SecondHomeObserver = Arc<dyn Fn(Generation, &[Partition]) + Send + Sync>;
 
 impl Hooks {
     fn slots(&self, usual: usize) -> usize {

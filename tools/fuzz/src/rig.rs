@@ -87,6 +87,7 @@ impl Rig {
                 log: log.clone(),
                 clock: Arc::new(SystemTime::now),
                 runtime: runtime.clone(),
+                zone: None,
                 secret: Vec::new(),
                 credentials: Default::default(),
                 silences: Default::default(),

@@ -141,6 +141,15 @@ impl Cluster {
         self.shape.is_evolving = true;
     }
 
+    /// Gives it four to six workers in two or three zones, and partitions enough for uneven shares, before any node has started.
+    pub fn spread_over_zones(&mut self) {
+        let (workers, zone_count) = (WORKERS.iter().chain(&MORE_WORKERS), dice::within(2..4));
+        self.world.audit().placement.zones = workers.clone().map(|&it| (it, dice::within(0..zone_count))).collect();
+        let settings = &mut self.shape.settings;
+        (settings.partitions, settings.expected_workers) = (dice::within(24..32), dice::within(4..7));
+        self.restarts.extend(workers.take(settings.expected_workers).map(|&name| (name, dice::millis(0..300))));
+    }
+
     /// Lets a moment pass.
     pub fn step(&mut self) {
         self.world.step();
@@ -228,6 +237,9 @@ impl Cluster {
         });
         let environment = process.environment(Hooks {
             observer: Some(observer),
+            second_home_observer: Some(Arc::new(move |generation, partitions| {
+                world.audit().placement.second_home_named(name, generation, partitions)
+            })),
             one_slot_queues: shape.one_slot_queues,
             relays_among_few: self.has_relays(),
         });

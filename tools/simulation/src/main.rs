@@ -17,7 +17,8 @@
 //! and end with one that never can again. Those from [`EVOLVING`] on have no such nodes and no large clusters, and only
 //! one in five is extended. Instead they have long keys, and clients that truncate, alter, rename, load, refresh and
 //! replace what views read. From [`UPGRADED`] on, all nodes also restart now and then as a later release, and
-//! producers send other rows under old offsets.
+//! producers send other rows under old offsets. The seeds in [`ZONED`] don't evolve. Their workers have zones, and they end
+//! with a slow worker and the loss of a zone.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -48,6 +49,7 @@ const EXTENDED: u64 = 2_000_000;
 const AIMED: u64 = 3_000_000;
 const PARTIAL: u64 = 4_000_000;
 const EVOLVING: u64 = 5_000_000;
+const ZONED: Range<u64> = 6_000_000..7_000_000;
 const UPGRADED: u64 = 8_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
@@ -112,7 +114,8 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
         is_extended: seed >= EXTENDED && (seed < EVOLVING || seed % 5 == 4),
         is_aimed: seed >= AIMED && seed % 4 < 2,
         is_partial: (PARTIAL..EVOLVING).contains(&seed),
-        is_evolving: seed >= EVOLVING,
+        is_evolving: seed >= EVOLVING && !ZONED.contains(&seed),
+        is_zoned: ZONED.contains(&seed),
     });
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
     ExitCode::SUCCESS

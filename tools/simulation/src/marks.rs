@@ -45,6 +45,8 @@ marks! {
 
     LargePacketDropped ObjectRefused Crawled HalfSoundWorkerLeftOut
 
+    StragglerRelieved ZoneLost
+
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 

@@ -1,6 +1,8 @@
 //! One seed's story: a storm of work and faults; a calm, in which everything has to finish; and one last fault that
 //! never ends, which the cluster has to get over by itself.
 
+mod placement;
+
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
@@ -64,6 +66,7 @@ pub struct Variant {
     pub is_partial: bool,
     pub is_evolving: bool,
     pub is_upgraded: bool,
+    pub is_zoned: bool,
 }
 
 struct Scenario {
@@ -74,7 +77,7 @@ struct Scenario {
     causes: Option<Causes>,
 }
 
-pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving, is_upgraded }: Variant) {
+pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving, is_upgraded, is_zoned }: Variant) {
     let mut cluster = Cluster::random(is_governed, is_extended && !is_evolving && dice::chance(0.3));
     let mut workload = WORKLOAD.to_vec();
     if is_evolving {
@@ -82,6 +85,9 @@ pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving
         cluster.world.audit().ledger.key_prefix = Some(key_prefix);
         cluster.evolve(key_prefix);
         workload.extend(EVOLUTION);
+    }
+    if is_zoned {
+        cluster.spread_over_zones();
     }
     let nemesis = Nemesis::random(is_extended);
     let nemesis = if is_partial { nemesis.partial() } else { nemesis };
@@ -99,7 +105,10 @@ pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving
     if is_extended && dice::chance(0.4) {
         scenario.restore_old_log();
     }
-    if is_partial && scenario.cluster.workers().len() > 1 {
+    if is_zoned && scenario.cluster.workers().len() > 1 {
+        scenario.straggle();
+        scenario.lose_a_zone();
+    } else if is_partial && scenario.cluster.workers().len() > 1 {
         scenario.impair_for_good();
     } else if is_extended && dice::chance(0.5) && scenario.cluster.workers().len() > 1 {
         scenario.cut_dials_for_good();

@@ -30,6 +30,8 @@ const ONLY_EVOLVING: &[&str] = &[
 ];
 /// What only the seeds from 8,000,000 on are.
 const ONLY_UPGRADED: &[&str] = &["Upgraded", "ViewPinned", "RebuiltForUpgrade"];
+/// What only those from 6,000,000 to 7,000,000 are.
+const ONLY_ZONED: &[&str] = &["StragglerRelieved", "ZoneLost"];
 /// What the evolving seeds bring about too seldom for the suite's forty to be sure of it.
 const SELDOM: &[&str] = &["SwappedUnderTrailingReader", "SwappedUnderSeededReader"];
 
@@ -61,6 +63,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let is_among = |marks: &[&str], line: &str| marks.iter().any(|mark| line.ends_with(&format!(" {mark}")));
     let is_only_evolving = |line: &&str| is_among(ONLY_EVOLVING, line);
     let lines = lines.filter(|line| !is_among(SELDOM, line) && !is_among(ONLY_UPGRADED, line));
+    let zoned = String::from_utf8(simulate(&["6000000..6000020"]).stdout).unwrap();
+    let is_only_zoned = |line: &&str| is_among(ONLY_ZONED, line);
+    let lines = lines.filter(|line| !is_only_zoned(line)).chain(zoned.lines().filter(is_only_zoned));
     let upgraded = String::from_utf8(simulate(&["8000000..8000060"]).stdout).unwrap();
     let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));

@@ -22,6 +22,7 @@ use crate::builds::governor::Governor;
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, seeds, shadows, size, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
+use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
 use crate::leader::stall::Awaited;
 use crate::message::{FromLeader, Need, Start, Ticket};
@@ -47,6 +48,10 @@ struct Uncommitted {
     catalog_changed: bool,
     row_count: u64,
     slowest_epoch: Duration,
+    /// What each member has taken for its epochs, less their waits for peers, and for its upload.
+    worker_times: BTreeMap<WorkerIndex, Duration>,
+    /// The members whose requests have been failing. A smaller share would not make their retries any shorter.
+    retrying: BTreeSet<WorkerIndex>,
     object_count: u64,
     manifest_bytes: u64,
     answers: Vec<(Asker, Result<Outcome>)>,
@@ -71,6 +76,8 @@ struct Committing {
     contents: Uncommitted,
     scanned: BTreeMap<RelationId, RowsScanned>,
     trailing: BTreeMap<RelationId, Overrun>,
+    /// When each member had run the epoch, and so began its upload.
+    ran_at: BTreeMap<WorkerIndex, Duration>,
     uploads: BTreeMap<WorkerIndex, Upload>,
     /// When it was handed to the log. From then on it can't be called off.
     proposed_at: Option<Duration>,
@@ -117,6 +124,7 @@ pub(crate) struct LiveGeneration {
     /// Whether the running epoch may let views move between indexes.
     may_settle: bool,
     cadence: Cadence,
+    pub(crate) recovery: Recovery,
     pub(crate) governor: Governor,
     protection: bool,
     course: Course,
@@ -165,6 +173,7 @@ impl LiveGeneration {
             catalog,
             definitions: Vec::new(),
             course: Course::Open,
+            recovery: Recovery::default(),
             reports: BTreeMap::new(),
             committing: None,
             congested: false,
@@ -222,6 +231,19 @@ impl LiveGeneration {
                 running.map(|(_, at)| (at, Awaited::Epoch(all_but(&|worker| self.reports.contains_key(worker)))))
             }
         }
+    }
+
+    /// What each member has taken for the commit in flight, once that is proposed; unless it has been retrying.
+    pub(crate) fn worker_times(&self) -> Option<Vec<Option<Duration>>> {
+        let proposed = self.committing.as_ref().filter(|committing| committing.proposed_at.is_some())?;
+        let Uncommitted { worker_times, retrying, .. } = &proposed.contents;
+        Some(worker_times.iter().map(|(worker, &time)| (!retrying.contains(worker)).then_some(time)).collect())
+    }
+
+    /// Whether it is open, and its end would cut short no bulk load and no hold on commits.
+    pub(crate) fn can_end_unnoticed(&self) -> bool {
+        let is_loading = self.loaders.keys().any(|table| self.catalog.get(*table).is_some());
+        self.course == Course::Open && !is_loading && !self.holds_commits()
     }
 
     /// Whether a `FLUSH` waits for the commit in flight.
@@ -472,6 +494,7 @@ impl LiveGeneration {
         builds: &mut Builds,
     ) {
         if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
+            committing.ran_at.insert(worker, now);
             committing.times.extend(report.time);
             committing.trailing.extend(report.builds.iter().filter_map(|part| Some((part.view, part.overrun?))));
             self.whole_replacements.retain(|view| !committing.trailing.contains_key(view));
@@ -491,12 +514,23 @@ impl LiveGeneration {
         self.congested = reports.iter().any(EpochReport::is_congested);
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
         let (took, data_epoch) = self.cadence.finished(now);
+        if let Some(data_epoch) = &data_epoch {
+            // Resent batches may have called for it before a commit was due, but their changes are the stalest.
+            if !self.recovery.has_taken_data() {
+                self.cadence.ask(Need::Commit, epoch);
+            }
+            self.recovery.observe(took, data_epoch.period);
+        }
         builds.measure_load(took, data_epoch, &reports);
         (self.is_full, self.refusal) = (self.protection && builds.is_full(), builds.standing_refusal());
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
         contents.slowest_epoch = contents.slowest_epoch.max(took);
+        for (worker, report) in reports.iter().enumerate() {
+            *contents.worker_times.entry(worker).or_default() += report.busy_time;
+            contents.retrying.extend(report.is_retrying.then_some(worker));
+        }
 
         self.advance_views(now, &reports, builds);
     }
@@ -540,6 +574,8 @@ impl LiveGeneration {
         (last, its_catalog): (Option<&Commit>, &Catalog),
     ) -> Option<Action> {
         let committing = self.committing.as_mut()?;
+        let upload_time = committing.ran_at.get(&worker).map_or(Duration::ZERO, |&ran_at| now - ran_at);
+        *committing.contents.worker_times.entry(worker).or_default() += upload_time;
         committing.uploads.insert(worker, upload);
         if committing.uploads.len() < self.links.len() {
             return None;
@@ -632,6 +668,7 @@ impl LiveGeneration {
                 contents: take(&mut self.uncommitted),
                 scanned: BTreeMap::new(),
                 trailing: BTreeMap::new(),
+                ran_at: BTreeMap::new(),
                 uploads: BTreeMap::new(),
                 proposed_at: None,
             });

@@ -104,14 +104,18 @@ impl Handover {
     }
 
     /// Acts on the time and on what the new owners have reported. `next` is the epoch of the next barrier.
-    pub(crate) fn advance(&mut self, now: Duration, next: Epoch) {
+    /// Until the generation `has_recovered`, they only go on warming.
+    pub(crate) fn advance(&mut self, now: Duration, next: Epoch, has_recovered: bool) {
+        self.is_due |= self.deadline.is_some_and(|deadline| now >= deadline);
+        if !has_recovered {
+            return;
+        }
         let paused_from = if let Merges::Paused { from, .. } = self.merges { Some(from) } else { None };
         let stays_warm = |new_owner: &NewOwner| match new_owner.warmth {
             Some(Warmth::AsOf(commit)) => paused_from.is_some_and(|from| commit >= from),
             warmth => warmth.is_some(),
         };
-        self.is_due |=
-            self.new_owners.values().all(stays_warm) || self.deadline.is_some_and(|deadline| now >= deadline);
+        self.is_due |= self.new_owners.values().all(stays_warm);
         let are_warm = self.new_owners.values().all(|new_owner| new_owner.warmth.is_some());
         match self.merges {
             _ if self.is_due => return,

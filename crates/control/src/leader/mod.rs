@@ -13,6 +13,7 @@ mod handover;
 mod health;
 mod placement;
 mod reachability;
+mod recovery;
 mod roster;
 mod stall;
 
@@ -23,13 +24,14 @@ use std::time::Duration;
 use seamline_core::catalog::Definition;
 use seamline_core::clock::SteadyClock;
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
-use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownership, RelationId, SqlState};
+use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownership, Pace, RelationId, SqlState};
 
 use crate::builds::Builds;
 use crate::catalog::commands;
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
-use crate::leader::placement::{Placer, first_ownership, is_balanced, second_homes};
+use crate::leader::placement::{Placer, Reweighing};
+use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
 use crate::leader::stall::{Awaited, Stall, late_members};
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
@@ -83,6 +85,10 @@ pub struct Leader {
     silent: BTreeSet<String>,
     handover: Handover,
     placer: Placer,
+    /// That of the last generation that has ended.
+    recovery: Recovery,
+    /// As it was last reported.
+    pace: Pace,
     /// When the running generation's shares are to be evened out, if a failover has left them uneven.
     rebalance_at: Option<Duration>,
     builds: Builds,
@@ -126,6 +132,8 @@ impl Leader {
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
             silent: BTreeSet::new(),
             handover: Handover::default(),
+            recovery: Recovery::default(),
+            pace: Pace::default(),
             rebalance_at: None,
             builds: Builds::default(),
             commands: Vec::new(),
@@ -294,14 +302,18 @@ impl Leader {
         if candidates.is_empty() || !leaving.iter().all(is_draining) {
             return live.close();
         }
+        // Caches that began to warm now would slow the epoch that has the stalest changes.
+        if !live.recovery.has_taken_data() && !live.recovery.is_over(now) {
+            return;
+        }
         let (before, successors) = (&live.terms.ownership, self.handover.among(candidates));
         if !self.handover.is_for(&successors) {
-            if successors == live.links && is_balanced(before, successors.len()) {
+            let members = live.terms.names();
+            if successors == live.links && self.placer.is_balanced((&members, before)) {
                 // Those who were warm have gone, and have left the newcomers that were passed over.
                 return self.handover.end();
             }
             // A drain goes where a failure would, as caches are warm there already. Newcomers wait for the next handover.
-            let members = Vec::from_iter(live.terms.workers.iter().map(|(name, _)| name.as_str()));
             let survivors = Vec::from_iter(live.links.iter().copied().filter(|link| candidates.contains(link)));
             let failover = self.placer.fail_over((&members, before), &self.roster.names(&survivors));
             let (owners, after) = match failover.filter(|_| !leaving.is_empty()) {
@@ -310,7 +322,7 @@ impl Leader {
             };
             self.handover.begin(now, &successors, (&live.links, before), (owners, &after), out);
         }
-        self.handover.advance(now, live.next_epoch());
+        self.handover.advance(now, live.next_epoch(), live.recovery.is_over(now));
         if self.handover.is_due() {
             live.close();
         }
@@ -328,6 +340,7 @@ impl Leader {
         }
         let is_member = |commit: &Commit| commit.members.iter().any(|member| member.name == introduction.name);
         let is_expected = self.commit.as_ref().is_none_or(is_member);
+        self.placer.meet(&introduction.name, introduction.zone.clone());
         self.roster.add(link, introduction, is_expected);
         if !is_expected {
             self.roster.begin_checks(now, out);
@@ -385,8 +398,10 @@ impl Leader {
                 let Some(worker) = worker.filter(|_| generation == live.terms.generation) else { return };
                 match progress {
                     Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
+                    Progress::Paced(pace) => self.pace = pace,
                     Progress::Uploaded(upload) => {
-                        out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)))
+                        out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)));
+                        self.reweigh(now, out);
                     }
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
@@ -398,6 +413,27 @@ impl Leader {
                         self.failed(link, &why);
                     }
                 }
+            }
+        }
+    }
+
+    /// Acts on the members' times for a commit that has just been proposed.
+    ///
+    /// A straggler sheds partitions as in a failover, from that commit: to wait for another would take as long again. It gets them
+    /// back by a handover.
+    fn reweigh(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let Phase::Running(live) = &mut self.phase else { return };
+        let Some(times) = live.worker_times().filter(|_| self.settings.second_homes && live.can_end_unnoticed()) else {
+            return;
+        };
+        for change in self.placer.stragglers.observe(now, (&live.terms.names(), &live.terms.ownership), &times) {
+            self.handover.end();
+            match change {
+                Reweighing::Lowered(why) => {
+                    out.push(Action::Warn(why));
+                    live.abandon();
+                }
+                Reweighing::Raised => self.rebalance_at = Some(now),
             }
         }
     }
@@ -416,7 +452,7 @@ impl Leader {
     /// handover, they are warm for an even share for each of the `candidates`.
     fn assign(&mut self, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
         let Some(Commit { members, ownership, .. }) = &self.commit else {
-            let ownership = first_ownership(self.settings.partitions, candidates.len());
+            let ownership = self.placer.first_ownership(self.settings.partitions, &self.roster.names(&candidates));
             return (candidates, ownership);
         };
         let members = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
@@ -446,14 +482,25 @@ impl Leader {
         let sizes = nodes.clone().map(|node| (&*node.name, node.memory_bytes.unwrap_or(0))).collect();
         let largest_workers = LargestWorkers::among(&sizes, self.commit.as_ref().map(|it| &it.largest_workers));
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
-        self.rebalance_at = (!is_balanced(&ownership, links.len())).then(|| now + self.settings.rebalance_after);
+        let members = (&self.roster.names(&links)[..], &ownership);
+        self.rebalance_at = (!self.placer.is_balanced(members)).then(|| now + self.settings.rebalance_after);
+        let second_homes = self.placer.second_homes(members);
         let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
         let (generation, commit, skipped_epochs) = (self.generation, self.commit.clone(), self.skipped_epochs);
-        let terms = Start { generation, workers, ownership, commit, skipped_epochs, suspects_damage, largest_workers };
+        let terms = Start {
+            generation,
+            workers,
+            ownership,
+            commit,
+            skipped_epochs,
+            suspects_damage,
+            largest_workers,
+            pace: self.pace.clone(),
+        };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
-        if self.settings.second_homes {
+        if let Some(second_homes) = second_homes {
             let mut followed = vec![Vec::new(); links.len()];
-            for (partition, home) in (0..).zip(second_homes(&terms.ownership, links.len())) {
+            for (partition, home) in (0..).zip(second_homes) {
                 followed[home].extend((home != terms.ownership.owner(partition)).then_some(partition));
             }
             let homes = links.iter().zip(followed);
@@ -463,6 +510,7 @@ impl Leader {
         self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
+        live.recovery = self.recovery.next(now);
         live.begin(self.replanning.clone());
         self.mended.append(&mut self.stuck);
         live.mend(&self.mended);
@@ -495,7 +543,8 @@ impl Leader {
     fn advance(&mut self, now: Now, out: &mut Vec<Action>) {
         if self.live().is_some_and(LiveGeneration::is_over) {
             let gathering = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
-            if let Phase::Running(live) = replace(&mut self.phase, gathering) {
+            if let Phase::Running(mut live) = replace(&mut self.phase, gathering) {
+                self.recovery = take(&mut live.recovery);
                 live.stop(out);
             }
             self.builds.retain(&self.catalog);
@@ -565,7 +614,8 @@ impl Leader {
             };
             let row = row(&node.introduction, role, state, share.unwrap_or(0));
             let fault = self.roster.fault(*link, &cut_off);
-            nodes.push(NodeStatus { error: fault.or(node.trouble.clone()).or(self.handover.describe(*link)), ..row });
+            let error = fault.or(node.trouble.clone()).or(self.handover.describe(*link));
+            nodes.push(NodeStatus { error: error.or(self.placer.stragglers.describe(&row.name)), ..row });
         }
         for (node, why) in self.refused.values().filter(|(node, _)| self.roster.find(&node.name).is_none()) {
             let role = if node.role == Role::Standby { "coordinator" } else { "worker" };

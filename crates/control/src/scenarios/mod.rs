@@ -8,6 +8,7 @@ mod governor;
 mod health;
 mod indexes;
 mod membership;
+mod placement;
 mod shadows;
 mod trailing;
 mod views;
@@ -438,7 +439,8 @@ fn pinged(has_passed: bool) -> ToLeader {
 
 fn introduce(name: &str, role: Role) -> Introduction {
     let peer = PeerAddress { host_port: name.into(), incarnation: Incarnation(name.as_bytes()[0].into()) };
-    Introduction { name: name.into(), role, addresses: Addresses { peer, ..Addresses::default() }, memory_bytes: None }
+    let addresses = Addresses { peer, ..Addresses::default() };
+    Introduction { name: name.into(), role, addresses, memory_bytes: None, zone: None }
 }
 
 fn describe(state: &ViewState) -> String {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::RelationId;
+use seamline_core::{Pace, RelationId};
 use serde::{Deserialize, Serialize};
 
 /// The time that all rows of a data epoch are to take. A change waits for one data epoch and runs in the next, so twice
@@ -121,6 +121,19 @@ impl Quotas {
     pub fn new(costs: TableCosts, workers: usize, threads_each: usize) -> Self {
         let (threads, limit) = (workers * threads_each, fair_limit(Vec::new(), workers));
         Self { costs, workers, threads, readers: BTreeMap::new(), limit, backpressured: BTreeMap::new() }
+    }
+
+    pub fn pace(&self) -> Pace {
+        let costs = self.costs.0.lock().iter().map(|(&table, it)| (table, (it.seconds_per_row, it.readers))).collect();
+        Pace { limit: self.limit, costs }
+    }
+
+    /// Goes on at the last generation's `pace`, but for the costs that this worker has measured itself.
+    pub fn resume(&mut self, pace: &Pace) {
+        self.limit = self.limit.max(pace.limit);
+        for (&table, &(seconds_per_row, readers)) in &pace.costs {
+            self.costs.0.lock().entry(table).or_insert(TableCost { seconds_per_row, readers, ..TableCost::default() });
+        }
     }
 
     /// Takes all tables that there are, with the number of views that read each.
@@ -268,6 +281,16 @@ mod tests {
         let mut rows = vec![take_in(&mut quotas, 100_000, 60.0)];
         (0..8).for_each(|data_epoch| rows.push(take_in(&mut quotas, rows[data_epoch], 0.0)));
         assert!(rows[8] > 93_500 && rows.iter().all(|&rows| rows < 153_000), "{rows:?}");
+    }
+
+    #[test]
+    fn a_newcomer_among_many_workers_lets_in_as_much_as_the_last_generation_did() {
+        let [mut old, mut new] = [(); 2].map(|()| Quotas::new(TableCosts::default(), 100, 1));
+        [&mut old, &mut new].into_iter().for_each(|quotas| quotas.set_readers([(TABLE, 900)].into()));
+        let rows = take_in(&mut old, 30_000, 0.0);
+        assert!(new.by_table()[&TABLE].rows < rows / 100);
+        new.resume(&old.pace());
+        assert_eq!(new.by_table()[&TABLE].rows, rows);
     }
 
     #[test]

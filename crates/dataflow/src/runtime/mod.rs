@@ -34,8 +34,8 @@ use seamline_core::catalog::{Constant, Kind, Relation};
 use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Overrun, Ownership, Partition, PeerAddress,
-    RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
+    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Overrun, Ownership, Pace, Partition,
+    PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
@@ -263,6 +263,16 @@ impl Dataflow {
     /// What this worker may let into the next data epoch, for each table.
     pub fn quotas(&self) -> BTreeMap<RelationId, Quota> {
         self.pacing.quotas()
+    }
+
+    /// What those quotas follow from.
+    pub fn pace(&self) -> Pace {
+        self.pacing.quotas.pace()
+    }
+
+    /// Has its first quotas follow from an earlier generation's `pace`.
+    pub fn resume_pace(&mut self, pace: &Pace) {
+        self.pacing.quotas.resume(pace);
     }
 
     /// What it takes to check the backfills' invariant at this moment.

@@ -17,7 +17,7 @@ use crate::runtime::view::View;
 const MIN_LARGE_WRITE_ROWS: u64 = 10_000;
 
 pub(super) struct Pacing {
-    quotas: Quotas,
+    pub quotas: Quotas,
     /// For each ready view, the tables that it reads, however indirectly.
     sources: BTreeMap<RelationId, Vec<RelationId>>,
 }

@@ -135,7 +135,7 @@ impl Coordinator {
 
     fn introduction(&self) -> Introduction {
         let addresses = Addresses { peer: self.me.address.clone(), ..Addresses::default() };
-        Introduction { name: self.me.name.clone(), role: Role::Standby, addresses, memory_bytes: None }
+        Introduction { name: self.me.name.clone(), role: Role::Standby, addresses, memory_bytes: None, zone: None }
     }
 
     /// Tries to take the log over from the writer of `last`. Returns the new entry, and its commit's catalog.

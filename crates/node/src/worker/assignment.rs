@@ -5,6 +5,7 @@
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -25,6 +26,9 @@ use super::reporter::Reporter;
 use super::{Calls, Shared};
 use crate::network::{Lane, Link, Purpose, Sender};
 use crate::{Environment, Hooks};
+
+/// For how long after a request to the store has failed a commit may still be late for that.
+const RETRYING: Duration = Duration::from_secs(5);
 
 pub(super) struct WorkerAssignment {
     pub(super) terms: Start,
@@ -76,10 +80,10 @@ impl WorkerAssignment {
             let began = Instant::now();
             let lacks_reserve = host.store.bucket().lacks_reserve().await;
             this.inbox.set_congested(lacks_reserve);
-            let (dataflow, ()) =
+            let (opened, ()) =
                 futures::try_join!(this.open(&host, &environment, calls, arriving), last_warming.map(Ok))?;
             tracing::info!("generation {} is open after {:.0?}", this.terms.generation, began.elapsed());
-            match this.run(&host, &environment.hooks, dataflow, to_run, lacks_reserve).await? {}
+            match this.run(&host, &environment.hooks, opened, to_run, lacks_reserve).await? {}
         });
         assignment
     }
@@ -131,13 +135,14 @@ impl WorkerAssignment {
         }));
     }
 
+    /// Returns the dataflow, and the links of its epochs.
     async fn open(
         &self,
         host: &Host,
         world: &Environment,
         calls: Arc<Calls>,
         arriving: [Arriving; 2],
-    ) -> Result<Dataflow> {
+    ) -> Result<(Dataflow, Arc<Mesh>)> {
         let [epochs, bulk_shuffles] = arriving;
         let (epochs, bulk_shuffles) = futures::try_join!(
             Mesh::connect(self, world, Lane::Epochs, epochs),
@@ -145,18 +150,20 @@ impl WorkerAssignment {
         )?;
         let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
         let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
-        Dataflow::open(host.clone(), assignment, [Arc::new(epochs), Arc::new(bulk_shuffles)], calls).await
+        let epochs = Arc::new(epochs);
+        Ok((Dataflow::open(host.clone(), assignment, [epochs.clone(), Arc::new(bulk_shuffles)], calls).await?, epochs))
     }
 
     async fn run(
         self: &Arc<Self>,
         host: &Host,
         hooks: &Hooks,
-        mut dataflow: Dataflow,
+        (mut dataflow, mesh): (Dataflow, Arc<Mesh>),
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
         mut lacks_reserve: bool,
     ) -> Result<Infallible> {
         let (mut last, mut has_taken_in) = (self.terms.epoch(), false);
+        dataflow.resume_pace(&self.terms.pace);
         self.inbox.set_quotas(dataflow.quotas());
         loop {
             self.inbox.row_sizes.set(dataflow.row_sizes());
@@ -177,6 +184,7 @@ impl WorkerAssignment {
             let prepared = own.and_then(|(_, number)| self.prepared.take(number));
             let has_prepared = prepared.is_some();
             let writes = prepared.into_iter().chain(self.inbox.take(&barrier)).collect();
+            let began = Instant::now();
             let sealed = dataflow.run_epoch(&barrier, writes).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
                 self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
@@ -191,10 +199,15 @@ impl WorkerAssignment {
             // It is drawn on only between generations.
             lacks_reserve = lacks_reserve && host.store.bucket().lacks_reserve().await;
             self.inbox.set_congested(lacks_reserve || barrier.congested || sealed.report.is_congested());
+            sealed.report.busy_time = began.elapsed().saturating_sub(mesh.take_time());
+            sealed.report.is_retrying = host.store.bucket().has_failed_within(began.elapsed() + RETRYING);
             sealed.report.time = Some(self.clock.read());
             *self.scans.lock() = Some(dataflow.scans());
             if !barrier.definitions.is_empty() {
                 *self.catalog.lock() = Some(Arc::new(dataflow.catalog().clone()));
+            }
+            if self.me == 0 && barrier.data_epoch {
+                self.leader.report(Progress::Paced(dataflow.pace()));
             }
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {

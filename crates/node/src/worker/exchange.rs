@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::{Mutex, mpsc};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::WorkerAssignment;
@@ -47,6 +49,8 @@ pub(super) struct Mesh {
     me: WorkerIndex,
     grid: Grid,
     links: BTreeMap<WorkerIndex, Arc<Mutex<Resumable>>>,
+    /// See [`Self::take_time`].
+    time: parking_lot::Mutex<Duration>,
 }
 
 impl Mesh {
@@ -69,7 +73,12 @@ impl Mesh {
         let accepted = arriving.into_iter().map(Origin::Accepted).enumerate().filter(|(it, _)| before.contains(it));
         let open = |(member, origin)| (member, Arc::new(Mutex::new(Resumable::new(environment, origin))));
         let links = accepted.chain(dialed).map(open).collect();
-        Ok(Self { me, grid, links })
+        Ok(Self { me, grid, links, time: Default::default() })
+    }
+
+    /// How long exchanges have taken since the last call. Most of that is the wait for the slowest member.
+    pub(super) fn take_time(&self) -> Duration {
+        std::mem::take(&mut self.time.lock())
     }
 
     /// Sends each neighbour its message, if it has one, and returns one from each of `senders`. What this worker sends
@@ -99,11 +108,8 @@ impl Mesh {
             swaps.into_iter().map(|swap| async { swap.await.map_err(|error| SqlState::INTERNAL.error(error))? });
         Ok(try_join_all(swaps).await?.into_iter().flatten().chain([from_itself]).collect())
     }
-}
 
-#[async_trait]
-impl Peers for Mesh {
-    async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
+    async fn route(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
         let (me, grid, frames) = (self.me, self.grid, frames.into_iter().enumerate());
         if grid.is_one_row() {
             return Ok(self.swap(frames.collect(), grid.senders_to(me), Ok).await?.into_values().collect());
@@ -119,6 +125,16 @@ impl Peers for Mesh {
         assert_eq!(frames.len(), grid.workers, "a frame was lost on its way");
         frames.sort_unstable_by_key(|(from, _)| *from);
         Ok(frames.into_iter().map(|(_, Wrapped(frame))| frame).collect())
+    }
+}
+
+#[async_trait]
+impl Peers for Mesh {
+    async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
+        let began = Instant::now();
+        let frames = self.route(frames).await;
+        *self.time.lock() += began.elapsed();
+        frames
     }
 }
 

@@ -220,7 +220,14 @@ impl Shared {
                 tokio::spawn(async move { leader.post(&ToLeader::Probed(probe, this.probe(probe, timeout).await)) });
             }
             FromLeader::LeftOut(why) => drop(self.left_out.send_replace(why)),
-            FromLeader::SecondHome(partitions) => drop(self.second_home.send_replace(partitions)),
+            FromLeader::SecondHome(partitions) => {
+                if let Some(observer) = &self.environment.hooks.second_home_observer
+                    && let Ok(assignment) = self.assignment()
+                {
+                    observer(assignment.terms.generation, &partitions);
+                }
+                self.second_home.send_replace(partitions);
+            }
             FromLeader::LivePeers(addresses) => self.calls.live_peers.set(addresses),
             FromLeader::Released => self.released.cancel(),
             FromLeader::Leading => {}

@@ -108,28 +108,17 @@ impl Worker {
     /// Starts a worker, which finds the leader and joins in the background, and lasts as long as its runtimes. Its
     /// peers' requests are served on the runtime that this is called in.
     pub fn start(name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
-        Self::start_as(
-            Introduction { name, role: Role::Worker, addresses, memory_bytes: Some(host.memory_bytes) },
-            host,
-            environment,
-        )
+        Self::start_as(Role::Worker, name, addresses, host, environment)
     }
 
     /// Starts one that owns no partitions, and takes scans.
     pub fn start_backfill_only(name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
-        Self::start_as(
-            Introduction {
-                name,
-                role: Role::Scanner { threads: host.threads },
-                addresses,
-                memory_bytes: Some(host.memory_bytes),
-            },
-            host,
-            environment,
-        )
+        Self::start_as(Role::Scanner { threads: host.threads }, name, addresses, host, environment)
     }
 
-    fn start_as(me: Introduction, host: Host, environment: Environment) -> Self {
+    fn start_as(role: Role, name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
+        let (memory_bytes, zone) = (Some(host.memory_bytes), environment.zone.clone());
+        let me = Introduction { name, role, addresses, memory_bytes, zone };
         let calls = Arc::new(Calls::new(me.addresses.peer.clone(), host.clone(), environment.clone()));
         let lease = Lease::new(environment.clock.clone());
         let shared = Arc::new(Shared {

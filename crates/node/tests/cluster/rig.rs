@@ -173,6 +173,7 @@ impl Rig {
             log: self.log.clone(),
             clock: Arc::new(move || SystemTime::UNIX_EPOCH + started.elapsed()),
             runtime: Handle::current(),
+            zone: None,
             secret: Vec::new(),
             credentials: Default::default(),
             silences: Default::default(),

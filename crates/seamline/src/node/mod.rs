@@ -104,6 +104,7 @@ impl Identity {
             log,
             clock: Arc::new(SystemTime::now),
             runtime: peers.clone(),
+            zone: None,
             secret,
             credentials: Default::default(),
             silences: Default::default(),

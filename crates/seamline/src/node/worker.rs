@@ -8,7 +8,7 @@ use seamline_connectors::Vault;
 use seamline_core::Addresses;
 use seamline_dataflow::{Host, Pages, Tuning};
 use seamline_gateway::{Gateway, serve_flight, serve_http, serve_sql};
-use seamline_node::Worker;
+use seamline_node::{Environment, Worker};
 use seamline_sql::SqlCompiler;
 use seamline_store::Store;
 use tokio::signal::unix::{SignalKind, signal};
@@ -24,6 +24,9 @@ pub struct Options {
     identity: Identity,
     #[command(flatten)]
     resources: Resources,
+    /// The rack or availability zone that it is in. A partition's second home is in another zone than its owner
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    zone: Option<String>,
     /// Own no partitions, and only take scans. Such a worker can be added for a large backfill, and stopped at any time
     // Lends a machine to backfills. Four such workers beside two others built eight views 1.33 to 2.60 times as fast,
     // in rough runs on a crowded machine (BENCHMARKS.md, "Workers that are only for backfills"). Off because such a
@@ -36,7 +39,7 @@ pub struct Options {
 /// As many as one query can keep busy, so that a runaway join leaves threads for other reads.
 const SPARE_QUERY_THREADS: usize = 4;
 
-pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()> {
+pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Result<()> {
     process::prepare();
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
@@ -94,7 +97,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     clients.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
-        let worker = start(identity.name, addresses, host, environment);
+        let worker = start(identity.name, addresses, host, Environment { zone, ..environment });
         sources.spawn(seamline_connectors::run(
             worker.source_writers(),
             Arc::new(worker.clone()),

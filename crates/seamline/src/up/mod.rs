@@ -42,6 +42,9 @@ pub struct Options {
     // journal/failover.md.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = count(16))]
     coordinators: usize,
+    /// For drills: put the workers in so many zones, in turn
+    #[arg(long, value_name = "N", value_parser = count(1024))]
+    zones: Option<usize>,
     /// The cluster's folder. If it holds one already, that resumes
     #[arg(long, default_value = ".seamline")]
     dir: PathBuf,
@@ -155,8 +158,9 @@ impl Options {
                     .flag("port", ports.0),
             )?;
             let is_worker = role == "worker";
+            let zone = self.zones.map(|zones| format!("zone-{}", number % zones));
             let Argv(argv) = match is_worker {
-                true => self.resources.pass_on(argv, self.workers),
+                true => self.resources.pass_on(argv.optional("zone", zone), self.workers),
                 false => self.cadence.pass_on(argv.flag("workers", self.workers)),
             };
             let sql = is_worker.then(|| self.access.sql_url(ports.sql())).transpose()?;

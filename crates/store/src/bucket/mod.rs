@@ -320,6 +320,11 @@ impl Bucket {
         (at.elapsed() < TROUBLE_SHOWN_FOR).then_some(error.message)
     }
 
+    /// Whether a request has failed in the last `span`.
+    pub fn has_failed_within(&self, span: Duration) -> bool {
+        self.last_failure.lock().as_ref().is_some_and(|(at, _)| at.elapsed() < span)
+    }
+
     /// Its URL or canonical path on this node. Another node may mount the same folder elsewhere.
     pub fn location(&self) -> &str {
         &self.location

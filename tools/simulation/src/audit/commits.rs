@@ -108,6 +108,7 @@ impl Audit {
         }
         self.ledger.check_catalog(&catalog);
         let last = self.latest();
+        self.placement.check(last.as_ref().map(|last| &last.commit), &commit);
         let first = last.as_ref().map_or(Epoch(0), |last| last.commit.epoch.next());
         let definitions = self.steps.definitions(commit.generation, first..=epoch);
 

@@ -4,12 +4,14 @@
 //! * Clients note in the [`ledger`] what they have asked for and been told, which commits must bear out.
 //! * Each epoch of each unfinished view must keep the backfill's invariant ([`steps`]).
 //! * Nothing that is needed may be deleted ([`objects`]).
+//! * Second homes must be in other zones, and get the partitions that can't wait for a cache ([`placement`]).
 
 mod commits;
 mod evolution;
 mod indexes;
 pub mod ledger;
 mod objects;
+mod placement;
 mod steps;
 mod upgrades;
 
@@ -36,6 +38,7 @@ pub type Actor = (&'static str, Option<SystemTime>);
 
 pub struct Audit {
     pub ledger: Ledger,
+    pub placement: placement::Placement,
     /// Reads the bucket without delays or faults.
     host: Host,
     _runtime: Runtime,
@@ -77,6 +80,7 @@ impl Audit {
         let (ledger, entry, history, steps, objects) = Default::default();
         Self {
             ledger,
+            placement: Default::default(),
             host,
             _runtime: runtime,
             log: CommitLog::new(register.clone()),

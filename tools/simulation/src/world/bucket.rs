@@ -1,6 +1,7 @@
 //! The bucket, as one node reaches it.
 
 use std::fmt;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,11 +14,14 @@ use object_store::{
 };
 use seamline_core::ObjectName;
 
-use super::{Ailment, Node, Service};
+use super::{Ailment, Node, Service, Trouble};
 use crate::audit::at_once;
 use crate::dice;
 use crate::marks::Mark;
 use crate::names::COORDINATORS;
+
+/// What an upload takes a straggler with an even share.
+const STRAGGLING_UPLOAD: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy)]
 pub(super) struct Objects(pub &'static Node);
@@ -43,6 +47,10 @@ impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         self.refuse(Ailment::Unwritable, path).await?;
         let (world, actor, path) = (self.0.world, self.0.actor(), path.clone());
+        let is_real_work = name(&path).is_some_and(|it| it != ObjectName::of_probe(it.sequence));
+        if is_real_work && world.has(Trouble::Straggling(self.0.name)) {
+            tokio::time::sleep(STRAGGLING_UPLOAD.mul_f64(world.share_of(self.0.name))).await;
+        }
         let goes_astray = world.ails(Service::Bucket, self.0.name, Ailment::Astray);
         let put = move || {
             if goes_astray {

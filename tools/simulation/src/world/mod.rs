@@ -48,6 +48,8 @@ pub enum Trouble {
     SmallPackets(Name, bool),
     /// The node runs only now and then, but often enough not to seem dead.
     Crawling(Name),
+    /// The worker's uploads take seconds, in proportion to its share of the partitions.
+    Straggling(Name),
     /// The node doesn't run.
     Paused(Name),
     /// The worker's background threads hardly run.
@@ -148,6 +150,14 @@ impl World {
 
     pub fn heal(&self) {
         self.troubles.lock().clear();
+    }
+
+    /// A worker's partitions in the latest commit, in even shares.
+    pub fn share_of(&self, worker: Name) -> f64 {
+        let latest = self.audit().latest().expect("a commit");
+        let (members, ownership) = (&latest.commit.members, &latest.commit.ownership);
+        let held = members.iter().position(|it| it.name == worker).map_or(0, |it| ownership.partitions_of(it).count());
+        (held * members.len()) as f64 / ownership.partition_count() as f64
     }
 
     fn has(&self, trouble: Trouble) -> bool {

@@ -73,6 +73,7 @@ impl Process {
             log: CommitLog::new(Arc::new(node)),
             clock: Arc::new(|| node.wall_clock()),
             runtime: self.foreground().clone(),
+            zone: node.world.audit().placement.zones.get(node.name).map(u8::to_string),
             secret: Vec::new(),
             credentials: Arc::new(Credentials::new(Incarnation(dice::within(0..u64::MAX)))),
             silences: Default::default(),

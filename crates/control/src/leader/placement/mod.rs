@@ -5,27 +5,44 @@
 
 mod balance;
 mod ring;
+mod stragglers;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::collections::BTreeMap;
 
 use seamline_core::{Ownership, Partition, WorkerIndex};
 
-pub(crate) use self::ring::second_homes;
+pub(crate) use self::stragglers::Reweighing;
+use self::stragglers::{FULL_WEIGHT, Stragglers, Weight};
+use self::zones::Zone;
+
+/// The part by which shares may be off while there is a straggler. It sheds partitions as in a failover, which is no more exact.
+const STRAGGLER_TOLERANCE: f64 = 0.125;
 
 /// The names of some workers, in the order of their indexes, and their partitions.
 pub(crate) type Members<'a> = (&'a [&'a str], &'a Ownership);
 
+#[derive(Default)]
 pub(crate) struct Placer {
     has_second_homes: bool,
     /// The middle of each worker's latest arc. One that comes back goes there, where its disk cache is still of use.
     anchors: BTreeMap<String, Partition>,
+    /// The zone of each worker that has connected. It outlasts the worker, whose second homes follow from it.
+    zones: BTreeMap<String, Option<String>>,
+    pub(crate) stragglers: Stragglers,
 }
 
 impl Placer {
     pub(crate) fn new(has_second_homes: bool) -> Self {
-        Self { has_second_homes, anchors: BTreeMap::new() }
+        Self { has_second_homes, ..Self::default() }
+    }
+
+    /// Notes that a worker has connected. It may be on another machine than before, and counts as one at full speed.
+    pub(crate) fn meet(&mut self, name: &str, zone: Option<String>) {
+        self.zones.insert(name.to_owned(), zone);
+        self.stragglers.forget(name);
     }
 
     /// Notes where these workers are, for when they have been away.
@@ -33,37 +50,68 @@ impl Placer {
         self.anchors.extend(anchors(members).map(|(name, anchor)| (name.to_owned(), anchor)));
     }
 
-    /// Even shares for the `successors`.
+    /// The ownership of a new cluster.
+    pub(crate) fn first_ownership(&self, partitions: usize, workers: &[&str]) -> Ownership {
+        let zones = self.zones(workers);
+        let mut ring = zones::interleave(0..workers.len(), &zones);
+        zones::alternate(&mut ring, &zones, |_| true);
+        let places = balance::balance(vec![None; partitions], workers.len());
+        Ownership::new((0..).take(partitions).map(|partition| ring[places.owner(partition)]).collect())
+    }
+
+    /// Shares for the `successors` that are even, but for their weights.
     pub(crate) fn share_evenly(&self, before: Members, successors: &[&str]) -> Ownership {
         let (places, ownership) = (places_among(before.0, successors), before.1);
         let owners = Vec::from_iter((0..).take(ownership.partition_count()).map(|it| places[ownership.owner(it)]));
         let unmoved = owners.iter().copied().collect::<Option<_>>().map(Ownership::new);
-        if let Some(unmoved) = unmoved.filter(|it| is_balanced(it, successors.len())) {
+        if let Some(unmoved) = unmoved.filter(|it| self.is_balanced((successors, it))) {
             unmoved
         } else if self.has_second_homes {
             let present = BTreeMap::from_iter(anchors(before));
             let anchor = |name: &&str| present.get(name).or(self.anchors.get(*name)).copied();
-            ring::arrange(&owners, &Vec::from_iter(successors.iter().map(anchor)))
+            let order = ring::order(&owners, &Vec::from_iter(successors.iter().map(anchor)), &self.zones(successors));
+            ring::arrange(&owners, &order, &self.weights(successors))
         } else {
             balance::balance(owners, successors.len())
         }
     }
 
-    /// Shares for the `survivors` in which each has only what it has cached, if there are such.
+    /// Shares for the `survivors` in which each has only what it has cached, if there are such. Stragglers shed what they can.
     pub(crate) fn fail_over(&self, before: Members, survivors: &[&str]) -> Option<Ownership> {
-        self.has_second_homes.then(|| ring::fail_over(before.1, &places_among(before.0, survivors))).flatten()
+        let homes = self.second_homes(before)?;
+        ring::fail_over((before.1, &homes), &places_among(before.0, survivors), &self.weights(survivors))
+    }
+
+    /// For each partition, the worker that keeps it cached beside its owner, if the cluster has such.
+    pub(crate) fn second_homes(&self, (names, ownership): Members) -> Option<Vec<WorkerIndex>> {
+        self.has_second_homes.then(|| ring::second_homes(ownership, &self.zones(names)))
+    }
+
+    /// Whether each worker's share is within one partition of its due.
+    pub(crate) fn is_balanced(&self, members: Members) -> bool {
+        let weights = self.weights(members.0);
+        let (partitions, total_weight) = (members.1.partition_count(), weights.iter().sum::<Weight>());
+        let tolerance = if total_weight < FULL_WEIGHT * weights.len() { STRAGGLER_TOLERANCE } else { 0.0 };
+        shares(members).into_iter().zip(weights).all(|(share, weight)| {
+            let due = (partitions * weight) as f64 / total_weight as f64;
+            (share as f64 - due).abs() < 1.0 + due * tolerance
+        })
+    }
+
+    fn zones(&self, names: &[&str]) -> Vec<Zone<'_>> {
+        names.iter().map(|name| self.zones.get(*name)?.as_deref()).collect()
+    }
+
+    fn weights(&self, names: &[&str]) -> Vec<Weight> {
+        names.iter().map(|name| self.stragglers.weight(name)).collect()
     }
 }
 
-/// The ownership of a new cluster.
-pub(crate) fn first_ownership(partitions: usize, workers: usize) -> Ownership {
-    balance::balance(vec![None; partitions], workers)
-}
-
-/// Whether no worker has two partitions more than another.
-pub(crate) fn is_balanced(ownership: &Ownership, workers: usize) -> bool {
-    let (least, most) = (ownership.partition_count() / workers, ownership.partition_count().div_ceil(workers));
-    (0..workers).all(|worker| (least..=most).contains(&ownership.partitions_of(worker).count()))
+/// How many partitions each member has.
+fn shares((names, ownership): Members) -> Vec<usize> {
+    let mut shares = vec![0; names.len()];
+    (0..).take(ownership.partition_count()).for_each(|partition| shares[ownership.owner(partition)] += 1);
+    shares
 }
 
 fn anchors<'a>((names, ownership): Members<'a>) -> impl Iterator<Item = (&'a str, Partition)> {

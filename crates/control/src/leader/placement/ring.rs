@@ -18,24 +18,37 @@ use std::collections::{BTreeMap, VecDeque};
 
 use seamline_core::{Ownership, Partition, WorkerIndex};
 
+use super::stragglers::{FULL_WEIGHT, Weight};
+use super::zones::{self, Zone};
+
 /// How many workers share a lost one's partitions, if the cluster has so many. Each then has an eighth more to do. A wider spread
 /// would gain little, and every worker that gains partitions has more runs to read for a while.
 const FAILOVER_SPREAD: usize = 8;
 
-/// Gives each worker an even arc, in the order of their `anchors`, and turns the ring so that most partitions stay with their
-/// present `owners`. Workers without an anchor are spaced evenly over the unowned partitions, or else over the ring.
-pub(super) fn arrange(owners: &[Option<WorkerIndex>], anchors: &[Option<Partition>]) -> Ownership {
-    let (partitions, workers) = (owners.len(), anchors.len());
+/// The order of workers on the ring: that of their `anchors`. Those without one are spaced evenly over the partitions that lack
+/// `owners`, or else over the ring. Those that own nothing yet then move to where zones alternate.
+pub(super) fn order(owners: &[Option<WorkerIndex>], anchors: &[Option<Partition>], zones: &[Zone]) -> Vec<WorkerIndex> {
     let has_unowned = owners.contains(&None);
     let spots = Vec::from_iter((0..).zip(owners).filter(|(_, it)| it.is_none() == has_unowned).map(|(spot, _)| spot));
-    let newcomers = anchors.iter().filter(|it| it.is_none()).count();
-    let mut spaced = (0..newcomers).map(|nth| spots[(2 * nth + 1) * spots.len() / (2 * newcomers)]);
-    let mut order = Vec::from_iter(anchors.iter().map(|anchor| anchor.or_else(|| spaced.next())).zip(0..));
-    order.sort();
+    let newcomers = zones::interleave((0..anchors.len()).filter(|&worker| anchors[worker].is_none()), zones);
+    let mut anchors = anchors.to_vec();
+    for (nth, &worker) in newcomers.iter().enumerate() {
+        anchors[worker] = Some(spots[(2 * nth + 1) * spots.len() / (2 * newcomers.len())]);
+    }
+    let mut ring = Vec::from_iter(0..anchors.len());
+    ring.sort_by_key(|&worker| anchors[worker]);
+    zones::alternate(&mut ring, zones, |worker| !owners.contains(&Some(worker)));
+    ring
+}
 
-    let (mut layout, mut arcs) = (Vec::with_capacity(partitions), vec![0..0; workers]);
-    for (place, &(_, worker)) in order.iter().enumerate() {
-        arcs[worker] = layout.len()..((place + 1) * partitions).div_ceil(workers);
+/// Gives each worker an arc in proportion to its weight, in that `order`, and turns the ring so that most partitions stay with
+/// their present `owners`.
+pub(super) fn arrange(owners: &[Option<WorkerIndex>], order: &[WorkerIndex], weights: &[Weight]) -> Ownership {
+    let (partitions, total_weight) = (owners.len(), weights.iter().sum());
+    let (mut layout, mut arcs, mut weight_so_far) = (Vec::with_capacity(partitions), vec![0..0; order.len()], 0);
+    for &worker in order {
+        weight_so_far += weights[worker];
+        arcs[worker] = layout.len()..(weight_so_far * partitions).div_ceil(total_weight);
         layout.resize(arcs[worker].end, worker);
     }
 
@@ -67,15 +80,19 @@ pub(super) fn arcs(ownership: &Ownership, workers: usize) -> Vec<Vec<Partition>>
     arcs
 }
 
-/// For each partition, the worker that keeps it cached beside its owner.
-pub(crate) fn second_homes(ownership: &Ownership, workers: usize) -> Vec<WorkerIndex> {
-    let mut ring = Vec::from_iter(arcs(ownership, workers).into_iter().zip(0..));
+/// For each partition, the worker that keeps it cached beside its owner: the nearest on its side that is in another zone, or else
+/// the nearest. `zones` has that of each worker.
+pub(super) fn second_homes(ownership: &Ownership, zones: &[Zone]) -> Vec<WorkerIndex> {
+    let workers = zones.len();
+    let mut ring = Vec::from_iter(arcs(ownership, workers).into_iter().zip(0..workers));
     ring.sort();
     let mut homes = vec![0; ownership.partition_count()];
-    for (place, (arc, _)) in ring.iter().enumerate() {
+    for (place, (arc, owner)) in ring.iter().enumerate() {
         let (first, second) = arc.split_at(arc.len().div_ceil(2));
-        for (half, neighbour) in [(first, place + workers - 1), (second, place + 1)] {
-            half.iter().for_each(|&partition| homes[usize::from(partition)] = ring[neighbour % workers].1);
+        for (half, step) in [(first, workers - 1), (second, 1)] {
+            let neighbour = |distance: usize| ring[(place + distance * step) % workers].1;
+            let abroad = (1..workers).map(neighbour).find(|&it| !zones::is_shared(zones[*owner], zones[it]));
+            half.iter().for_each(|&partition| homes[usize::from(partition)] = abroad.unwrap_or(neighbour(1)));
         }
     }
     homes
@@ -84,10 +101,14 @@ pub(crate) fn second_homes(ownership: &Ownership, workers: usize) -> Vec<WorkerI
 /// The partitions that a worker could pass to each of its neighbours, the nearest to that one last.
 type Passable = BTreeMap<WorkerIndex, Vec<Partition>>;
 
-/// The ownership once some workers are gone. `survivors` has the new index of each old worker that is left. There is none if
-/// some partition has lost both its owner and its second home.
-pub(super) fn fail_over(before: &Ownership, survivors: &[Option<WorkerIndex>]) -> Option<Ownership> {
-    let (homes, partitions) = (second_homes(before, survivors.len()), before.partition_count());
+/// The ownership once some workers are gone, and stragglers have shed what their `weights` don't allow them. `survivors` has the
+/// new index of each old worker that is left. There is none if some partition has lost both its owner and its second home.
+pub(super) fn fail_over(
+    (before, homes): (&Ownership, &[WorkerIndex]),
+    survivors: &[Option<WorkerIndex>],
+    weights: &[Weight],
+) -> Option<Ownership> {
+    let partitions = before.partition_count();
     let home = |partition: Partition| survivors[homes[usize::from(partition)]];
     let owners = (0..).take(partitions).map(|partition| survivors[before.owner(partition)].or(home(partition)));
     let mut owners = owners.collect::<Option<Vec<_>>>()?;
@@ -97,7 +118,7 @@ pub(super) fn fail_over(before: &Ownership, survivors: &[Option<WorkerIndex>]) -
     let (mut passable, mut gainers) = (vec![Passable::new(); shares.len()], Vec::new());
     for (mut arc, worker) in arcs(before, survivors.len()).into_iter().zip(survivors) {
         let Some(worker) = *worker else { continue };
-        gainers.extend((shares[worker] > arc.len()).then_some(worker));
+        gainers.extend((shares[worker] > arc.len() || weights[worker] < FULL_WEIGHT).then_some(worker));
         let middle = arc.len().div_ceil(2);
         arc[..middle].reverse();
         for (partition, neighbour) in arc.into_iter().filter_map(|it| Some((it, home(it)?))) {
@@ -106,14 +127,20 @@ pub(super) fn fail_over(before: &Ownership, survivors: &[Option<WorkerIndex>]) -
     }
 
     let tolerated = partitions * (FAILOVER_SPREAD + 1) / (FAILOVER_SPREAD * survivors.len());
-    while let Some(busiest) = gainers.iter().copied().filter(|it| shares[*it] > tolerated).max_by_key(|it| shares[*it])
+    // A straggler is never too busy for its last partition.
+    let load =
+        |worker: WorkerIndex, share: usize| if share > 1 { share * FULL_WEIGHT / weights[worker] } else { share };
+    while let Some(busiest) = gainers.iter().copied().max_by_key(|&it| load(it, shares[it]))
+        && load(busiest, shares[busiest]) > tolerated
     {
-        let has_capacity = |worker: WorkerIndex| shares[worker] + 1 < shares[busiest];
+        let has_capacity = |worker: WorkerIndex| load(worker, shares[worker] + 1) < load(busiest, shares[busiest]);
         let chain = shortest_chain(&passable, busiest, has_capacity);
         gainers.retain(|&worker| worker != busiest || !chain.is_empty());
         for (from, to) in chain {
             let partition = passable[from].get_mut(&to).and_then(Vec::pop).expect("a link of the chain");
             owners[usize::from(partition)] = to;
+            // What went back across this boundary would be cut off from its new arc.
+            passable[to].remove(&from);
             (shares[from], shares[to]) = (shares[from] - 1, shares[to] + 1);
             gainers.extend(Some(to).filter(|to| !gainers.contains(to)));
         }

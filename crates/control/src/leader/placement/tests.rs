@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::*;
 
 #[derive(Clone)]
@@ -8,8 +10,8 @@ struct Cluster {
 
 impl Cluster {
     fn new(partitions: usize, workers: usize) -> Self {
-        let names = (0..workers).map(|it| &*format!("{it:03}").leak()).collect();
-        Self { names, ownership: first_ownership(partitions, workers) }
+        let names = (0..workers).map(|it| &*format!("{it:03}").leak()).collect::<Vec<_>>();
+        Self { ownership: Placer::new(true).first_ownership(partitions, &names), names }
     }
 
     fn members(&self) -> Members<'_> {
@@ -42,7 +44,7 @@ impl Cluster {
 
     /// The owner in `next` of each partition that it hasn't cached here.
     fn cold_owners(&self, next: &Self) -> Vec<&'static str> {
-        let cached = self.owners().into_iter().zip(second_homes(&self.ownership, self.names.len()));
+        let cached = self.owners().into_iter().zip(Placer::new(true).second_homes(self.members()).unwrap());
         let moves = next.owners().into_iter().zip(cached);
         moves.filter(|(new, (old, home))| new != old && *new != self.names[*home]).map(|(new, _)| new).collect()
     }
@@ -94,7 +96,7 @@ fn when_workers_join_the_others_fetch_next_to_nothing() {
     for (workers, newcomers) in [(4, &["x"][..]), (4, &["x", "y"]), (4, &["w", "x", "y", "z"]), (24, &["x", "y"])] {
         let before = Cluster::new(4096, workers);
         let after = before.with(&Placer::new(true), newcomers);
-        assert!(is_balanced(&after.ownership, after.names.len()) && after.has_one_arc_each());
+        assert!(Placer::new(true).is_balanced(after.members()) && after.has_one_arc_each());
         let cold = before.cold_owners(&after).into_iter().filter(|it| !newcomers.contains(it)).count();
         assert!(cold <= 4096 / 100, "{cold} among {workers} and {newcomers:?}");
     }
@@ -123,8 +125,8 @@ fn scattered_shares_become_arcs_at_the_next_join() {
 #[test]
 fn each_partition_has_one_second_home_and_no_worker_has_many() {
     for workers in [2, 3, 8, 50, 120] {
-        let ownership = first_ownership(1024, workers);
-        let homes = second_homes(&ownership, workers);
+        let Cluster { names, ownership } = Cluster::new(1024, workers);
+        let homes = Placer::new(true).second_homes((&names, &ownership)).unwrap();
         assert_eq!(homes.len(), 1024);
         assert!((0..).zip(&homes).all(|(partition, home)| ownership.owner(partition) != *home));
         for worker in 0..workers {
@@ -132,4 +134,129 @@ fn each_partition_has_one_second_home_and_no_worker_has_many() {
             assert!(count <= 1024 / workers + 2, "{count} of 1024 among {workers}");
         }
     }
+}
+
+/// A placer that has met a worker in the zone of each of these letters, and their names, which begin with that letter.
+fn in_zones(zones: &str) -> (Placer, Vec<&'static str>) {
+    let mut placer = Placer::new(true);
+    let names = Vec::from_iter(zones.char_indices().map(|(nth, zone)| &*format!("{zone}{nth:03}").leak()));
+    names.iter().for_each(|name| placer.meet(name, Some(name[..1].to_owned())));
+    (placer, names)
+}
+
+impl Cluster {
+    /// The zone of each arc, in the order of the ring.
+    fn zones(&self) -> String {
+        let owners = self.owners();
+        let ends = (0..owners.len()).filter(|&it| owners[it] != owners[(it + 1) % owners.len()]);
+        ends.map(|it| &owners[it][..1]).collect()
+    }
+
+    fn has_second_homes_abroad(&self, placer: &Placer) -> bool {
+        let homes = placer.second_homes(self.members()).unwrap();
+        self.owners().into_iter().zip(homes).all(|(owner, home)| owner[..1] != self.names[home][..1])
+    }
+}
+
+#[test]
+fn the_loss_of_one_zone_of_three_gives_each_survivor_half_as_much_again_and_nothing_cold() {
+    let (placer, names) = in_zones("aaaabbbbcccc");
+    let before = Cluster { ownership: placer.first_ownership(1200, &names), names };
+    assert_eq!(before.zones(), "abcabcabcabc");
+    let names = Vec::from_iter(before.names.iter().copied().filter(|name| !name.starts_with('b')));
+    let after = Cluster { ownership: placer.fail_over(before.members(), &names).unwrap(), names };
+    assert!(before.cold_owners(&after).is_empty() && after.largest_share() == 150);
+}
+
+#[test]
+fn in_whatever_order_workers_join_zones_alternate_if_they_can_and_second_homes_are_in_another() {
+    for order in 0..3usize.pow(6) {
+        let zones = String::from_iter((0..6).map(|nth| ['a', 'b', 'c'][order / 3usize.pow(nth) % 3]));
+        let (placer, names) = in_zones(&zones);
+        let founded = Cluster { ownership: placer.first_ownership(120, &names), names: names.clone() };
+        let first = Cluster { ownership: placer.first_ownership(120, &names[..1]), names: names[..1].to_vec() };
+        let together = first.with(&placer, &names[1..]);
+        let in_turn = names[1..].iter().fold(first, |cluster, name| cluster.with(&placer, &[name]));
+        let largest_zone = ['a', 'b', 'c'].map(|zone| zones.matches(zone).count()).into_iter().max().unwrap();
+        for cluster in [founded, together, in_turn] {
+            let has_clash = ["aa", "bb", "cc"].iter().any(|pair| cluster.zones().repeat(2).contains(pair));
+            assert_eq!(has_clash, largest_zone > 3, "{zones} gives {}", cluster.zones());
+            assert_eq!(cluster.has_second_homes_abroad(&placer), largest_zone < 6, "{zones}");
+        }
+    }
+}
+
+/// A cluster whose commits come 2 s apart, and take each worker a second at full speed and an even share.
+struct Race {
+    placer: Placer,
+    cluster: Cluster,
+    /// The part of that second that no smaller share saves.
+    fixed: f64,
+    now: Duration,
+    generations: usize,
+}
+
+impl Race {
+    fn new(workers: usize, fixed: f64) -> Self {
+        let (placer, cluster) = (Placer::new(true), Cluster::new(1200, workers));
+        Self { placer, cluster, fixed, now: Duration::ZERO, generations: 0 }
+    }
+
+    /// For so many `commits`, each worker takes as many times longer as `slowness` says.
+    fn run(&mut self, commits: usize, mut slowness: impl FnMut(WorkerIndex) -> f64) -> &mut Self {
+        for _ in 0..commits {
+            self.now += Duration::from_secs(2);
+            let seconds = |worker| slowness(worker) * (self.fixed + (1.0 - self.fixed) * self.share(worker));
+            let times =
+                Vec::from_iter((0..self.cluster.names.len()).map(seconds).map(Duration::from_secs_f64).map(Some));
+            let before = self.cluster.clone();
+            for change in self.placer.stragglers.observe(self.now, before.members(), &times) {
+                self.cluster.ownership = match change {
+                    Reweighing::Raised => self.placer.share_evenly(before.members(), &before.names),
+                    Reweighing::Lowered(_) => self.placer.fail_over(before.members(), &before.names).unwrap(),
+                };
+                assert!(change == Reweighing::Raised || before.cold_owners(&self.cluster).is_empty());
+                assert!(self.cluster.has_one_arc_each() && self.placer.is_balanced(self.cluster.members()));
+                self.generations += 1;
+            }
+        }
+        self
+    }
+
+    /// In even shares.
+    fn share(&self, worker: WorkerIndex) -> f64 {
+        (shares(self.cluster.members())[worker] * self.cluster.names.len()) as f64 / 1200.0
+    }
+}
+
+fn second_worker_takes(times: f64) -> impl Fn(WorkerIndex) -> f64 {
+    move |worker| if worker == 1 { times } else { 1.0 }
+}
+
+#[test]
+fn a_straggler_sheds_only_to_warm_caches_and_then_keeps_its_share_until_it_recovers() {
+    for workers in [2, 3, 6, 24] {
+        for (slowness, fixed) in [(2.0, 0.0), (2.0, 0.4), (5.0, 0.0), (5.0, 0.2), (5.0, 0.6)] {
+            let (mut race, case) = (Race::new(workers, fixed), (workers, slowness, fixed));
+            assert!(race.run(5, second_worker_takes(slowness)).share(1) * slowness < 1.7, "{case:?}");
+            let settled = race.run(30, second_worker_takes(slowness)).generations;
+            assert_eq!(race.run(1000, second_worker_takes(slowness)).generations, settled, "{case:?}");
+            assert_eq!(race.run(50, |_| 1.0).share(1), 1.0, "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn nothing_moves_for_single_slow_commits_for_slowness_that_all_share_or_for_any_that_is_harmless() {
+    let mut race = Race::new(6, 0.3);
+    (0..100).for_each(|_| _ = race.run(1, second_worker_takes(10.0)).run(1, |_| 1.0));
+    race.run(100, |worker| 3.0 + worker as f64 / 4.0).run(100, |worker| if worker == 1 { 1.5 } else { 0.1 });
+    assert_eq!(race.generations, 0);
+}
+
+#[test]
+fn a_worker_that_is_slow_every_other_minute_soon_keeps_its_small_share() {
+    let mut race = Race::new(6, 0.3);
+    (0..60).for_each(|_| _ = race.run(30, second_worker_takes(2.5)).run(30, |_| 1.0));
+    assert!(race.generations <= 7 && race.share(1) < 0.5, "{} generations", race.generations);
 }

@@ -1,0 +1,65 @@
+use super::membership::starts;
+use super::*;
+
+/// A cluster whose data epochs take 0.8 s, just after worker `b` has restarted.
+fn recovering() -> Story {
+    let mut story = Story::new(true);
+    let settings = Settings { partitions: 6, expected_workers: 2, ..Settings::default() };
+    story.leader = Leader::new(introduce("leader", Role::Standby), settings, Generation(0), None, Catalog::default());
+    story.connect("a").connect("b").live(10, false, |_| 800).lose("b").resume().connect("b").skip();
+    story
+}
+
+#[test]
+fn a_join_and_a_drain_wait_until_the_cluster_has_caught_up_with_the_last_generation() {
+    let join: fn(&mut Story) -> &mut Story = |story| story.connect("c");
+    for (change, owners) in [(join, "aaccbb"), (|story| story.say("b", ToLeader::Drain), "aaaaaa")] {
+        let mut story = recovering();
+        assert_eq!(starts(change(&mut story).live(3, true, |_| 800)), "");
+        assert_eq!(starts(story.live(6, false, |_| 800)), owners);
+    }
+}
+
+#[test]
+fn a_cluster_that_never_catches_up_is_joined_all_the_same() {
+    let mut story = recovering();
+    assert_eq!(starts(story.connect("c").live(14, true, |_| 800)), "");
+    assert_eq!(starts(story.live(4, true, |_| 800)), "aaccbb");
+}
+
+#[test]
+fn a_first_data_epoch_that_resent_batches_have_called_for_is_committed_at_once() {
+    let mut story = Story::running(true);
+    story.lose("b").connect("b").skip().report("a", Progress::Needs(Need::DataEpoch, Epoch(3)));
+    story.expect("3; 4!; committed 4");
+    assert_eq!(story.data_epochs, [1, 3]);
+}
+
+/// Has worker `b` take 4 s for each of so many uploads.
+fn slow_uploads(story: &mut Story, count: usize) -> &mut Story {
+    let of_b = |event: &Event| UPLOADS(event) && matches!(event, Event::Heard(LinkId(1), _));
+    (0..count).for_each(|_| {
+        story.stall(of_b).wait(5_000);
+        let upload = story.stalled.remove(0);
+        let next = story.step(upload);
+        story.play(next.into());
+    });
+    story.resume()
+}
+
+#[test]
+fn a_straggler_sheds_partitions_from_its_last_slow_commit_says_why_and_gets_them_back() {
+    let mut story = Story::running(true);
+    assert_eq!(starts(slow_uploads(&mut story, 2)), "aaaaba");
+    let nodes = story.say("a", ToLeader::Status(0)).status.take().unwrap().nodes;
+    assert!(nodes[1].state == "active" && nodes[1].error.as_ref().is_some_and(|why| why.contains("slower")));
+    assert_eq!(starts(story.wait(14_000)), "");
+    assert_eq!(starts(story.wait(60_000)), "aaabbb");
+}
+
+#[test]
+fn a_worker_that_is_late_because_its_requests_fail_is_no_straggler() {
+    let mut story = Story::running(true);
+    story.symptoms(|_, report| report.is_retrying = true);
+    assert_eq!(starts(slow_uploads(&mut story, 5)), "");
+}

@@ -1,0 +1,41 @@
+//! Where partitions and their second homes lie, by what the workers were told.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::{Commit, Generation, Partition};
+
+use crate::names::Name;
+
+#[derive(Default)]
+pub struct Placement {
+    /// Empty unless the workers have zones.
+    pub zones: BTreeMap<Name, u8>,
+    /// Whether partitions may go only to their second homes, for now.
+    pub expects_warm_moves: bool,
+    second_homes: BTreeMap<(Generation, Partition), Name>,
+}
+
+impl Placement {
+    pub fn second_home_named(&mut self, worker: Name, generation: Generation, partitions: &[Partition]) {
+        for &partition in partitions {
+            assert_eq!(self.second_homes.insert((generation, partition), worker), None, "another second home");
+        }
+    }
+
+    /// A member hears of its second homes before its first barrier, so by a generation's first commit all are known.
+    pub(super) fn check(&self, last: Option<&Commit>, commit: &Commit) {
+        let zones = BTreeSet::from_iter(commit.members.iter().filter_map(|member| self.zones.get(&*member.name)));
+        for partition in (0..).take(commit.ownership.partition_count()) {
+            let owner_in = |commit: &Commit| commit.members[commit.ownership.owner(partition)].name.clone();
+            let home_in = |commit: &Commit| self.second_homes.get(&(commit.generation, partition)).copied();
+            let (owner, home) = (owner_in(commit), home_in(commit));
+            assert_eq!(home.is_some(), commit.members.len() > 1, "whether partition {partition} has a second home");
+            if let Some(home) = home.filter(|_| zones.len() > 1) {
+                assert!(self.zones[home] != self.zones[&*owner], "{home} is a second home in the zone of {owner}");
+            }
+            if let Some(last) = last.filter(|last| self.expects_warm_moves && owner_in(last) != owner) {
+                assert!(home_in(last) == Some(&owner), "{owner} gains partition {partition}, which it hasn't cached");
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! How the story of a cluster with zones ends: a worker is slow for a while, and then a whole zone is lost.
+
+use std::time::Duration;
+
+use super::{FAILOVER, Scenario, TIMEOUT};
+use crate::marks::Mark;
+use crate::world::Trouble;
+use crate::{clock, dice};
+
+const EVER: Duration = Duration::from_secs(3_600);
+/// One that was in flight, four that show the slowness, and one that has the new shares.
+const COMMITS_TO_RELIEF: u64 = 6;
+
+impl Scenario {
+    /// A slow worker sheds partitions to warm caches, keeps its smaller share while it is slow, and then gets all back.
+    pub(super) fn straggle(&mut self) {
+        let (world, straggler) = (self.cluster.world, dice::pick(&self.cluster.workers()));
+        self.await_even_shares();
+        let full_share = world.share_of(straggler);
+        world.audit().placement.expects_warm_moves = true;
+        world.afflict(Trouble::Straggling(straggler), EVER);
+        let last_chance = Mark::CommitChecked.count() + COMMITS_TO_RELIEF;
+        while world.share_of(straggler) > full_share / 2.0 {
+            assert!(Mark::CommitChecked.count() < last_chance, "a straggler keeps its share");
+            assert!(clock::now() < world.audit().latest().expect("a commit").at + TIMEOUT, "commits have stopped");
+            self.work_for(Duration::from_secs(1), |_| {});
+        }
+        world.audit().placement.expects_warm_moves = false;
+
+        self.work_for(TIMEOUT, |_| assert!(world.share_of(straggler) < full_share, "a straggler has its share back"));
+        world.heal();
+        self.await_even_shares();
+        Mark::StragglerRelieved.hit();
+    }
+
+    pub(super) fn lose_a_zone(&mut self) {
+        let (world, workers) = (self.cluster.world, self.cluster.workers());
+        let zones = world.audit().placement.zones.clone();
+        let zone = zones[dice::pick(&workers)];
+        let (lost, left): (Vec<_>, Vec<_>) = workers.into_iter().partition(|worker| zones[worker] == zone);
+        if !left.is_empty() {
+            world.audit().placement.expects_warm_moves = true;
+            lost.into_iter().for_each(|worker| self.cluster.crash(worker, EVER));
+            let members = || world.audit().latest().expect("a commit").commit.members.len();
+            self.run_until("commits resume without the zone", FAILOVER, |_| members() == left.len());
+            Mark::ZoneLost.hit();
+        }
+    }
+
+    fn await_even_shares(&mut self) {
+        let (world, workers) = (self.cluster.world, self.cluster.workers());
+        self.release_until("shares are even", 3 * TIMEOUT, |_| {
+            let ownership = world.audit().latest().expect("a commit").commit.ownership.clone();
+            let shares = || (0..workers.len()).map(|worker| ownership.partitions_of(worker).count());
+            shares().max() <= shares().min().map(|least| least + 1)
+        });
+    }
+}
