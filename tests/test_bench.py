@@ -83,6 +83,14 @@ def test_under_a_heavy_load_refusals_are_counted_and_the_other_views_are_checked
     assert any(line.startswith("best_bid_2 ") and line.endswith(" exact") for line in run.stdout.splitlines())
 
 
+def test_a_view_that_is_built_through_a_rolling_restart_is_checked():
+    disturbed = ["--scenario", "disturbed", "--disturbance", "rolling-restart", "--capacity", "1000", "--seconds", "1"]
+    size = ["--workers", "3", "--threads", "1", "--views", "speeding", "--max-staleness", "unlimited"]
+    run = seamline("bench", *SMALL, *disturbed, *size, timeout=4 * PATIENCE_S)
+    assert run.returncode == 0, run.stderr
+    assert "staleness_disturbed_s=" in run.stdout and last_line(run.stdout)["exact"] == "true"
+
+
 def keeping(cluster, file, rate, seed=1):
     """The arguments of a run that leaves its tables in the cluster, or goes on from them."""
     size = ["--rows", "20000", "--standing", "1", "--views", "speeding", "--rate", str(rate), "--seed", str(seed)]

@@ -109,6 +109,14 @@ def test_900_views_keep_the_five_seconds_for_an_hour():
 
 
 @long
+@known_issue("a new generation's first epochs are slow, and take its backlog a little at a time", strict=False)
+@pytest.mark.parametrize("disturbance", ["kill", "kill-leader", "join", "drain", "rolling-restart", "half-speed"])
+def test_machines_come_and_go_within_the_five_seconds(disturbance):
+    size = "--workers 6 --threads 1 --rows 6000000 --standing 300 --views lane_market --check-one-copy"
+    assert_the_benchmark_keeps_the_five_seconds(f"{size} --scenario disturbed --disturbance {disturbance}")
+
+
+@long
 @known_issue("from empty caches, backfills under load have made views late", strict=False)
 def test_backfills_from_empty_caches_keep_the_five_seconds():
     size = "--workers 2 --threads 2 --rows 100000000 --rate 50000 --check-one-copy"

@@ -218,6 +218,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             (options.unprotected, "--protection=off"),
         ];
         let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then_some(flag.to_owned()));
+        let flags = flags.chain(options.details.disturbance.up_flags().filter(|_| scenario == Scenario::Disturbed));
         let flags = flags.chain(options.up.clone()).collect();
         let place = if cores.is_some() { "on cores of their own" } else { "sharing too few cores with the load" };
         println!("{workers} workers x {threads} threads with {memory} each, {place}");
@@ -306,8 +307,8 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
         kept.iter().try_for_each(Kept::create)?;
     }
 
-    let has_health_checks =
-        options.health_checks || matches!(options.scenario, Scenario::SilentWorker | Scenario::WholeDay);
+    let has_health_checks = options.health_checks
+        || matches!(options.scenario, Scenario::SilentWorker | Scenario::WholeDay | Scenario::Disturbed);
     let cluster = if has_health_checks { cluster.with_health_checks() } else { cluster };
     let sample: Vec<_> = match options.scenario {
         Scenario::Standard if !options.check_one_copy => standing.iter().collect(),

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 pub use cores::Cores;
 use health::{Health, Silent};
 pub use local::{Local, Size};
-pub(crate) use processes::Processes;
+pub(crate) use processes::{Node, Processes};
 pub(crate) use producer::{Producer, Progress};
 use seamline_client::Target;
 use tokio_postgres::error::SqlState;

@@ -89,9 +89,18 @@ impl Processes {
 
     /// Freezes a node, with its connections open, as when its machine is lost.
     pub(crate) fn silence(&self, name: &str) -> Result<()> {
+        self.signal(name, libc::SIGSTOP)
+    }
+
+    /// Lets a frozen node run again.
+    pub(crate) fn wake(&self, name: &str) -> Result<()> {
+        self.signal(name, libc::SIGCONT)
+    }
+
+    fn signal(&self, name: &str, signal: libc::c_int) -> Result<()> {
         let pid = self.running.lock().get(name).with_context(|| format!("{name} is not running"))?.pid;
         // SAFETY: a plain system call, to a process that was this node when it was last looked at, a moment ago.
-        Ok(check(unsafe { libc::kill(pid as i32, libc::SIGSTOP) })?)
+        Ok(check(unsafe { libc::kill(pid as i32, signal) })?)
     }
 
     /// Sends a node a signal, and waits until it has ended.
@@ -106,6 +115,11 @@ impl Processes {
     /// Brings a node back, with an empty folder. Call it on the main thread: the node ends with the thread.
     pub(crate) fn start(&self, node: Node) -> Result<()> {
         fs::remove_dir_all(&node.dir)?;
+        self.resume(node)
+    }
+
+    /// The same, with its folder as it was.
+    pub(crate) fn resume(&self, node: Node) -> Result<()> {
         self.spawn(node, self.cores)
     }
 

@@ -61,7 +61,7 @@ type Samples = HashMap<String, Vec<(Instant, u64)>>;
 pub(super) async fn repeat(run: &Run, views: &[View], fault: Fault, times: usize) -> Result<Vec<Built>> {
     let processes = run.cluster.processes().context("this scenario needs a cluster of its own")?;
     ensure!(run.cluster.workers() > 1, "this scenario takes two workers at least");
-    let mut drill = Drill { run, processes, fault, samples: Samples::new(), ready: HashMap::new() };
+    let mut drill = Drill::new(run, processes);
     let (mut costs, mut counted) = (Vec::new(), 0);
     loop {
         let (began, counted_before) = (Instant::now(), counted);
@@ -70,18 +70,17 @@ pub(super) async fn repeat(run: &Run, views: &[View], fault: Fault, times: usize
         }
         drill.watch(AFTERMATH).await?;
         while counted < times && drill.is_building(views) {
-            costs.push(drill.inject(costs.len()).await?);
+            costs.push(drill.inject(fault, costs.len()).await?);
             counted += usize::from(drill.is_building(views));
         }
-        until("the views are ready", async || drill.sample().await.map(|()| !drill.is_building(views))).await?;
+        let built = drill.await_ready(views, began).await?;
         ensure!(counted > counted_before, "the backfills ended before a fault had: use more --rows or --copies");
         println!("the backfills took {} s, and were hit {} times", seconds(began.elapsed()), counted - counted_before);
 
         if counted == times {
             summarise(&costs);
             costs.iter().try_for_each(Cost::check)?;
-            let built = |view: &View| Built { view: view.clone(), span: began..drill.ready[&view.name] };
-            return Ok(views.iter().map(built).collect());
+            return Ok(built);
         }
         run.check_and_drop(views).await?;
         drill.samples.clear();
@@ -102,26 +101,39 @@ fn summarise(costs: &[Cost]) {
     );
 }
 
-struct Drill<'a> {
+/// Follows the backfills while nodes come and go.
+pub(super) struct Drill<'a> {
     run: &'a Run,
     processes: &'a Processes,
-    fault: Fault,
     samples: Samples,
     /// When each view was first seen to be ready.
     ready: HashMap<String, Instant>,
 }
 
-impl Drill<'_> {
-    async fn inject(&mut self, number: usize) -> Result<Cost> {
+impl<'a> Drill<'a> {
+    pub(super) fn new(run: &'a Run, processes: &'a Processes) -> Self {
+        Self { run, processes, samples: Samples::new(), ready: HashMap::new() }
+    }
+
+    /// Waits for the views, which were created at `began`.
+    pub(super) async fn await_ready(&mut self, views: &[View], began: Instant) -> Result<Vec<Built>> {
+        until("the views are ready", async || self.sample().await.map(|()| !self.is_building(views))).await?;
+        Ok(views.iter().map(|view| Built { view: view.clone(), span: began..self.ready[&view.name] }).collect())
+    }
+
+    /// The rows that all views have scanned again after a `fault`, and the longest that any one's had taken the first time.
+    pub(super) fn setback_since(&self, fault: Instant) -> (u64, Duration) {
+        let setbacks = self.samples.values().map(|samples| setback(samples, fault));
+        setbacks.fold(Default::default(), |all, (rows, work)| (all.0 + rows, all.1.max(work)))
+    }
+
+    async fn inject(&mut self, fault: Fault, number: usize) -> Result<Cost> {
         let (run, processes) = (self.run, self.processes);
-        let which = if matches!(self.fault, Fault::KillLeader | Fault::SilenceLeader) {
-            "is_leader"
-        } else {
-            "role = 'worker'"
-        };
+        let which =
+            if matches!(fault, Fault::KillLeader | Fault::SilenceLeader) { "is_leader" } else { "role = 'worker'" };
         let nodes = run.cluster.query(&format!("SELECT name FROM seamline.nodes WHERE {which} ORDER BY name")).await?;
         let name = text(&nodes[number % nodes.len()], 0)?;
-        let (signal, fate) = match self.fault {
+        let (signal, fate) = match fault {
             Fault::KillWorker | Fault::KillLeader => (libc::SIGKILL, "killed"),
             Fault::SilenceWorker | Fault::SilenceLeader => (libc::SIGKILL, "silenced"),
             Fault::Drain => (libc::SIGTERM, "drained"),
@@ -131,7 +143,7 @@ impl Drill<'_> {
 
         let left = Instant::now();
         let resumed = async { run.catch_up().await.map(|()| left.elapsed()) };
-        let is_silent = matches!(self.fault, Fault::SilenceWorker | Fault::SilenceLeader);
+        let is_silent = matches!(fault, Fault::SilenceWorker | Fault::SilenceLeader);
         let stopped = async {
             if is_silent {
                 processes.silence(name)?;
@@ -141,10 +153,8 @@ impl Drill<'_> {
         };
         let (node, resumed) = self.during(async { tokio::try_join!(stopped, resumed) }).await?;
         self.watch(AFTERMATH).await?;
-        let mut cost = Cost { resumed, ..Cost::default() };
-        for (rows, work) in self.samples.values().map(|samples| setback(samples, left)) {
-            (cost.rows_again, cost.work_again) = (cost.rows_again + rows, cost.work_again.max(work));
-        }
+        let (rows_again, work_again) = self.setback_since(left);
+        let mut cost = Cost { resumed, rows_again, work_again, ..Cost::default() };
 
         let back = Instant::now();
         processes.start(node)?;
@@ -165,11 +175,11 @@ impl Drill<'_> {
         Ok(cost)
     }
 
-    fn is_building(&self, views: &[View]) -> bool {
+    pub(super) fn is_building(&self, views: &[View]) -> bool {
         views.iter().any(|view| !self.ready.contains_key(&view.name))
     }
 
-    async fn watch(&mut self, time: Duration) -> Result<()> {
+    pub(super) async fn watch(&mut self, time: Duration) -> Result<()> {
         self.during(async {
             sleep(time).await;
             Ok(())
@@ -178,7 +188,7 @@ impl Drill<'_> {
     }
 
     /// Takes samples until `work` is done.
-    async fn during<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(super) async fn during<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let sampling = async {
             loop {
                 self.sample().await?;

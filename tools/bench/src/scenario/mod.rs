@@ -5,6 +5,7 @@
 
 mod cold;
 mod day;
+mod disturbance;
 mod faults;
 mod hostile;
 mod jam;
@@ -22,6 +23,7 @@ use anyhow::Result;
 use clap::builder::RangedU64ValueParser;
 use futures::future::try_join_all;
 
+use self::disturbance::Disturbance;
 use self::faults::Fault;
 use crate::run::{Built, Run};
 use crate::upkeep::Upkeep;
@@ -88,6 +90,9 @@ pub enum Scenario {
     SilentLeader,
     /// The same, but each worker in turn drains, and joins again
     JoinDrain,
+    /// The load is half of the most that the cluster sustains. All views are built at once, through one --disturbance,
+    /// after which the cluster is watched for --seconds. Implies --health-checks
+    Disturbed,
 }
 
 /// The flags that shape a scenario.
@@ -114,6 +119,9 @@ pub(crate) struct Details {
     /// How many times a node is killed or drained, in the scenarios that do so
     #[arg(long, default_value_t = 10, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     faults: usize,
+    /// What befalls the cluster in the scenario `disturbed`
+    #[arg(long, value_enum, default_value_t = Disturbance::Kill)]
+    pub(crate) disturbance: Disturbance,
     /// How many workers are added in the scenario `scanners`. They are like the others, but share the load's cores
     #[arg(long, default_value_t = 4)]
     scanners: usize,
@@ -141,6 +149,7 @@ impl Scenario {
                 | Self::SilentWorker
                 | Self::SilentLeader
                 | Self::JoinDrain
+                | Self::Disturbed
                 | Self::Scanners
                 | Self::ColdCache
         )
@@ -185,6 +194,7 @@ impl Scenario {
     pub(crate) async fn prepare(self, run: &Run, details: &Details) -> Result<f64> {
         let share = match self {
             Self::HeavyLoad | Self::HeavyLoadControl | Self::Overload => 0.7,
+            Self::Disturbed => 0.5,
             Self::LoadSteps => 0.2,
             _ => return Ok(f64::NAN),
         };
@@ -249,6 +259,9 @@ impl Scenario {
             Self::SilentWorker => return faults::repeat(run, views, Fault::SilenceWorker, details.faults).await,
             Self::SilentLeader => return faults::repeat(run, views, Fault::SilenceLeader, details.faults).await,
             Self::JoinDrain => return faults::repeat(run, views, Fault::Drain, details.faults).await,
+            Self::Disturbed => {
+                return details.disturbance.play(run, views, capacity, Duration::from_secs(details.seconds)).await;
+            }
         }
         create().await
     }
