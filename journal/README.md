@@ -48,6 +48,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |
 | [clocks](clocks.md) | which clock may decide what |
 | [placement](placement.md) | Placement on a ring |
+| [generation-cost](generation-cost.md) | The cost of a generation |
+| [stragglers](stragglers.md) | Slow workers |
 | [stored-plans](stored-plans.md) | Stored physical plans |
 | [tagged-records](tagged-records.md) | Tagged records |
 | [rebalancing](rebalancing.md) | workers that join and leave |

@@ -42,5 +42,13 @@ The new view was refused in two of the three rolling restarts of each build.
 
 - We expected even shares to bring a loss within the five seconds. But the peak is the 2.9 s of steady staleness plus a gap between commits of 3 to 5 s, and that gap hardly changed.
   It needs cheaper and shorter epochs.
-- A rolling restart is twelve generations, each of which begins before the cluster has caught up with the last. Not tried: letting a worker that returns wait until it has.
-- Not built: zones, and arcs by load for a slow worker. No planted mistake covers the ring, as the simulation doesn't judge cold caches; its rules have unit tests.
+- A rolling restart is twelve generations, each of which began before the cluster had caught up with the last: see [the cost of a generation](generation-cost.md).
+
+## Zones
+
+A second home is the nearest worker on that side that is in another zone, so the rule holds in any order of the ring. Alternating zones only makes that worker a neighbour.
+
+- **Only workers that own nothing are moved** to alternate them, as moving a member would be all cold. That still suffices: in all 729 ways for six workers of three zones to join, in turn or together,
+  no neighbours share a zone unless one zone has over half.
+- **Zones aren't in the commit.** A leader that takes over as a zone is lost doesn't know the lost workers' zones, and sends their partitions to their neighbours. Where zones alternate, those are the second homes.
+- The simulation now sees which second homes workers are told. Its seeds from 6,000,000 end with the loss of a zone, after which no partition may be cold. The loss of a zone under load was not timed.

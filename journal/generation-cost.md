@@ -1,0 +1,45 @@
+# The cost of a generation
+
+**Problem.** On [the ring](placement.md), a rolling restart at half of capacity still cost 12 to 16 s of staleness, and a kill a gap of 3 to 5 s between commits.
+
+## Where the time went
+
+From the workers' logs of each epoch, and profiles of one survivor and one joiner.
+
+| suspect | found |
+| --- | --- |
+| Generations in a row | **The main cause.** Each handover began as the last generation opened, and paused merges before any had been installed. An arrangement went from 10 layers to 46 in three generations. Its forced commits also took a second data epoch before the first was committed. |
+| Quotas start anew | **Yes.** Each producer's limit fell to a second divided by the number of workers, just as it had a backlog. A restarted worker had no costs at all, and guessed them far too high. |
+| The first data epoch isn't committed | **Yes.** Resends filled an inbox, which called for a data epoch, and the commit then waited its usual 2 s. After a kill, two data epochs ran before anything could be read. |
+| Opening: manifests, and adopting runs | 0.05 to 0.2 s, and 0.6 s once layers had piled up. |
+| Cold memory caches | Hardly for a survivor, whose processor time for a row stayed about the same. A joiner's first data epoch takes 2 to 3 s instead of 0.8. In its first second, over a third of its samples were in the kernel's clearing of new pages. |
+| Producers reconnecting | Under 0.25 s. |
+
+## Chosen
+
+- **A handover waits until the cluster has had time to spare** (`control/leader/recovery.rs`), for 15 s at most. Caches begin to warm only after the first data epoch, as a joiner was seen fetching 100 MiB for the next drain during that one.
+- **The first data epoch is committed at once.**
+- **The leader hands the quotas' figures on** to the next generation.
+- Only runs that a boundary has cut are compared on adoption, which was quadratic. A worker keeps its own copy of a replicated arrangement, where it took a neighbour's.
+
+## Measured
+
+Six workers of one thread, each on a core that it shared with the load's generator; a folder store with second homes, 6M rows, 300 standing views, 180,000 changes a second, and a join being built.
+Other work filled the rest of the VM, and the capacity was measured at 201,000 and at 495,000 within half an hour. Without a disturbance, staleness peaked at 2.9 to 3.3 s.
+The builds ran in turn, but only twice each, and these runs were ended before their views were checked. No change was measured by itself, and the later start of warming came after them.
+
+| seconds | `f5b0a632` | now |
+| --- | --- | --- |
+| rolling restart: peak staleness | 11.8, 52.5 | 5.6, **15.4** |
+| kill: peak staleness | 6.3, 5.5 | 4.8, **5.5** |
+| kill: longest gap between commits | 2.9, 3.4 | 2.1, 2.3 |
+
+**The 5 s are still missed.** In the second pair of rolling restarts the host was busier, five workers could barely keep up, and both builds refused the new view.
+The price is a longer restart: 138 s instead of about 85 in the first pair.
+
+## Not built
+
+- **Waiting for a draining worker to return,** so that nothing moves. SIGTERM doesn't say whether it will, and only a return within half a second fits the promise. Every real drain would pay that wait.
+- **Loading a joiner's memory cache** while it warms. A joiner's first epoch is now the longest of a rolling restart.
+- **Larger epochs while behind.** With a fixed cost of 0.8 s, quotas let an epoch grow by only a quarter each time, so a backlog of 3 s takes ten to clear.
+- The simulation runs all of this, but judges no staleness, so no planted mistake covers it. The leader's stories do.
