@@ -134,7 +134,13 @@ impl Code {
 impl expr::Function for Code {
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef> {
         let values = self.scalar.evaluate(arguments.columns(), arguments.num_rows())?;
-        Ok(if self.as_list { Lists::new(self.scalar.ty, &values)?.into_arrow() } else { values })
+        Ok(match self.as_list {
+            true if self.scalar.as_literal().is_some() && values.len() > 1 => {
+                Lists::new(self.scalar.ty, &values.slice(0, 1))?.repeat(values.len())?.into_arrow()
+            }
+            true => Lists::new(self.scalar.ty, &values)?.into_arrow(),
+            false => values,
+        })
     }
 
     fn is_volatile(&self) -> bool {

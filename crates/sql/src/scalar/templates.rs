@@ -39,9 +39,7 @@ impl Templates {
                     _ => Ok(format!("{number:.places$}")),
                 })
             }),
-            (Self::Write, _) => {
-                rows.find(|at, template: &str| (!template.is_empty()).then(|| write_time(at, template)).transpose())
-            }
+            (Self::Write, _) => write_times(rows),
             (Self::Read, _) if rows.1 == Type::Date => {
                 rows.map2(|text, template| checked_date(read_time(text, template)?.0))
             }
@@ -104,11 +102,31 @@ fn parts(mut template: &str) -> Result<Vec<Part<'_>>> {
     Ok(parts)
 }
 
-fn write_time(at: i64, template: &str) -> Result<String> {
+/// `to_char` of timestamps. A constant template is parsed once, and the times that it can't tell apart are written once.
+fn write_times(rows: Rows) -> Result<ArrayRef> {
+    let constant = (rows.0[1].len() == 1).then(|| reader::<&str>(&rows.0[1])(0)).flatten();
+    let Some(parsed) = constant.filter(|template| !template.is_empty()).and_then(|template| parts(template).ok())
+    else {
+        return rows.find(|at, it: &str| (!it.is_empty()).then(|| Ok(write_time(at, &parts(it)?))).transpose());
+    };
+    let resolution = |part: &Part| match part {
+        Part::Field("ms" | "us", ..) => 1,
+        Part::Field("ss", ..) => SECOND,
+        Part::Field("mi", ..) => MINUTE,
+        Part::Field("hh24" | "hh12" | "hh" | "am" | "pm", ..) => HOUR,
+        _ => DAY,
+    };
+    let (micros, mut known) = (parsed.iter().map(resolution).min().unwrap_or(DAY), foldhash::HashMap::default());
+    rows.texts(reader(&rows.0[0]), |at: i64, out| {
+        out.extend(known.entry(at.div_euclid(micros)).or_insert_with(|| write_time(at, &parsed)).as_bytes())
+    })
+}
+
+fn write_time(at: i64, parts: &[Part]) -> String {
     let date = date_of(at);
     let clock = chrono::NaiveTime::MIN + chrono::TimeDelta::microseconds(at.rem_euclid(DAY));
     let (month, day, mut out) = (time::month_name(date), time::day_name(date), String::new());
-    for part in parts(template)? {
+    for &part in parts {
         let (field, written, is_bare) = match part {
             Part::Field(field, written, is_bare) => (field, written, is_bare),
             Part::Literal(c, _) => {
@@ -147,7 +165,7 @@ fn write_time(at: i64, template: &str) -> Result<String> {
         let upper = |index: usize| written.as_bytes()[index.min(written.len() - 1).min(1)].is_ascii_uppercase();
         out.extend(text.chars().enumerate().map(|(index, c)| if upper(index) { c.to_ascii_uppercase() } else { c }));
     }
-    Ok(out)
+    out
 }
 
 /// The fields that a text has given. 0 stands for one that it hasn't.

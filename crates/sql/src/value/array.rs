@@ -7,9 +7,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
-use arrow::compute::SortOptions;
+use arrow::compute::{SortOptions, take};
 use arrow::datatypes::{DataType, Field};
 use arrow::row::{RowConverter, SortField};
 use seamline_core::Result;
@@ -143,6 +143,15 @@ impl Lists {
         let rows = rows.collect::<Result<_>>()?;
         let values = ty.element().expect("an array").parse(items.iter().map(Option::as_deref));
         Ok(Self { values: values.map_err(|(_, error)| error)?, rows })
+    }
+
+    /// The list of its one row, for each of `rows`.
+    pub(crate) fn repeat(self, rows: usize) -> Result<Self> {
+        let length = self.values.len();
+        check_column(rows * length * size_of::<Item>())?;
+        let indices = UInt32Array::from(Vec::from_iter(0..length as u32).repeat(rows));
+        let rows = (0..rows).map(|row| self.rows[0].as_ref().map(|_| row * length..(row + 1) * length)).collect();
+        Ok(Self { values: take(&self.values, &indices, None)?, rows })
     }
 
     /// The reverse of [`Self::new`].
