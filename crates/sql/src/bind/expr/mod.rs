@@ -10,6 +10,7 @@ pub mod function;
 pub mod library;
 pub mod operator;
 pub mod ordered_set;
+mod partial_match;
 pub mod regression;
 pub mod resolve;
 pub mod signature;

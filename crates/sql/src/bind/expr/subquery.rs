@@ -273,7 +273,7 @@ impl Binder<'_> {
     }
 
     /// Whether `rel` has a row for which the second of each pair equals the first.
-    fn has_match(&mut self, rel: Rel, pairs: Vec<(Scalar, Scalar)>) -> Scalar {
+    pub(super) fn has_match(&mut self, rel: Rel, pairs: Vec<(Scalar, Scalar)>) -> Scalar {
         if pairs.is_empty() && rel.free().is_empty() {
             let count = self.summarize(rel, |column| column(count_of([])));
             return self.compare_keys(count, Comparison::Greater, number(0));
@@ -383,10 +383,7 @@ impl Binder<'_> {
             let doubt = exceeds(values).choose(number(2), exceeds(number(0)).choose(number(1), number(0)));
             (found, self.compare_keys(outer.is_null().choose(number(0), number(1)), Comparison::Less, doubt))
         } else {
-            let tests = pairs.into_iter().map(|(outer, own)| outer.compare(comparison, own)).collect();
-            let unknown =
-                self.has_match(table.rel.filter(vec![Scalar::test(Function::And, tests).is_null()]), Vec::new());
-            (matched.expect("rows are compared only by ="), unknown)
+            (matched.expect("rows are compared only by ="), self.may_match(table.rel, &pairs))
         };
         Ok(Scalar::test(
             Function::EagerOr,
