@@ -11,9 +11,10 @@ use seamline_core::plan::Ranking;
 
 use super::lift::own_sides;
 use super::range_join::Inequality;
+use super::unique::covers;
 use super::view::worst_rank;
-use super::{JoinKind, Rel, Sort, Window};
-use crate::scalar::{Comparison, Frame, Function, Id, Ids, Node, Scalar, Unit, Var, WindowFunction};
+use super::{Aggregate, JoinKind, Rel, Sort, Window};
+use crate::scalar::{Comparison, Fold, Frame, Function, Id, Ids, Node, Scalar, Unit, Var, WindowFunction};
 use crate::value::Type;
 
 impl Inequality<'_> {
@@ -37,6 +38,14 @@ impl Inequality<'_> {
         let implied = other.compare(comparison, end.or_else(Scalar::literal(Type::BigInt, open)));
         [implied, Scalar::test(Function::IsTrue, vec![exact]).not()]
     }
+}
+
+/// If `aggregates` are just one minimum or maximum: its column, and the order that begins with it.
+fn lone_extreme(aggregates: &[(Var, Aggregate)]) -> Option<(Var, Sort)> {
+    let [(var, Aggregate { function: fold @ (Fold::Min | Fold::Max), arguments, .. })] = aggregates else {
+        return None;
+    };
+    Some((*var, Sort { key: arguments[0].clone(), descending: *fold == Fold::Max, nulls_first: false }))
 }
 
 impl Rel {
@@ -76,7 +85,25 @@ impl Rel {
         Some((input.windows(vec![(earlier, window)]), tests))
     }
 
-    /// Finds the best few rows of each partition above a join by one inequality, as `DISTINCT ON` asks for them, and has
+    /// The same for `SELECT max(t) ... WHERE t <= x`, which is the `t` of the first such row.
+    pub(super) fn lift_nearest(&self, outer: &BTreeSet<Id>, ids: &mut Ids) -> Option<(Self, Vec<Scalar>)> {
+        let Self::Aggregate { input, keys, aggregates } = self else { return None };
+        let (var, first) = lone_extreme(aggregates)?;
+        let is_bound = |test: &Scalar| Inequality::of(test, &input.ids(), outer).is_some();
+        let has_bound = matches!(&**input, Self::Filter(_, tests) if tests.iter().any(is_bound));
+        (has_bound && !keys.is_empty() && keys.iter().all(|key| key.1.as_literal().is_some())).then_some(())?;
+        let mut columns = [&keys[..], &[(var, first.key.clone())]].concat();
+        let (rows, mut tests) = input.clone().lift_as_of(&[first], 1, ids.var(Type::BigInt), outer, ids)?;
+        let read = BTreeSet::from_iter(tests.iter().flat_map(Scalar::columns));
+        for own in rows.columns().into_iter().filter(|own| read.contains(&own.id)) {
+            let passed = ids.var(own.ty);
+            columns.push((passed, own.into()));
+            tests.iter_mut().for_each(|test| test.inline(&[(own, passed.into())]));
+        }
+        Some((rows.project(columns), tests))
+    }
+
+    /// Finds the best few rows of each partition above a join by one inequality, as `DISTINCT ON` or `max` asks for them, and has
     /// that join form only the pairs that can be among them. Returns whether it changed anything.
     #[recursive]
     pub(super) fn narrow_as_of_joins(&mut self, ids: &mut Ids) -> bool {
@@ -90,6 +117,11 @@ impl Rel {
         {
             let fixed = partition.iter().flat_map(Scalar::columns).collect();
             is_changed |= input.keep_nearest(first.clone(), limit.into(), fixed, ids).is_some();
+        } else if let Self::Aggregate { input, keys, aggregates } = self
+            && let Some((_, first)) = lone_extreme(aggregates)
+        {
+            let fixed = keys.iter().flat_map(|key| key.1.columns()).collect();
+            is_changed |= input.keep_nearest(first, 1, fixed, ids).is_some();
         }
         is_changed
     }
@@ -111,6 +143,8 @@ impl Rel {
             }
             _ => return None,
         };
+        let is_to_one = covers(&left.unique_keys(), keys.iter().map(|pair| &pair.0))
+            || covers(&right.unique_keys(), keys.iter().map(|pair| &pair.1));
         let is_left = first.key.columns().is_subset(&left.ids());
         let (own, other) = if is_left { (left, right) } else { (right, left) };
         let own_ids = own.ids();
@@ -119,6 +153,7 @@ impl Rel {
             && let Some(bound) = Inequality::of(test, &own_ids, &other.ids())
             && bound.is_nearest_first(&first, own)
             && fixed.is_disjoint(&own_ids)
+            && !is_to_one
             && (kind == JoinKind::Inner || !is_left)
         {
             let partition = keys.iter().map(|(left, right)| if is_left { left } else { right }.clone()).collect();

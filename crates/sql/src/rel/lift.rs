@@ -51,6 +51,7 @@ impl Rel {
                 }
                 Some((input.project(columns), tests))
             }
+            Self::Aggregate { .. } if let Some(lifted) = self.lift_nearest(outer, ids) => Some(lifted),
             Self::Aggregate { input, mut keys, aggregates } if !keys.is_empty() => {
                 let (input, mut tests) = input.lift(outer, ids)?;
                 for side in own_sides(&mut tests, &input.ids(), outer)? {

@@ -39,14 +39,74 @@ impl<'a> Inequality<'a> {
     }
 }
 
+/// An inequality that a test implies, except for the rows of one input whose range is open, as with `at < until OR until IS NULL`.
+struct Bound<'a> {
+    inequality: Inequality<'a>,
+    /// That input, and the test for those rows.
+    open: Option<(usize, Scalar)>,
+}
+
+/// The parts of `test` that `connective` joins, however they are nested.
+fn parts(test: &Scalar, connective: Function) -> Vec<&Scalar> {
+    match &test.node {
+        Node::Call(function, all) if *function == connective => {
+            all.iter().flat_map(|it| parts(it, connective)).collect()
+        }
+        _ => vec![test],
+    }
+}
+
+impl<'a> Bound<'a> {
+    /// Those that `test` implies between the columns of two inputs.
+    fn all(test: &'a Scalar, inputs: [&BTreeSet<Id>; 2]) -> Vec<Self> {
+        let choices = Vec::from_iter(parts(test, Function::Or).into_iter().map(|choice| parts(choice, Function::And)));
+        let implied = |part: &'a Scalar| {
+            let inequality = Inequality::of(part, inputs[0], inputs[1])?;
+            let (own, others): (Vec<_>, Vec<_>) = choices.iter().partition(|choice| choice.contains(&part));
+            // An end is computed for every row, so it must not be one that other parts guard.
+            (!part.can_fail() || own.iter().all(|choice| choice.len() == 1)).then_some(())?;
+            let open = |side: usize| {
+                let is_own = |part: &&Scalar| reads_only(part, inputs[side]) && !part.can_fail();
+                let tests = others.iter().map(|it| Scalar::all(it.iter().copied().filter(is_own).cloned().collect()));
+                Some((side, Scalar::test(Function::Or, tests.collect::<Option<_>>()?)))
+            };
+            Some(Self { inequality, open: if others.is_empty() { None } else { Some((0..2).find_map(open)?) } })
+        };
+        choices.iter().flatten().copied().filter_map(implied).collect()
+    }
+
+    fn value(&self, side: usize) -> &Scalar {
+        [self.inequality.own, self.inequality.other][side]
+    }
+
+    /// The position of the end that this gives to the range of one `side`, whose other end is from the `opposite` bound.
+    fn end(&self, side: usize, opposite: &Self) -> Option<Scalar> {
+        let (position, number) = (self.value(side).position()?, |it: i64| Scalar::literal(Type::BigInt, it));
+        let is_low = self.inequality.is_below == (side == 0);
+        match &self.open {
+            Some((open, test)) if *open == side => {
+                Some(test.clone().choose(number(if is_low { i64::MIN } else { i64::MAX }), position))
+            }
+            // Even NULL is within an open range, as any position is.
+            Some(_) if opposite.open.is_some() || opposite.value(side) != self.value(side) => {
+                (!position.can_fail()).then(|| position.or_else(number(0)))
+            }
+            _ => Some(position),
+        }
+    }
+}
+
 /// For each input, the positions of the low and the high end of a range, if `tests` imply that the two overlap.
 pub(super) fn ranges(tests: &[Scalar], left: &BTreeSet<Id>, right: &BTreeSet<Id>) -> Option<[[Scalar; 2]; 2]> {
-    let (below, above): (Vec<_>, Vec<_>) =
-        tests.iter().filter_map(|test| Inequality::of(test, left, right)).partition(|test| test.is_below);
-    let choices = below.iter().flat_map(|low| above.iter().map(|high| [[low.own, high.own], [high.other, low.other]]));
-    // Ends that come from one column are the likeliest to be close together.
-    let best = choices.min_by_key(|ranges| ranges.iter().filter(|[low, high]| low.columns() != high.columns()).count());
-    best.map(|ranges| ranges.map(|ends| ends.map(|end| end.position().expect("a type with positions"))))
+    let bounds = tests.iter().flat_map(|test| Bound::all(test, [left, right]));
+    let (below, above): (Vec<_>, Vec<_>) = bounds.partition(|bound| bound.inequality.is_below);
+    let choices = below.iter().flat_map(|low| above.iter().map(move |high| (low, high))).filter_map(|(low, high)| {
+        let ends = [[low.end(0, high)?, high.end(0, low)?], [high.end(1, low)?, low.end(1, high)?]];
+        // Ends that come from one column are the likeliest to be close together.
+        let apart = ends.iter().filter(|[low, high]| low.columns() != high.columns()).count();
+        Some(((apart, low.open.is_some() || high.open.is_some()), ends))
+    });
+    choices.min_by_key(|(cost, _)| *cost).map(|(_, ends)| ends)
 }
 
 /// A join of two `inputs` by these ranges, with the columns that a plain join has.
