@@ -101,7 +101,7 @@ def test_copies_of_a_wide_row_are_read_and_numbered(cluster):
 def test_a_window_that_would_give_a_wide_value_to_too_many_rows_fails_until_it_is_gone(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, note text)")
     cluster.sql(f"INSERT INTO t SELECT id, 'x' FROM generate_series(1, {ROWS // 2}) AS ids (id)")
-    firsts = "SELECT first_value(note) OVER (ORDER BY id) AS note FROM t"
+    firsts = f"SELECT first_value(note) OVER (ORDER BY id ROWS {ROWS} PRECEDING) AS note FROM t"
     cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT sum(octet_length(note)) FROM ({firsts}) it")
     cluster.sql(f"UPDATE t SET note = repeat('x', {WIDE}) WHERE id = 1")
     with refused("54000"):

@@ -178,7 +178,7 @@ class Queries:
         if kinds is None and shape in ("plain", "distinct"):
             kind = self.pick(KINDS)
             values.append(self.value(scope + outer * self.chance(0.2), kind, depth))
-        if shape == "distinct":
+        if shape == "distinct" or shape == "windows" and self.chance(0.25):
             prefix = "DISTINCT "
         columns = [Column(f"o{next(self.numbers)}", value.kind) for value in values]
         items = ", ".join(f"{value.sql} AS {column.sql}" for value, column in zip(values, columns))
@@ -265,6 +265,7 @@ class Queries:
         if value.kind in widths and self.chance(0.6):
             low, high = f"{low} - {widths[value.kind]}", self.pick([low, f"{low} + {widths[value.kind]}"])
         tests = [f"{value.sql} {self.pick(['>', '>='])} {low}", f"{high} {self.pick(['>', '>='])} {value.sql}"]
+        tests = [f"({test} OR {end} IS NULL)" if self.chance(0.3) else test for test, end in zip(tests, [low, high])]
         return " AND ".join(self.random.sample(tests, self.pick([1, 2, 2])))
 
     def order(self, scope, total=False):
@@ -279,6 +280,7 @@ class Queries:
         keys += [key for key in dict.fromkeys(required) if key not in keys]
         keys += [self.of_a_row(scope)] * self.chance(0.2)
         above = keys + [self.aggregate(scope) for _ in range(self.pick([1, 1, 2, 3]))]
+        above += self.pick([self.parts_of_lists, self.distinct_counts])(scope) if self.chance(0.25) else []
         if not keys or self.has_sets or self.chance(0.6):
             return f" GROUP BY {listed(keys)}" * bool(keys), above
         self.has_sets = True  # Once is enough: each copies its input, and a statement may have only so many operators.
@@ -314,6 +316,23 @@ class Queries:
             arguments, form = wide, "round({} % 1000, 2)"
         only = f" FILTER (WHERE {self.test(scope, 0)})" if self.chance(0.2) else ""
         return Column(form.format(f"{name}({arguments}){only}{over}"), kind)
+
+    def parts_of_lists(self, scope):
+        """The lengths and first elements of lists that share an order."""
+        common, parts = self.order(scope, total=True), []
+        for _ in range(self.pick([1, 2, 3])):
+            value, only = self.of_a_row(scope), f" FILTER (WHERE {self.test(scope, 0)})" if self.chance(0.25) else ""
+            rows = f"DISTINCT {value.sql} ORDER BY {self.order([value])}" if self.chance(0.25) else f"{value.sql} ORDER BY {common}"
+            array = f"(array_agg({rows}){only})"
+            choices = [Column(f"{array}[{place}]", value.kind) for place in [1, 1, 2]]
+            parts.append(self.pick([*choices, Column(f"{array}[:2]::text", "text"), Column(f"cardinality{array}", "int")]))
+        return parts
+
+    def distinct_counts(self, scope):
+        """Counts of one value under different filters."""
+        value = self.of_a_row(scope)
+        filters = [f" FILTER (WHERE {self.test(scope, 0)})" for _ in range(2)] + [""] * self.chance(0.5)
+        return [Column(f"count(DISTINCT {value.sql}){only}", "int") for only in filters]
 
     def statistic(self, scope, over):
         """An ordered-set aggregate, an approximate count, or a statistic of pairs. Floats are rounded away from any tie."""
@@ -427,6 +446,8 @@ class Queries:
         tests = [f"{key.sql} {comparison} {bound.sql}"] + [self.link(own, scope)] * self.chance(0.7)
         tests += [self.test(own, 0)] * self.chance(0.2)
         direction = " DESC" * (comparison.startswith("<") != self.chance(0.1))
+        if key.kind == kind != "bool" and self.chance(0.5):
+            return Column(f"(SELECT {'max' if direction else 'min'}({key.sql}) FROM {sql} WHERE {' AND '.join(tests)})::{CASTS[kind]}", kind)
         order = f"{key.sql}{direction}, {self.order(own, total=True)}"
         return Column(f"(SELECT {value.sql} FROM {sql} WHERE {' AND '.join(tests)} ORDER BY {order} LIMIT 1)::{CASTS[kind]}", kind)
 

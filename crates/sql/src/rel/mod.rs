@@ -8,6 +8,7 @@ mod as_of;
 mod decorrelate;
 mod group_early;
 mod guard;
+mod idioms;
 mod infer;
 mod joins;
 mod keys;
@@ -426,6 +427,7 @@ impl Rel {
         let mut rel = self.push(Vec::new());
         rel.remove_redundant();
         if planner.broadcasts != Broadcasts::Inapplicable {
+            rel.rewrite_idioms(columns, planner.statistics, ids);
             rel.group_early();
         }
         planner.plan(&mut rel, ids);

@@ -12,7 +12,7 @@ use seamline_core::statistics::SampledKeys;
 use crate::statistics::Statistics;
 
 /// The most rows that a change is expected to find in its group. Reading that many costs about one lookup in totals.
-const MAX_ROWS_PER_GROUP: f64 = 32.0;
+pub(super) const MAX_ROWS_PER_GROUP: f64 = 32.0;
 
 /// Sets `has_small_groups` throughout a plan.
 #[recursive]

@@ -110,6 +110,65 @@ async fn subqueries_and_joins_take_their_cheap_forms() {
 }
 
 #[tokio::test]
+async fn idioms_take_their_cheap_forms() {
+    for (query, expected) in [
+        (
+            "SELECT customer, (array_agg(price ORDER BY id))[1], (array_agg(note ORDER BY id))[1] AS n FROM orders GROUP BY 1",
+            "TopN(orders)",
+        ),
+        (
+            "SELECT a[1], cardinality(a) FROM (SELECT array_agg(price ORDER BY weight) AS a FROM orders GROUP BY note) o",
+            "Left on 2(Aggregate(orders), TopN(orders))",
+        ),
+        ("SELECT (array_agg(id ORDER BY price))[1:3] FROM orders GROUP BY note", "Aggregate(Window(TopN(orders)))"),
+        ("SELECT note FROM orders GROUP BY 1 HAVING array_length(array_agg(id), 1) > 1", "Aggregate(orders)"),
+        ("SELECT string_agg(DISTINCT note, ',') FROM orders GROUP BY customer", "Aggregate(Window(Aggregate(orders)))"),
+        (
+            "SELECT count(DISTINCT note), count(DISTINCT CASE WHEN price > 1 THEN note END) AS n FROM orders GROUP BY customer",
+            "Aggregate(Aggregate(orders))",
+        ),
+        (
+            "SELECT DISTINCT note, count(*) OVER (PARTITION BY note) FROM orders",
+            "Aggregate(Left on 2(Aggregate(orders), Aggregate(orders)))",
+        ),
+        (
+            "SELECT DISTINCT ON (note) note, id, count(*) OVER (PARTITION BY note) FROM orders ORDER BY note, price",
+            "Left on 2(TopN(orders), Aggregate(orders))",
+        ),
+        (
+            "SELECT count(*) OVER (), note FROM orders ORDER BY price LIMIT 9",
+            "Left on 0(TopN(orders), Aggregate(orders))",
+        ),
+        ("SELECT id, max(price) OVER (PARTITION BY note) FROM orders", "Left on 2(orders, Aggregate(orders))"),
+        (
+            "SELECT first_value(price) OVER (PARTITION BY note ORDER BY id) FROM orders",
+            "Left on 2(orders, TopN(orders))",
+        ),
+        ("SELECT id, count(*) OVER (PARTITION BY note) FROM orders", "Window(orders)"),
+        (
+            "WITH o AS (SELECT note::date AS at FROM orders) SELECT window_end, count(*) FROM HOP(o, at, '1 day', '7 days') GROUP BY 1",
+            "Aggregate(Unnest(Aggregate(orders)))",
+        ),
+        (
+            "WITH o AS (SELECT note::date AS at FROM orders) SELECT count(*) FROM HOP(o, at, '1 day', '7 days') WHERE window_end > now()",
+            "Aggregate(Compare(Unnest(Aggregate(orders)), now))",
+        ),
+        (
+            "SELECT (SELECT max(customer) FROM orders WHERE customer <= c.id % 9) FROM customers c",
+            "RangeJoin(customers, Window(orders))",
+        ),
+        (
+            "SELECT name, note FROM customers c LEFT JOIN orders o ON c.id >= o.id AND (c.id < customer OR customer IS NULL)",
+            "RangeJoin(customers, orders)",
+        ),
+    ] {
+        assert_eq!(outline(query).await, expected, "{query}");
+    }
+    let not_in = outline("SELECT id FROM orders WHERE (customer, note) NOT IN (SELECT id, name FROM customers)").await;
+    assert_eq!([not_in.matches("Mark").count(), not_in.matches("Mark on 2").count()], [4, 4], "{not_in}");
+}
+
+#[tokio::test]
 async fn tests_of_a_key_pin_it() {
     let memory = Arc::new(tables().await);
     let tests = [
