@@ -86,6 +86,8 @@ pub struct EpochReport {
     pub store_free_bytes: Option<u64>,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
+    /// For how long it had been holding back the writers of some table, as of the last data epoch.
+    pub held_back: Duration,
     /// What its [steady clock](crate::clock::SteadyClock) says.
     pub time: Option<SystemTime>,
     /// Whether the barrier's [prepared write](Barrier::prepared) was made, if it is this worker's.

@@ -54,6 +54,7 @@ struct Uncommitted {
     retrying: BTreeSet<WorkerIndex>,
     object_count: u64,
     manifest_bytes: u64,
+    held_back: Duration,
     answers: Vec<(Asker, Result<Outcome>)>,
     /// Those of the askers who want a flush, and haven't yet been put off.
     flushers: BTreeSet<Asker>,
@@ -531,6 +532,7 @@ impl LiveGeneration {
             *contents.worker_times.entry(worker).or_default() += report.busy_time;
             contents.retrying.extend(report.is_retrying.then_some(worker));
         }
+        contents.held_back = reports.iter().map(|report| report.held_back).max().unwrap_or_default();
 
         self.advance_views(now, &reports, builds);
     }
@@ -632,11 +634,20 @@ impl LiveGeneration {
         }
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
         self.cadence.published(now.elapsed);
-        let Uncommitted { row_count, slowest_epoch, object_count, manifest_bytes, .. } = contents;
+        let Uncommitted { row_count, slowest_epoch, object_count, manifest_bytes, held_back, .. } = contents;
         let (barrier_at, committed_at) = (barrier_at.wall, now.wall);
         (
             catalog,
-            CommitStatus { epoch, barrier_at, committed_at, row_count, slowest_epoch, object_count, manifest_bytes },
+            CommitStatus {
+                epoch,
+                barrier_at,
+                committed_at,
+                row_count,
+                slowest_epoch,
+                object_count,
+                manifest_bytes,
+                held_back,
+            },
         )
     }
 

@@ -112,6 +112,9 @@ pub struct CommitStatus {
     pub object_count: u64,
     /// The size of all its manifests.
     pub manifest_bytes: u64,
+    /// For how long backpressure had been holding back the writers of some table. It may lack changes that are so much older
+    /// than its barrier.
+    pub held_back: Duration,
 }
 
 /// A row of `seamline.backfill_partitions`: one partition of one input of an unfinished view.

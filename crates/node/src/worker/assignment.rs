@@ -59,7 +59,7 @@ impl WorkerAssignment {
         let (barriers, to_run) = mpsc::unbounded_channel();
         let (arrivals, arriving) = Arrivals::for_both_lanes(me);
         let assignment = Arc::new(Self {
-            inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, worker.host.threads, leader.clone()),
+            inbox: Inbox::new(terms.epoch(), &worker.host, worker.inflow.clone(), leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
             defined: watch::Sender::new(terms.epoch()),
             terms,
@@ -202,6 +202,7 @@ impl WorkerAssignment {
             sealed.report.busy_time = began.elapsed().saturating_sub(mesh.take_time());
             sealed.report.is_retrying = host.store.bucket().has_failed_within(began.elapsed() + RETRYING);
             sealed.report.time = Some(self.clock.read());
+            sealed.report.held_back = self.inbox.held_back();
             *self.scans.lock() = Some(dataflow.scans());
             if !barrier.definitions.is_empty() {
                 *self.catalog.lock() = Some(Arc::new(dataflow.catalog().clone()));

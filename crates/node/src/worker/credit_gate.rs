@@ -7,10 +7,15 @@
 //! Quotas follow from the last data epoch, so floods that begin together may each have a whole one. So once all tables
 //! together have filled a data epoch, only those with little in it take more.
 //!
+//! A quota falls when an epoch takes long. But much of an epoch's cost is fixed, so smaller epochs make each row dearer, and a
+//! cluster that is behind would stay so. A table's *credits* therefore always cover its [steady rate](super::inflow), and the
+//! quota limits only what comes on top of that.
+//!
 //! A write takes the turn of the oversize, and then its tables in the order of their ids. So no two wait for each other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::RelationId;
@@ -19,6 +24,9 @@ use tokio::sync::{Mutex as Fifo, OwnedMutexGuard, watch};
 
 /// The part of a data epoch that is shared out equally among the tables in it, for use even when it is full.
 const RESERVED_SHARE: f64 = 0.25;
+/// How much of its steady rate a table may always put into a data epoch. It is the longest period that keeps the five seconds: a
+/// change waits for one epoch and runs in the next, which leaves half a second for the commit.
+pub(super) const STEADY_CREDIT: Duration = Duration::from_millis(2250);
 
 #[derive(Default)]
 pub(super) struct CreditGate {
@@ -30,6 +38,8 @@ pub(super) struct CreditGate {
 #[derive(Default)]
 struct State {
     quotas: BTreeMap<RelationId, Quota>,
+    /// The rows that each table steadily brings in [`STEADY_CREDIT`].
+    steady_rows: BTreeMap<RelationId, u64>,
     /// The rows of all [`Ticket`]s, and whether one is oversize.
     rows: BTreeMap<RelationId, u64>,
     has_oversize: bool,
@@ -47,30 +57,39 @@ impl State {
         self.quotas.get(&table).is_some_and(|quota| quota.is_backpressured)
     }
 
-    fn exceeds_quota(&self, table: RelationId, rows: u64) -> bool {
-        self.quotas.get(&table).is_some_and(|quota| rows > quota.rows)
+    fn steady(&self, table: RelationId) -> u64 {
+        self.steady_rows.get(&table).copied().unwrap_or(0)
+    }
+
+    /// The credits are the steady rows and the quota together, as far as they come to one and a half quotas.
+    fn exceeds_credits(&self, table: RelationId, rows: u64) -> bool {
+        let steady = self.steady(table);
+        self.quotas
+            .get(&table)
+            .is_some_and(|quota| rows > steady.max(quota.rows.saturating_add(steady.min(quota.rows / 2))))
     }
 
     /// Whether the next data epoch has capacity for this many more `rows` of a table. Its first write always fits.
     fn fits(&self, table: RelationId, rows: u64) -> bool {
         let Some(rows) = self.rows.get(&table).map(|taken| taken + rows) else { return true };
-        let share =
-            |(table, rows): (&_, &u64)| self.quotas.get(table).map_or(0.0, |it| it.share_per_row * *rows as f64);
+        let share = |(table, rows): (&_, &u64)| {
+            self.quotas.get(table).map_or(0.0, |it| it.share_per_row * rows.saturating_sub(self.steady(*table)) as f64)
+        };
         let has_little = share((&table, &rows)) <= RESERVED_SHARE / self.rows.len() as f64;
-        !self.exceeds_quota(table, rows) && (has_little || self.rows.iter().map(share).sum::<f64>() < 1.0)
+        !self.exceeds_credits(table, rows) && (has_little || self.rows.iter().map(share).sum::<f64>() < 1.0)
     }
 }
 
 impl CreditGate {
-    pub(super) fn set(&self, quotas: BTreeMap<RelationId, Quota>) {
-        self.state.send_modify(|state| state.quotas = quotas);
+    pub(super) fn set(&self, quotas: BTreeMap<RelationId, Quota>, steady_rows: BTreeMap<RelationId, u64>) {
+        self.state.send_modify(|state| (state.quotas, state.steady_rows) = (quotas, steady_rows));
     }
 
     /// Waits until the next epoch can take these `rows`. While it waits for an early data epoch, it holds what
     /// `call_data_epoch` returns.
     pub(super) async fn pass<T>(&self, rows: BTreeMap<RelationId, u64>, call_data_epoch: impl Fn() -> T) -> Ticket {
         let oversize =
-            |state: &State| Vec::from_iter(rows.iter().filter(|(table, rows)| state.exceeds_quota(**table, **rows)));
+            |state: &State| Vec::from_iter(rows.iter().filter(|(table, rows)| state.exceeds_credits(**table, **rows)));
         let must_wait = |state: &State| oversize(state).into_iter().any(|(&table, _)| state.is_backpressured(table));
         loop {
             // It holds nothing during this wait, which is long.
@@ -143,7 +162,7 @@ mod tests {
     async fn a_full_table_calls_for_a_data_epoch_and_holds_back_only_its_own_writes_in_their_order() {
         let (credit_gate, is_called) = (CreditGate::default(), Cell::new(false));
         let pass = |table, rows| credit_gate.pass([(table, rows)].into(), || is_called.set(true));
-        credit_gate.set(quotas(false));
+        credit_gate.set(quotas(false), BTreeMap::new());
         let admitted = pass(FLOODED, 60).await;
         let (mut second, mut third) = (pin!(pass(FLOODED, 60)), pin!(pass(FLOODED, 1)));
         assert!(poll!(&mut second).is_pending() && poll!(&mut third).is_pending() && is_called.get());
@@ -156,23 +175,34 @@ mod tests {
     async fn floods_that_begin_together_share_one_data_epoch_and_a_trickle_still_passes() {
         let credit_gate = CreditGate::default();
         let pass = |table, rows| credit_gate.pass([(table, rows)].into(), || ()).now_or_never();
-        credit_gate.set(quotas(false));
+        credit_gate.set(quotas(false), BTreeMap::new());
         let admitted = [pass(FLOODED, 100), pass(OTHER, 5), pass(OTHER, 5)];
         assert!(admitted.iter().all(Option::is_some) && pass(OTHER, 50).is_none());
+    }
+
+    #[tokio::test]
+    async fn a_steady_load_passes_however_small_its_quota_and_a_backlog_makes_its_epochs_larger() {
+        for (steady, credits) in [(0, 100), (20, 120), (120, 150), (1000, 1000)] {
+            let credit_gate = CreditGate::default();
+            credit_gate.set(quotas(false), [(FLOODED, steady)].into());
+            let pass = || tokio::task::unconstrained(credit_gate.pass([(FLOODED, 10)].into(), || ()));
+            let admitted = std::iter::from_fn(|| pass().now_or_never());
+            assert_eq!(10 * Vec::from_iter(admitted).len(), credits);
+        }
     }
 
     #[tokio::test]
     async fn a_table_takes_no_second_bulk_change_until_its_readers_are_back_but_takes_small_writes() {
         let credit_gate = CreditGate::default();
         let pass = |table, rows| credit_gate.pass([(table, rows)].into(), || ());
-        credit_gate.set(quotas(false));
+        credit_gate.set(quotas(false), BTreeMap::new());
         let (first, mut second) = (pass(FLOODED, 1000).await, pin!(pass(FLOODED, 1000)));
         assert!(poll!(&mut second).is_pending() && pass(OTHER, 1000).now_or_never().is_none());
-        credit_gate.set(quotas(true));
+        credit_gate.set(quotas(true), BTreeMap::new());
         drop(first);
         assert!(poll!(&mut second).is_pending());
         assert!(pass(FLOODED, 10).now_or_never().is_some() && pass(OTHER, 1000).now_or_never().is_some());
-        credit_gate.set(quotas(false));
+        credit_gate.set(quotas(false), BTreeMap::new());
         second.await;
     }
 }

@@ -14,6 +14,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::{TryFutureExt, poll};
@@ -22,11 +23,12 @@ use seamline_control::message::{Need, Progress};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Transaction, Write};
 use seamline_core::{Barrier, Epoch, RelationId, Result, SqlState, batches};
-use seamline_dataflow::{Quota, offsets};
+use seamline_dataflow::{Host, Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::credit_gate::{CreditGate, Ticket};
+use super::credit_gate::{CreditGate, STEADY_CREDIT, Ticket};
+use super::inflow::Inflow;
 use super::producers::Key;
 use super::recovering;
 use super::reporter::Reporter;
@@ -66,6 +68,7 @@ pub(super) struct Inbox {
     /// In bytes.
     pub(super) capacity: usize,
     credit_gate: CreditGate,
+    inflow: Inflow,
     /// How many [`Call`]s there are.
     calls: AtomicUsize,
     closed: CancellationToken,
@@ -81,6 +84,8 @@ struct State {
     taken: Epoch,
     commits: u64,
     next: Admitted,
+    /// See [`seamline_core::EpochReport::held_back`].
+    held_back: Duration,
     /// That of an oversize write in the epoch being run. Only its end shows whether the table can take another.
     oversize: Option<Ticket>,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
@@ -99,25 +104,22 @@ struct Admitted {
 }
 
 impl Inbox {
-    pub(super) fn new(start: Epoch, memory_bytes: u64, threads: usize, leader: Reporter) -> Self {
-        let max_bytes = (MAX_BYTES_PER_THREAD * threads.max(2) as u64).min(u32::MAX.into());
-        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, max_bytes) as usize;
+    pub(super) fn new(start: Epoch, host: &Host, inflow: Inflow, leader: Reporter) -> Self {
+        inflow.resume();
+        let max_bytes = (MAX_BYTES_PER_THREAD * host.threads.max(2) as u64).min(u32::MAX.into());
+        let capacity = (host.memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, max_bytes) as usize;
         Self {
             row_sizes: RowSizes::default(),
             leader,
             free_capacity: Arc::new(Semaphore::new(capacity)),
             capacity,
             credit_gate: CreditGate::default(),
+            inflow,
             calls: AtomicUsize::new(0),
             closed: CancellationToken::new(),
             congested: watch::Sender::new(true),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }
-    }
-
-    /// Every write waits for this. Statements do too, as a client whose statement has timed out sends the next.
-    pub(super) async fn uncongested(&self) {
-        let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
     }
 
     pub(super) fn set_congested(&self, is_congested: bool) {
@@ -126,7 +128,15 @@ impl Inbox {
     }
 
     pub(super) fn set_quotas(&self, quotas: BTreeMap<RelationId, Quota>) {
-        self.credit_gate.set(quotas);
+        quotas
+            .iter()
+            .filter(|(_, quota)| quota.is_backpressured)
+            .for_each(|(&table, _)| self.inflow.forget_rate(table));
+        self.credit_gate.set(quotas, self.inflow.steady_rows(STEADY_CREDIT));
+    }
+
+    pub(super) fn held_back(&self) -> Duration {
+        self.state.lock().as_ref().map_or(Duration::ZERO, |state| state.held_back)
     }
 
     pub(super) async fn capacity_for(&self, writes: &[Write]) -> Result<CapacityPermit> {
@@ -136,7 +146,10 @@ impl Inbox {
             *rows_by_table.entry(table).or_default() += rows.num_rows() as u64;
         }
         rows_by_table.retain(|_, rows| *rows > 0);
-        let passing = self.credit_gate.pass(rows_by_table, || self.call_data_epoch());
+        let _waiting = self.inflow.arrive(&rows_by_table);
+        // Statements wait for this too, as a client whose statement has timed out sends the next.
+        let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
+        let passing = self.credit_gate.pass(rows_by_table.clone(), || self.call_data_epoch());
         let rows = self.closed.run_until_cancelled(passing).await.ok_or_else(recovering)?;
         let bytes = bytes.min(self.capacity) as u32;
         let mut capacity = pin!(self.free_capacity.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
@@ -225,6 +238,9 @@ impl Inbox {
     /// The writes of the barrier's epoch. Those admitted from now on are a later one's.
     pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
+        if barrier.data_epoch {
+            state.held_back = self.inflow.begin_data_epoch();
+        }
         let is_due = barrier.data_epoch || state.next.is_awaited && barrier.prepared.is_none();
         let Admitted { mut writes, writers, offsets, permits, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };

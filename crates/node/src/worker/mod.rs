@@ -15,6 +15,7 @@ mod exchange;
 mod follow;
 mod grid;
 mod inbox;
+mod inflow;
 mod lease;
 mod peers;
 mod prefetch;
@@ -84,6 +85,7 @@ struct Shared {
     left_out: watch::Sender<Option<String>>,
     /// When it last learnt that a generation of its own had ended; or else when it started, as its last process's may have.
     assignment_ended_at: Mutex<Instant>,
+    inflow: inflow::Inflow,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -132,6 +134,7 @@ impl Worker {
             assignment: watch::Sender::new(None),
             left_out: watch::Sender::new(None),
             assignment_ended_at: Mutex::new(Instant::now()),
+            inflow: inflow::Inflow::default(),
             announced: Notify::new(),
             lease,
             calls,
@@ -286,7 +289,6 @@ impl Shared {
         for put in puts.iter().filter(|_| assignment.terms.suspects_damage) {
             self.snapshots.try_put(put).await?;
         }
-        assignment.inbox.uncongested().await;
         let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&write)).await?;
         let commits = match sender {
             Some(link) => Some(calls::confirm(link, &assignment).await?),

@@ -296,7 +296,6 @@ impl AtHome {
     async fn admit(&self, put: Put, digest: Option<Digest>) -> Result<Acknowledgement> {
         let (assignment, (table, name)) = (self.assignment.clone(), &self.key);
         let mut writes = vec![Write::Put(put)];
-        assignment.inbox.uncongested().await;
         let capacity = assignment.inbox.capacity_for(&writes).await?;
 
         let mut positions = assignment.producers.positions.lock();

@@ -87,7 +87,6 @@ impl SourceWriter for AssignedWriter {
             self.try_write(write).await?;
         }
         let assignment = self.assignment.clone();
-        assignment.inbox.uncongested().await;
         let capacity = assignment.inbox.capacity_for(&batch.writes).await?;
         let pending = assignment.inbox.admit_batch(capacity, batch);
         Ok(Box::pin(async move {
