@@ -153,6 +153,7 @@ impl SystemView {
                 ("barrier_seconds", Double),
                 ("object_count", BigInt),
                 ("manifest_bytes", BigInt),
+                ("held_back_seconds", Double),
             ],
         }
     }
@@ -292,6 +293,7 @@ fn commit(commit: CommitStatus) -> Row {
         text(commit.slowest_epoch.as_secs_f64()),
         text(commit.object_count),
         text(commit.manifest_bytes),
+        text(commit.held_back.as_secs_f64()),
     ]
 }
 

@@ -10,27 +10,35 @@ const MARGIN = { left: 38, top: 8, bottom: 20 };
 
 let history = [];
 
-/** Draws both, and returns the present staleness. */
-export function drawCharts({ now, commits }) {
+/** The trailing view that is furthest behind, if any trails. */
+export function stalestView(views) {
+  return views.filter((view) => view.trailing === "t").toSorted((a, b) => b.staleness_seconds - a.staleness_seconds)[0];
+}
+
+/** Draws both. Returns the seconds since the last commit's barrier, and those for which writers had been held back by then. */
+export function drawCharts({ now, commits, views }) {
   const known = history.at(-1)?.epoch ?? -1;
-  for (const { epoch, barrier, committed, row_count } of commits.filter((commit) => +commit.epoch > known)) {
-    history.push({ epoch: +epoch, barrier: +barrier, committed: +committed, rows: +row_count });
+  for (const { epoch, barrier, committed, row_count, held_back_seconds } of commits.filter((commit) => +commit.epoch > known)) {
+    history.push({ epoch: +epoch, barrier: +barrier, committed: +committed, rows: +row_count, heldBack: +held_back_seconds, trailedBy: 0 });
   }
   history = history.filter((commit, index) => commit.committed > now - LONGEST_S || index === history.length - 1);
-  if (!history.length) return 0;
+  if (!history.length) return { age: 0, heldBack: 0 };
+  const last = history.at(-1);
+  const age = Math.max(0, now - last.barrier);
+  last.trailedBy = Math.max(0, (stalestView(views)?.staleness_seconds ?? 0) - age);
+  const stalenessAt = (time, { barrier, trailedBy, heldBack }) => Math.max(0, time - barrier) + trailedBy + heldBack;
 
   // What reads see is at its oldest just before the next commit.
   const [staleness, throughput] = [[], []];
   let [start, worst, rows] = [history[0], 0, 0];
   history.slice(1).forEach((commit, index) => {
-    [worst, rows] = [Math.max(worst, commit.committed - history[index].barrier), rows + commit.rows];
+    [worst, rows] = [Math.max(worst, stalenessAt(commit.committed, history[index])), rows + commit.rows];
     if (commit.barrier - start.barrier < STEP_S) return;
     staleness.push([commit.committed - now, worst]);
     throughput.push([commit.committed - now, rows / (commit.barrier - start.barrier)]);
     [start, worst, rows] = [commit, 0, 0];
   });
-  const age = Math.max(0, now - history.at(-1).barrier);
-  const latest = Math.max(age, worst, staleness.at(-1)?.[1] ?? 0);
+  const latest = Math.max(stalenessAt(now, last), worst, staleness.at(-1)?.[1] ?? 0);
   const rate = age > PROMISED_S ? 0 : (throughput.at(-1)?.[1] ?? 0);
   const span = +$("span").value;
 
@@ -39,7 +47,7 @@ export function drawCharts({ now, commits }) {
   chart($("throughput"), [...throughput, [0, rate]], { span, tone: "busy", label: count });
   $("staleness-now").textContent = duration(latest);
   $("throughput-now").textContent = count(Math.round(rate));
-  return age;
+  return { age, heldBack: last.heldBack };
 }
 
 /** `points` are seconds from now, and values. */

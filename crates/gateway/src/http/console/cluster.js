@@ -35,8 +35,8 @@ async function select(...queries) {
 export async function overview() {
   const [[{ now }], commits, nodes, views, indexes, edges, sources] = await select(
     "SELECT extract(epoch FROM clock_timestamp()) AS now FROM seamline.nodes LIMIT 1",
-    `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count
-     FROM seamline.commits ORDER BY epoch`,
+    `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count,
+     held_back_seconds FROM seamline.commits ORDER BY epoch`,
     "SELECT * FROM seamline.nodes ORDER BY role, length(name), name",
     "SELECT * FROM seamline.views",
     "SELECT * FROM seamline.indexes",

@@ -1,7 +1,7 @@
 // The page: it asks for the cluster's state each second while it is visible, and draws all from that and from `focus`.
 
 import { drawBackfills } from "./backfills.js";
-import { PROMISED_S, drawCharts } from "./charts.js";
+import { PROMISED_S, drawCharts, stalestView } from "./charts.js";
 import { Unauthenticated, account, definition, overview } from "./cluster.js";
 import { $, TONES, bar, bytes, duration, html, several, show, table } from "./draw.js";
 import { drawGraph } from "./graph.js";
@@ -48,9 +48,11 @@ function announce(tone, words) {
 function draw() {
   const { commits, nodes, views, relations, sources } = state;
   [main.hidden, main.className] = [false, ""];
-  const age = drawCharts(state);
+  const [{ age, heldBack }, stalest] = [drawCharts(state), stalestView(views)];
   const troubles = [
     ...(age > PROMISED_S ? [`No commit for ${duration(age)}`] : []),
+    ...(+stalest?.staleness_seconds + heldBack > PROMISED_S ? [`${stalest.name} trails by ${duration(+stalest.staleness_seconds)}`] : []),
+    ...(age + heldBack > PROMISED_S ? [`Writers have been held back for ${duration(heldBack)}`] : []),
     ...nodes.filter((node) => node.error).map((node) => `${node.name}: ${node.error}`),
     ...sources.filter((source) => source.error).map((source) => `${source.table_name}: ${source.error}`),
     ...sources.filter((it) => +it.rejected).map((it) => `${it.table_name}: ${it.rejected} rejected, such as: ${it.rejected_example}`),

@@ -1,0 +1,44 @@
+"""The documented alert and the console's headline show each kind of staleness that a client can see."""
+
+import pyarrow as pa
+from playwright.sync_api import expect
+
+from harness import until
+from harness.loads import QUADRATIC, USUAL, hashed, stream_steadily
+from harness.staleness import PROMISE_S
+from test_watching import metrics, page
+
+__all__ = ["page"]
+
+
+def gauge(cluster, name):
+    return metrics(cluster.workers[0]).get((f"seamline_{name}_seconds",), float("nan"))
+
+
+def test_a_trailing_view_sets_off_the_alert_and_is_named_in_the_headline(launch, page):
+    cluster = launch(**USUAL | {"workers": 1})
+    cluster.sql("CREATE TABLE t (n int)", f'CREATE MATERIALIZED VIEW "<b>slow" AS SELECT {QUADRATIC} FROM t')
+    cluster.sql("INSERT INTO t VALUES (1000000)")
+    until(lambda: cluster.view("<b>slow").staleness_seconds > PROMISE_S, "the view is stale")
+    until(lambda: gauge(cluster, "staleness") > PROMISE_S, "the alert fires")
+    page.goto(cluster.workers[0].http)
+    expect(page.locator("#health")).to_contain_text("<b>slow trails by")
+    expect(page.locator("#staleness .line.bad")).to_have_count(1)
+    cluster.sql('DROP MATERIALIZED VIEW "<b>slow"')
+    until(lambda: gauge(cluster, "staleness") < PROMISE_S, "the alert ends")
+    expect(page.locator("#health")).to_have_text("Healthy")
+
+
+def test_changes_that_wait_in_a_producer_set_off_the_alert(launch, page):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE t (n bigint)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE {hashed(12, 'n::text')} < '1'")
+    assert gauge(cluster, "held_back") == 0
+    batch = pa.record_batch({"n": range(5000)})
+    stream_steadily(cluster, "t", lambda _: batch, 1000)
+    until(lambda: gauge(cluster, "held_back") > PROMISE_S, "the producer's wait shows")
+    until(lambda: gauge(cluster, "staleness") > PROMISE_S, "the alert fires")
+    page.goto(cluster.workers[0].http)
+    expect(page.locator("#health")).to_contain_text("Writers have been held back for")
+    cluster.sql("DROP TABLE t CASCADE")
+    until(lambda: gauge(cluster, "staleness") < PROMISE_S, "the alert ends")
