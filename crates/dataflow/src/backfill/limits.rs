@@ -9,7 +9,7 @@ use crate::host::budget::FAN_OUT;
 use crate::host::meter::Cost;
 
 /// The processor time after which a step gives up its turn.
-const ENOUGH_TIME: Duration = Duration::from_millis(500);
+pub const ENOUGH_TIME: Duration = Duration::from_millis(500);
 /// The processor time after which a page is abandoned for a smaller one.
 const MAX_PAGE_TIME: Duration = Duration::from_secs(5);
 /// The processor time that one row or group may take. It can't be cut, and may hold a thread for all that time.

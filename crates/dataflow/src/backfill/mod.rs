@@ -53,6 +53,7 @@ use seamline_store::{Key, Trace};
 use self::chunked_catch_up::Cursor;
 pub(crate) use self::lag::Lags;
 pub(crate) use self::limiter::RateLimiter;
+pub(crate) use self::limits::ENOUGH_TIME;
 pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
 use self::positions::{RelativeProgress, Summary};
 use self::step::Stepped;

@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -20,7 +21,7 @@ use seamline_core::{Allowance, Barrier, Epoch, Ownership, Partition, RelationId,
 use seamline_store::{Cut, State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
-use crate::backfill::{Backfill, Lags, RateLimiter, Ticket};
+use crate::backfill::{Backfill, ENOUGH_TIME, Lags, RateLimiter, Ticket};
 use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
@@ -75,6 +76,8 @@ struct Running {
     reserved: Option<usize>,
     is_scan: bool,
     is_split: bool,
+    /// When it was started, by the barriers' clock.
+    began: Duration,
     result: BoxFuture<'static, Result<Stepped>>,
 }
 
@@ -136,9 +139,10 @@ impl Scheduler {
             return;
         }
         loop {
-            let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < self.max_own_steps());
-            let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
+            let scanner = self.idle_scanner();
             let choose = |id: RelationId| {
+                let has_room = self.has_slot_for(id);
+                let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
                 let (view, scan) = (&views[&id], || self.scan(&views[&id], state));
                 // A scan that only the governor holds back keeps its turn, or throttling would just mean more catch-ups.
                 let must_scan = !view.build.as_ref()?.scan_time_owed.is_zero() && scan().is_some();
@@ -238,6 +242,15 @@ impl Scheduler {
     fn max_own_steps(&self) -> usize {
         let Host { threads, tuning, .. } = &self.host;
         (2 * threads).min(tuning.output_bytes as usize / 2 / tuning.step_bytes()).max(2)
+    }
+
+    /// Whether a step of this `view` may start on the worker's own threads. A step can't end within a page, which may take
+    /// seconds. So those that have overstayed their turn don't keep out a view that has no step running.
+    fn has_slot_for(&self, view: RelationId) -> bool {
+        let own = || self.running.iter().filter(|running| running.scanner.is_none());
+        let is_left_out = self.running.len() < MAX_CONCURRENT_STEPS && own().all(|running| running.view != view);
+        own().filter(|running| !is_left_out || self.lags.now() < running.began + ENOUGH_TIME).count()
+            < self.max_own_steps()
     }
 
     fn busy(&self, at: Option<&String>) -> usize {
@@ -375,7 +388,17 @@ impl Scheduler {
             start_step(&host, step, other)
         };
         let scanner = scanner.map(|scanner| scanner.name);
-        self.running.push(Running { view: id, flow, ticket, scanner, reserved, is_scan, is_split, result });
+        self.running.push(Running {
+            view: id,
+            flow,
+            ticket,
+            scanner,
+            reserved,
+            is_scan,
+            is_split,
+            began: self.lags.now(),
+            result,
+        });
     }
 }
 
