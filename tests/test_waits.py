@@ -25,7 +25,7 @@ READING = """n, n * 7919 % 1000, n * n % 1000003 % 200000, n * 31 % 997 % 5,
 
 
 class Database:
-    """A cluster with a table of `readings`. It remembers what was written, for PostgreSQL to repeat when rows are compared."""
+    """A cluster with a table of `readings`. It remembers what was written, for PostgreSQL to repeat."""
 
     def __init__(self, cluster, reference):
         self.cluster, self.reference, self.written, self.size = cluster, reference, [], 0

@@ -5,7 +5,7 @@
 //! A flood therefore never raises that rate, and a cluster that falls behind never lowers it.
 
 use std::collections::BTreeMap;
-use std::mem::{replace, take};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
