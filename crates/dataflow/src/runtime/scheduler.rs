@@ -1,4 +1,6 @@
-//! Which steps run, and where. Views take turns, so a small one doesn't wait behind a large one. In its turn a view
+//! Which steps run, and where. Ready views that have begun to trail go first, oldest first, as their readers are waiting.
+//!
+//! Other views take turns, so a small one doesn't wait behind a large one. In its turn a view
 //! catches up if that is due, and otherwise scans. But while it can scan, catching up gets a quarter of its time at most:
 //! some flows pay a high fixed cost for each catch-up, and would do nothing else on a busy worker. A view that falls far
 //! behind scans no further, so one that can't keep up makes no progress, and is refused before its backlog is large.
@@ -43,6 +45,8 @@ const SMALL_PART: u64 = 128;
 const MAX_CONCURRENT_STEPS: usize = 16;
 /// While a view can scan, it does so for this many times as long as it has spent catching up.
 const SCAN_TIME_PER_CATCH_UP: u32 = 3;
+/// The processor time for each thread that a trailing view gets ahead of other views: all that fits into the promised staleness.
+const URGENT_TIME: Duration = Duration::from_secs(5);
 /// The most parts that the step of one large partition is cut into. Each buffers half of what a step may.
 const MAX_PARTS: usize = 16;
 /// A join of large inputs may form this many pairs for each of their rows.
@@ -154,13 +158,28 @@ impl Scheduler {
             // can all keep up, some do.
             let is_kept_free = self.running.iter().all(|running| running.is_scan);
             let is_scanned = |id: &_| views[id].build.as_ref().is_some_and(|build| build.is_scanned());
-            let first = unfinished.iter().copied().filter(|id| is_kept_free && is_scanned(id)).find_map(choose);
+            let scanned = unfinished.iter().copied().filter(|id| is_kept_free && is_scanned(id));
+            let first = self.urgent(views, &unfinished).chain(scanned).find_map(choose);
             let is_out_of_turn = first.is_some();
             let Some((id, choice)) = first.or_else(|| after(&unfinished, self.turn).find_map(choose)) else { return };
             self.turn = if is_out_of_turn { self.turn } else { id };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
             self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner);
         }
+    }
+
+    /// The trailing views that go before all turns, oldest first. Taking turns, they would all be late for as long as the last
+    /// of them, and each change to a broadcast join's small side would send them all back to the start of a rescan.
+    ///
+    /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
+    fn urgent(&self, views: &Views, unfinished: &[RelationId]) -> impl Iterator<Item = RelationId> {
+        let max_time = URGENT_TIME * self.host.threads as u32;
+        let is_urgent = move |id: &RelationId| {
+            views[id].build.as_ref().is_some_and(|build| build.overrun.is_some() && build.trailing_time < max_time)
+        };
+        let running = self.running.iter().filter(|running| is_urgent(&running.view)).count();
+        let has_slot = running < self.max_own_steps() * 3 / 4;
+        unfinished.iter().copied().filter(move |id| has_slot && is_urgent(id))
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any.
@@ -421,6 +440,7 @@ impl Running {
                 build.limiter.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
                 build.pass.iter_mut().for_each(|pass| pass.time += stepped.time);
                 build.maintenance.time += stepped.time;
+                build.trailing_time += build.overrun.map_or(Duration::ZERO, |_| stepped.time);
                 build.scan_time_owed = match self.is_scan {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,

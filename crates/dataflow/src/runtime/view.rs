@@ -48,6 +48,8 @@ pub(crate) struct Build {
     pub scan_time_owed: Duration,
     /// Why it was last stopped, if it trails.
     pub overrun: Option<Overrun>,
+    /// The processor time that its steps have had since it began to trail.
+    pub trailing_time: Duration,
     /// The epoch that it was stopped in. However recent that is, trying again before its steps have done it would only
     /// hold up another.
     stopped_in: Epoch,
