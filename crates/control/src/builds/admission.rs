@@ -12,8 +12,10 @@ use super::load::MAX_LOAD;
 
 /// How long a new view may go without scanning a row or becoming ready, unless only its rate limit holds it back.
 const MAX_WAIT: Duration = Duration::from_secs(50);
-/// How many times as long a paused view may stay behind while new views are stopped: ten minutes. That bounds its backlog.
-pub(super) const PAUSED_WAITS_LONGER: u32 = 12;
+/// For how long after a backfill has last scanned a row it counts as competing for the idle time.
+pub(super) const COMPETES_FOR: Duration = Duration::from_secs(10);
+/// How many times as long a view may stay behind through no fault of its own: ten minutes. That bounds its backlog.
+pub(super) const EXCUSED_WAITS_LONGER: u32 = 12;
 /// An obstacle that has held a view for this long is shown in place of its rate limit.
 const LASTING: Duration = Duration::from_secs(5);
 /// How long a view's measured maintenance stands once its tables seem quiet, as they do for a while after a recovery.

@@ -129,6 +129,8 @@ pub(crate) struct Builds {
     /// The views that damage has failed since they were last ready.
     retries: BTreeMap<RelationId, Retry>,
     load: Load,
+    /// The view without a rate limit whose scan has last moved on, and when.
+    last_scan: Option<(RelationId, Duration)>,
     /// Whether a view has waited for capacity in vain, and the cluster has been full ever since.
     has_refused: bool,
 }
@@ -156,17 +158,19 @@ struct Build {
 }
 
 impl Build {
-    /// Takes all workers' reports of a view that is backfilling.
-    fn advance(&mut self, conditions: Conditions, view: &View, stage: u32, parts: &[&BuildProgress]) {
+    /// Takes all workers' reports of a view that is backfilling. Returns whether its scan has moved on.
+    fn advance(&mut self, conditions: Conditions, view: &View, stage: u32, parts: &[&BuildProgress]) -> bool {
         let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
         let stage_rows = sum(|part| part.stage_rows.0);
-        if !self.is_new || (stage, stage_rows) != (self.stage, self.stage_rows) || self.admission.obstacle.is_none() {
+        let has_moved = (stage, stage_rows) != (self.stage, self.stage_rows);
+        if !self.is_new || has_moved || self.admission.obstacle.is_none() {
             self.admission.made_progress();
         }
         self.rows_scanned = sum(|part| part.rows_scanned);
         self.rows_total = sum(|part| part.rows_total).max(self.rows_scanned);
         (self.stage, self.stage_rows, self.is_new) = (stage, stage_rows, true);
         self.eta.observe([conditions.elapsed, conditions.data_epoch_took], view.rate_limit, parts);
+        has_moved
     }
 }
 
@@ -237,14 +241,21 @@ impl Builds {
                 },
             };
             steps.wants_data_epoch |= build.admission.obstacle == Some(Obstacle::Unmeasured);
-            if !is_ready {
-                build.advance(conditions, view, stage, &parts);
+            if !is_ready && build.advance(conditions, view, stage, &parts) && view.rate_limit.is_none() {
+                self.last_scan = Some((id, conditions.now));
             }
+            let competes = |(other, at)| other != id && conditions.now < at + admission::COMPETES_FOR;
             // A paused view needs no capacity yet, but must keep up with the live changes in the end.
             let mut elapsed = conditions.elapsed;
             if stop.is_some() && view.rate_limit == Some(0) {
                 let is_behind = parts.iter().any(|part| part.is_behind);
-                if is_behind { elapsed /= admission::PAUSED_WAITS_LONGER } else { build.admission.made_progress() }
+                if is_behind { elapsed /= admission::EXCUSED_WAITS_LONGER } else { build.admission.made_progress() }
+            } else if build.is_new
+                && build.admission.obstacle == Some(Obstacle::Behind)
+                && self.last_scan.is_some_and(competes)
+            {
+                // Whether it can keep up shows only once the other backfills leave it the idle time.
+                elapsed /= admission::EXCUSED_WAITS_LONGER;
             }
             // A ready view fails with its upstream, if at all, and then comes back with it.
             let is_excused = is_ready && build.admission.obstacle == Some(Obstacle::Upstream);

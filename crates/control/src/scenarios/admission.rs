@@ -41,6 +41,17 @@ fn a_view_that_does_not_catch_up_is_refused_within_a_minute_of_its_last_scanned_
 }
 
 #[test]
+fn a_view_that_is_behind_while_another_scans_is_refused_only_once_it_has_had_the_idle_time() {
+    let mut story = backfilling(true);
+    story.create("w", Some(2)).symptoms(|barrier, report| {
+        fall_behind(report);
+        report.builds.iter_mut().filter(|it| it.view != V).for_each(|it| it.stage_rows = (barrier.epoch.0, 10_000));
+    });
+    assert_eq!(committed_state(story.wait(200_000)), "stage0");
+    assert_eq!(committed_state(story.symptoms(|_, report| fall_behind(report)).wait(50_000)), "failed");
+}
+
+#[test]
 fn one_that_catches_up_in_time_is_ready() {
     let mut story = backfilling(true);
     story.finish_stages("a", 2).finish_stages("b", 2).symptoms(|_, report| fall_behind(report)).wait(45_000);
