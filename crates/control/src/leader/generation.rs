@@ -138,9 +138,6 @@ pub(crate) struct LiveGeneration {
     congested: bool,
     /// Whether any view was being built then.
     is_building: bool,
-    /// Whether the cluster was full then, and what new views are told if one has already waited for capacity in vain.
-    is_full: bool,
-    refusal: Option<Error>,
     /// Whether its barriers pause merges, for a handover.
     pauses_merges: bool,
     /// Why a worker can't reach a table's source.
@@ -178,8 +175,6 @@ impl LiveGeneration {
             reports: BTreeMap::new(),
             committing: None,
             congested: false,
-            is_full: false,
-            refusal: None,
             pauses_merges: false,
             sources_down: BTreeMap::new(),
             objects_named: 0,
@@ -363,7 +358,6 @@ impl LiveGeneration {
             }
             _ => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
         };
-        let decision = decision.and_then(|it| builds::turn_away(self.refusal.as_ref(), &it.0).map(|()| it));
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
             self.define(definitions);
@@ -523,7 +517,6 @@ impl LiveGeneration {
             self.recovery.observe(took, data_epoch.period);
         }
         builds.measure_load(took, data_epoch, &reports);
-        (self.is_full, self.refusal) = (self.protection && builds.is_full(), builds.standing_refusal());
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
@@ -546,8 +539,8 @@ impl LiveGeneration {
         self.unsound = in_background().map(|part| part.view).collect();
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
-        let (stop, keeps_reserve) = (self.governor.stop(), self.protection);
-        let conditions = Conditions { now, elapsed, data_epoch_took, stop, keeps_reserve, counts };
+        let (stops_new_views, keeps_reserve) = (self.governor.stops_new_views(), self.protection);
+        let conditions = Conditions { now, elapsed, data_epoch_took, stops_new_views, keeps_reserve, counts };
         let Steps { definitions, rejoining, wants_data_epoch } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports);
         if wants_data_epoch {
@@ -688,10 +681,10 @@ impl LiveGeneration {
             }
         }
         let staleness = self.cadence.staleness(now.elapsed);
-        let share = self.governor.update(now.elapsed, staleness, self.is_full, self.protection && self.is_building);
+        let share = self.governor.update(now.elapsed, staleness, self.protection && self.is_building);
         let allowance = Allowance {
             share: if self.is_stuck(now.elapsed) { 0.0 } else { share },
-            stops_new_views: self.governor.stop().is_some(),
+            stops_new_views: self.governor.stops_new_views(),
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };
