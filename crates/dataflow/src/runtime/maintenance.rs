@@ -48,9 +48,11 @@ impl Traffic {
     fn rate(&self, table: RelationId) -> Option<f64> {
         let epochs = self.by_table.get(&table)?;
         let (&(first, _), &(last, _)) = (epochs.front()?, epochs.back()?);
-        let count: u64 = epochs.iter().skip(1).map(|(_, count)| count).sum();
+        // Only the last span counts, so a bulk load that has ended is soon forgotten.
+        let recent = epochs.partition_point(|(at, _)| *at + SPAN < self.now).max(1);
+        let (count, since) = (epochs.range(recent..).map(|(_, count)| count).sum::<u64>(), epochs[recent - 1].0);
         (first + SPAN < self.now && self.now <= last + SPAN)
-            .then(|| count as f64 / (last - first).max(SPAN / 2).as_secs_f64())
+            .then(|| count as f64 / (last - since).max(SPAN / 2).as_secs_f64())
     }
 }
 
@@ -77,8 +79,8 @@ enum Phase {
     Gathering,
     /// It is catching up on so many changes, through this epoch.
     Timing(Epoch, u64),
-    /// The next sample begins at this time.
-    Resting(Duration),
+    /// The next sample begins at this time, or once the rate of changes is under half of this one.
+    Resting(Duration, f64),
 }
 
 impl Maintenance {
@@ -113,12 +115,12 @@ impl Maintenance {
                     self.share = Some(share);
                     let was_full = std::mem::replace(&mut self.wants_full, share > CHEAP);
                     if was_full && self.wants_full {
-                        Phase::Resting(traffic.now + VALIDITY)
+                        Phase::Resting(traffic.now + VALIDITY, rate)
                     } else {
                         Phase::Clearing(epoch)
                     }
                 }
-                Phase::Resting(until) if traffic.now >= until => Phase::Idle,
+                Phase::Resting(until, sampled) if traffic.now >= until || rate < sampled / 2.0 => Phase::Idle,
                 _ => return,
             }
         }
@@ -170,6 +172,12 @@ mod tests {
     #[test]
     fn a_fixed_cost_counts_once_in_two_seconds() {
         assert_eq!(shares(900, |_| 1000)[..4], [None, Some(90), Some(90), Some(45)]);
+    }
+
+    #[test]
+    fn a_sample_from_a_bulk_load_does_not_outlast_it() {
+        let shares = shares(0, |second| if second < 8 { 900_000 } else { 1000 });
+        assert_eq!((shares[1], shares[5]), (Some(90), Some(0)));
     }
 
     #[test]
