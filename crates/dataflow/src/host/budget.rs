@@ -144,6 +144,12 @@ impl EpochBudget {
         host.tuning.timeout / 4
     }
 
+    /// The processor time of a catch-up with which a trailing view may try an epoch: half of what all threads do before any view is
+    /// stopped. That is far more than a new view gets, as a catch-up alone repeats the rescans that views share in an epoch.
+    pub fn for_rejoining(host: &Host) -> Duration {
+        host.tuning.timeout / 2 * host.threads as u32
+    }
+
     /// Runs one flow's `work` on the `given` changes. `meter` must be told of its output, and `host` be
     /// [timing its scans](Host::timing_scans).
     pub async fn run<T>(

@@ -97,8 +97,11 @@ impl Shipper {
             (Vec::from_iter((0..self.exchange.workers).map(|_| VecDeque::new())), BTreeMap::new());
         let mut memory_bytes = self.host.tuning.sizes.flush_bytes / IN_MEMORY_PART;
         let unfinished = views.values().filter(|view| view.build.is_some()).count().max(1) as u32;
-        let spare_time = EpochBudget::for_joining(&self.host) / unfinished;
         for (&id, view) in views.iter_mut().filter(|(_, view)| view.build.is_some()) {
+            let spare_time = match view.overrun() {
+                Some(_) => EpochBudget::for_rejoining(&self.host),
+                None => EpochBudget::for_joining(&self.host) / unfinished,
+            };
             view.ship(state, lags, spare_time).into_iter().for_each(|piece| outgoing[piece.owner].push_back(piece));
             graphs.insert(id, view.graph.clone());
             memory_bytes = memory_bytes.saturating_sub(state.unflushed_bytes_of(id));
