@@ -18,8 +18,8 @@ pub(super) const COMPETES_FOR: Duration = Duration::from_secs(10);
 pub(super) const EXCUSED_WAITS_LONGER: u32 = 12;
 /// An obstacle that has held a view for this long is shown in place of its rate limit.
 const LASTING: Duration = Duration::from_secs(5);
-/// How long a view's measured maintenance stands once its tables seem quiet, as they do for a while after a recovery.
-const REMEMBERED_FOR: Duration = Duration::from_secs(6);
+/// For how long after a recovery tables may seem quiet although they are not.
+const QUIET_AFTER_RECOVERY: Duration = Duration::from_secs(6);
 /// How long a view may trail. Meanwhile it keeps an old commit's objects, as the longest transaction may.
 const MAX_TRAILING: Duration = Duration::from_secs(600);
 /// The least time between two attempts to rejoin, as each that fails delays all views by about a second.
@@ -84,7 +84,7 @@ pub(super) struct Admission {
     pub obstacle: Option<Obstacle>,
     waited: Duration,
     next_attempt: Duration,
-    /// Its last maintenance above zero, and how long ago that was reported.
+    /// Its last maintenance, and the age of the generation then. A lower age means that there has been a recovery.
     measured: (f64, Duration),
 }
 
@@ -103,11 +103,16 @@ impl Admission {
     }
 
     /// What the view would add to the load of the worker where it costs most, once all have measured that.
-    pub fn maintenance(&mut self, elapsed: Duration, parts: &[&BuildProgress]) -> Option<f64> {
+    /// Early in a generation, the figure from before it stands.
+    pub fn maintenance(&mut self, generation_age: Duration, parts: &[&BuildProgress]) -> Option<f64> {
         let worst = parts.iter().try_fold(0.0, |worst: f64, part| Some(worst.max(part.maintenance?)))?;
-        self.measured =
-            if worst > 0.0 { (worst, Duration::ZERO) } else { (self.measured.0, self.measured.1 + elapsed) };
-        Some(if self.measured.1 < REMEMBERED_FOR { self.measured.0 } else { 0.0 })
+        self.measured = match self.measured {
+            (share, at) if worst == 0.0 && generation_age < at.min(QUIET_AFTER_RECOVERY) => {
+                (share, QUIET_AFTER_RECOVERY)
+            }
+            _ => (worst, generation_age),
+        };
+        Some(self.measured.0)
     }
 
     pub fn lasting_obstacle(&self) -> Option<Obstacle> {

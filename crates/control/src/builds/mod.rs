@@ -87,6 +87,8 @@ pub(crate) struct Conditions {
     pub(crate) now: Duration,
     /// The time since the epoch before.
     pub(crate) elapsed: Duration,
+    /// The time since the generation began.
+    pub(crate) generation_age: Duration,
     /// How long the last data epoch took.
     pub(crate) data_epoch_took: Duration,
     /// Whether the governor has stopped the new views.
@@ -198,7 +200,7 @@ impl Builds {
             let is_new = !is_ready && !view.has_had_capacity();
             let (is_stopped, load) = (conditions.stops_new_views && is_new, self.load.average());
             let would_enter = is_last && is_done && is_new && hopeless.is_none() && conditions.keeps_reserve;
-            let maintenance = build.admission.maintenance(conditions.elapsed, &parts);
+            let maintenance = build.admission.maintenance(conditions.generation_age, &parts);
             build.admission.obstacle = match () {
                 () if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
                     Some(Obstacle::Upstream)

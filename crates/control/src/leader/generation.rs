@@ -133,6 +133,7 @@ pub(crate) struct LiveGeneration {
     reports: BTreeMap<WorkerIndex, EpochReport>,
     uncommitted: Uncommitted,
     committing: Option<Committing>,
+    began_at: Duration,
     /// When all had run the last epoch, and whether any was congested then.
     last_ran_at: Duration,
     congested: bool,
@@ -156,6 +157,7 @@ impl LiveGeneration {
             governor: Governor::new(&settings, now),
             last_uptime: (now, terms.commit.as_ref().map_or(Uptime::default(), |commit| commit.uptime)),
             max_uptime_step: settings.fixed_interval() + STUCK_AFTER,
+            began_at: now,
             last_ran_at: now,
             is_building,
             protection: settings.protection,
@@ -540,7 +542,9 @@ impl LiveGeneration {
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
         let (stops_new_views, keeps_reserve) = (self.governor.stops_new_views(), self.protection);
-        let conditions = Conditions { now, elapsed, data_epoch_took, stops_new_views, keeps_reserve, counts };
+        let generation_age = now - self.began_at;
+        let conditions =
+            Conditions { now, elapsed, generation_age, data_epoch_took, stops_new_views, keeps_reserve, counts };
         let Steps { definitions, rejoining, wants_data_epoch } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports);
         if wants_data_epoch {

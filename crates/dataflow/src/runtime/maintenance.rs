@@ -13,6 +13,8 @@ use seamline_core::{Epoch, RelationId};
 
 /// A table changes steadily if it has in each of the last two spans of this length. Data epochs come more often.
 const SPAN: Duration = Duration::from_millis(2500);
+/// A rate is measured between two data epochs that are at least this far apart.
+const RATE_SPAN: Duration = Duration::from_millis(750);
 /// With fewer changes a second on a worker, a view is not measured. One that is costly even so overruns its budget.
 const MIN_RATE: f64 = 250.0;
 /// The most that a quick sample may find, for no full one to follow.
@@ -28,12 +30,18 @@ pub(crate) struct Traffic {
     by_table: BTreeMap<RelationId, VecDeque<(Duration, u64)>>,
     /// Those of the last epoch.
     latest: BTreeMap<RelationId, u64>,
+    /// The times of the latest data epochs, back to the last that is a [`RATE_SPAN`] before the newest.
+    data_epochs: VecDeque<Duration>,
     now: Duration,
 }
 
 impl Traffic {
     /// Notes an epoch's `changes`. It is `now` by the barriers' clock.
-    pub fn record(&mut self, now: Duration, changes: BTreeMap<RelationId, u64>) {
+    pub fn record(&mut self, now: Duration, is_data_epoch: bool, changes: BTreeMap<RelationId, u64>) {
+        if is_data_epoch {
+            self.data_epochs.push_back(now);
+            self.data_epochs.drain(..self.data_epochs.partition_point(|&at| at + RATE_SPAN <= now).saturating_sub(1));
+        }
         for (&table, &count) in changes.iter().filter(|(_, count)| **count > 0) {
             self.by_table.entry(table).or_default().push_back((now, count));
         }
@@ -48,11 +56,11 @@ impl Traffic {
     fn rate(&self, table: RelationId) -> Option<f64> {
         let epochs = self.by_table.get(&table)?;
         let (&(first, _), &(last, _)) = (epochs.front()?, epochs.back()?);
-        // Only the last span counts, so a bulk load that has ended is soon forgotten.
-        let recent = epochs.partition_point(|(at, _)| *at + SPAN < self.now).max(1);
-        let (count, since) = (epochs.range(recent..).map(|(_, count)| count).sum::<u64>(), epochs[recent - 1].0);
+        // Only the latest data epochs count, so a bulk load that has ended is soon forgotten.
+        let (&since, &until) = (self.data_epochs.front()?, self.data_epochs.back()?);
+        let count: u64 = epochs.iter().filter(|(at, _)| since < *at && *at <= until).map(|(_, count)| count).sum();
         (first + SPAN < self.now && self.now <= last + SPAN)
-            .then(|| count as f64 / (last - since).max(SPAN / 2).as_secs_f64())
+            .then(|| count as f64 / (until - since).max(RATE_SPAN).as_secs_f64())
     }
 }
 
@@ -150,7 +158,7 @@ mod tests {
         let (mut reached, mut waiting, mut shares) = (Epoch(0), 0, Vec::new());
         for epoch in 0..24 {
             let count = if epoch % 2 == 0 { changes(epoch / 2) } else { 0 };
-            traffic.record(Duration::from_millis(500 * epoch), [(TABLE, count)].into());
+            traffic.record(Duration::from_millis(500 * epoch), epoch % 2 == 0, [(TABLE, count)].into());
             waiting += count;
             if epoch >= 12 {
                 view.observe((&traffic, &[TABLE].into()), Epoch(epoch), 1, |it| it <= reached || waiting == 0);

@@ -193,7 +193,7 @@ impl Dataflow {
         };
 
         self.hurried = false;
-        self.measure_new_views(row_counts);
+        self.measure_new_views(barrier, row_counts);
         self.note_backlogs();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
@@ -390,9 +390,9 @@ impl Dataflow {
     }
 
     /// Goes on measuring the maintenance of the new views that are scanned, after an epoch with so many `changes`.
-    fn measure_new_views(&mut self, changes: BTreeMap<RelationId, u64>) {
+    fn measure_new_views(&mut self, barrier: &Barrier, changes: BTreeMap<RelationId, u64>) {
         let lags = &self.scheduler.lags;
-        self.traffic.record(lags.now(), changes);
+        self.traffic.record(lags.now(), barrier.data_epoch, changes);
         for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.is_at_last_stage() && view.overrun().is_none())
         {
             let mut maintenance = std::mem::take(&mut view.build.as_mut().expect("a new view").maintenance);
