@@ -37,7 +37,7 @@ marks! {
     RebuiltForBacklog RebuiltWhenOutgrown RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
     SwappedWithReaders Upgraded ViewPinned RebuiltForUpgrade
 
-    BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
+    WritersHeldBack BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 
     ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects
 

@@ -191,6 +191,7 @@ impl WorkerAssignment {
             }
             let mut sealed = sealed?;
             sealed.report.verdict = has_prepared.then(|| sealed.outcomes.remove(0).map(drop));
+            sealed.report.held_back = self.inbox.held_back();
             if let Some(observer) = &hooks.observer {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }
@@ -202,7 +203,6 @@ impl WorkerAssignment {
             sealed.report.busy_time = began.elapsed().saturating_sub(mesh.take_time());
             sealed.report.is_retrying = host.store.bucket().has_failed_within(began.elapsed() + RETRYING);
             sealed.report.time = Some(self.clock.read());
-            sealed.report.held_back = self.inbox.held_back();
             *self.scans.lock() = Some(dataflow.scans());
             if !barrier.definitions.is_empty() {
                 *self.catalog.lock() = Some(Arc::new(dataflow.catalog().clone()));
