@@ -33,7 +33,7 @@ pub(super) enum Obstacle {
     /// It reads a view that trails.
     Upstream,
     /// The cluster is full, or would be with it.
-    NoCapacity { load: f64, maintenance: f64 },
+    NoCapacity { load: f64, maintenance: Option<f64> },
     /// It has yet to meet the live changes that will show what it costs.
     Unmeasured,
     /// Staleness is near the promise.
@@ -56,13 +56,12 @@ impl Obstacle {
             Self::Upstream => "a view that it reads has trailed. REFRESH it once that has caught up".into(),
             Self::NoCapacity { load, maintenance } => {
                 let percent = |share: f64| format!("{:.0}%", share * 100.0);
+                let own = maintenance.map(|it| format!(", it would add {}", percent(it))).unwrap_or_default();
                 format!(
-                    "the cluster has had no room for it: live changes take {} of the time, it would add {}, and more \
-                     than {} would endanger the existing views' freshness; views that have only just become ready \
-                     count twice. Add workers, drop views, or try again later, at a lower load, or \
-                     when a bulk load has ended",
+                    "the cluster has had no room for it: live changes take {} of the time{own}, and more than {} would \
+                     endanger the existing views' freshness; views that have only just become ready count twice. Add \
+                     workers, drop views, or try again later, at a lower load, or when a bulk load has ended",
                     percent(load),
-percent(maintenance),
                     percent(MAX_LOAD)
                 )
             }

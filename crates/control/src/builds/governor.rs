@@ -1,10 +1,10 @@
-//! The one controller: it sets the backfills' share of the workers' threads from measured staleness.
+//! The one controller: it sets the backfills' share of the workers' threads from measured staleness and [load](super::load).
 //!
 //! Backfills run in idle time and their output travels apart from the epochs, so mostly they need no limit. But they share
 //! disks, caches, the network and the bucket with the standing views, and whatever harm they do there shows as staleness.
 //!
 //! The set point is 4 s by default. For each second that staleness is above it, the share is halved twice a second; below
-//! it, the share doubles at the same rate. New views are *stopped* altogether when
+//! it, the share doubles at the same rate. New views are *stopped* altogether while the cluster is full, and when
 //! staleness nears the promise. If it stays there although they have long been stopped, it is the store's doing and not
 //! theirs, and they go on with the least share.
 
@@ -21,10 +21,17 @@ const MARGIN: Duration = Duration::from_secs(1);
 /// The longest stop for staleness. By then, two commits have had the cluster to themselves.
 const MAX_STOP: Duration = Duration::from_secs(10);
 
+/// Why new views are stopped.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stop {
+    Full,
+    Stale,
+}
+
 pub(crate) struct Governor {
     set_point: Duration,
     share: f64,
-    is_stopped: bool,
+    stop: Option<Stop>,
     /// Since when staleness has been near the promise, or beyond.
     stale_since: Option<Duration>,
     updated_at: Duration,
@@ -37,23 +44,24 @@ impl Governor {
         let aim = if settings.early_commit { settings.freshness.min(fixed) } else { fixed };
         // With an aim near the promise or beyond, commits still get time to be made.
         let set_point = (PROMISED_STALENESS - MARGIN).max(aim + MARGIN);
-        Self { set_point, share: MIN_SHARE, is_stopped: false, stale_since: None, updated_at: now }
+        Self { set_point, share: MIN_SHARE, stop: None, stale_since: None, updated_at: now }
     }
 
     /// Returns the share from now on. With nothing to `control`, it is 1, as no staleness is the next backfill's doing.
-    pub(crate) fn update(&mut self, now: Duration, staleness: Duration, control: bool) -> f64 {
+    pub(crate) fn update(&mut self, now: Duration, staleness: Duration, is_full: bool, control: bool) -> f64 {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.stale_since = (staleness > self.set_point + MARGIN / 2).then(|| self.stale_since.unwrap_or(now));
-        self.is_stopped = control && self.stale_since.is_some_and(|since| now < since + MAX_STOP);
+        let is_stale = control && self.stale_since.is_some_and(|since| now < since + MAX_STOP);
+        self.stop = is_full.then_some(Stop::Full).or(is_stale.then_some(Stop::Stale));
         let error = self.set_point.as_secs_f64() - staleness.as_secs_f64();
-        let most = if self.is_stopped { MIN_SHARE } else { 1.0 };
+        let most = if self.stop.is_some() { MIN_SHARE } else { 1.0 };
         let share = self.share * (GAIN * error * elapsed.as_secs_f64()).exp2();
         self.share = if control { share.clamp(MIN_SHARE, most) } else { 1.0 };
         self.share
     }
 
-    pub(crate) fn stops_new_views(&self) -> bool {
-        self.is_stopped
+    pub(crate) fn stop(&self) -> Option<Stop> {
+        self.stop
     }
 
     /// What holds the backfills back, if anything does.

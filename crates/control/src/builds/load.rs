@@ -84,11 +84,10 @@ impl Load {
     }
 
     /// Takes capacity for a view that adds this much, if there is enough. The next view can then not be given the same.
-    /// One whose tables are quiet adds nothing, and so fits even beside a bulk load.
     pub fn reserve(&mut self, maintenance: f64) -> bool {
         let load = self.average.max(self.latest);
         let charge = self.newcomers.as_ref().map_or(0.0, |it| it.part_of(load)).min(MAX_CHARGE * maintenance);
-        let fits = maintenance == 0.0 || load + charge + maintenance <= MAX_LOAD;
+        let fits = load + charge + maintenance <= MAX_LOAD;
         if fits && maintenance > 0.0 {
             let first = Newcomers { load_before: load, maintenance: 0.0, watched: Duration::ZERO };
             self.newcomers.get_or_insert(first).maintenance += maintenance;

@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use seamline_core::catalog::{Cause, Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, SqlState, Trailing};
+use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, Result, SqlState, Trailing};
 
 use self::admission::{Admission, Obstacle};
 use self::eta::Eta;
+use self::governor::Stop;
 use self::load::{DataEpoch, Load};
 use crate::catalog::{indexes, seeds};
 
@@ -75,6 +76,20 @@ pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Ve
     states.into_iter().rev().map(|(id, state)| Definition::SetState(id, state)).collect()
 }
 
+/// Fails with the `refusal`, if there is one and a command's `definitions` create a view that has to be built.
+pub(crate) fn turn_away(refusal: Option<&Error>, definitions: &[Definition]) -> Result<()> {
+    let Some(refusal) = refusal else { return Ok(()) };
+    definitions.iter().try_for_each(|definition| match definition {
+        Definition::Create(_, relation) if relation.view().is_some() => Err(refusal.state.error(format!(
+            "{} \"{}\" is refused: {}",
+            relation.noun(),
+            relation.name,
+            refusal.message
+        ))),
+        _ => Ok(()),
+    })
+}
+
 /// The view, if it is backfilling, and at which stage.
 pub(crate) fn backfilling(catalog: &Catalog, id: RelationId) -> Option<(&View, u32)> {
     let view = catalog.get(id)?.view()?;
@@ -91,8 +106,8 @@ pub(crate) struct Conditions {
     pub(crate) generation_age: Duration,
     /// How long the last data epoch took.
     pub(crate) data_epoch_took: Duration,
-    /// Whether the governor has stopped the new views.
-    pub(crate) stops_new_views: bool,
+    /// Why the governor has stopped the new views, if it has.
+    pub(crate) stop: Option<Stop>,
     /// Whether a new view has to fit beside the load. It needn't without protection.
     pub(crate) keeps_reserve: bool,
     /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
@@ -118,6 +133,8 @@ pub(crate) struct Builds {
     load: Load,
     /// The view without a rate limit whose scan has last moved on, and when.
     last_scan: Option<(RelationId, Duration)>,
+    /// Whether a view has waited for capacity in vain, and the cluster has been full ever since.
+    has_refused: bool,
 }
 
 /// When a view that damage has failed is next built.
@@ -167,6 +184,17 @@ impl Builds {
             None if reports.iter().any(|report| report.row_count > 0) => self.load.observe_statements(took),
             None => {}
         }
+        self.has_refused &= self.is_full();
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.load.is_full()
+    }
+
+    /// Why a new view is refused at once, if it is. It would only wait as the last one has.
+    pub(crate) fn standing_refusal(&self) -> Option<Error> {
+        let obstacle = Obstacle::NoCapacity { load: self.load.average(), maintenance: None };
+        self.has_refused.then(|| SqlState::REFUSED.error(obstacle.explain()))
     }
 
     /// Takes every worker's report of one epoch, at whose end these views are `trailing`. Moves on the views whose stage
@@ -198,20 +226,19 @@ impl Builds {
             let build = self.builds.entry(id).or_default();
             let hopeless = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
             let is_new = !is_ready && !view.has_had_capacity();
-            let (is_stopped, load) = (conditions.stops_new_views && is_new, self.load.average());
+            let (stop, load) = (conditions.stop.filter(|_| is_new), self.load.average());
             let would_enter = is_last && is_done && is_new && hopeless.is_none() && conditions.keeps_reserve;
             let maintenance = build.admission.maintenance(conditions.generation_age, &parts);
-            build.admission.obstacle = match () {
-                () if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
+            build.admission.obstacle = match stop {
+                _ if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
                     Some(Obstacle::Upstream)
                 }
-                () if is_stopped => Some(Obstacle::Stale),
-                () if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
-                () if !would_enter => None,
-                () => match maintenance {
-                    Some(share) => {
-                        (!self.load.reserve(share)).then_some(Obstacle::NoCapacity { load, maintenance: share })
-                    }
+                Some(Stop::Full) => Some(Obstacle::NoCapacity { load, maintenance: None }),
+                Some(Stop::Stale) => Some(Obstacle::Stale),
+                None if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
+                None if !would_enter => None,
+                None => match maintenance {
+                    Some(share) => (!self.load.reserve(share)).then_some(Obstacle::NoCapacity { load, maintenance }),
                     None => Some(Obstacle::Unmeasured),
                 },
             };
@@ -222,7 +249,7 @@ impl Builds {
             let competes = |(other, at)| other != id && conditions.now < at + admission::COMPETES_FOR;
             // A paused view needs no capacity yet, but must keep up with the live changes in the end.
             let mut elapsed = conditions.elapsed;
-            if (is_stopped || is_new && self.load.is_full()) && view.rate_limit == Some(0) {
+            if stop.is_some() && view.rate_limit == Some(0) {
                 let is_behind = parts.iter().any(|part| part.is_behind);
                 if is_behind { elapsed /= admission::EXCUSED_WAITS_LONGER } else { build.admission.made_progress() }
             } else if build.is_new
@@ -237,6 +264,7 @@ impl Builds {
             build.is_rebuild |= view.is_being_repaired;
             let counts = conditions.counts && !is_excused && !build.is_rebuild;
             let overdue = counts.then(|| build.admission.wait(elapsed, build.is_new)).flatten();
+            self.has_refused |= overdue.is_some() && stop == Some(Stop::Full);
             if let Some(error) = hopeless.filter(|_| !catalog.superseded().any(|view| view == id)).or(overdue) {
                 build.admission = Admission::default();
                 stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
@@ -302,7 +330,6 @@ impl Builds {
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
     /// `governed_by` is why the governor is holding all backfills back.
     pub(crate) fn status(&self, present: &Catalog, committed: &Catalog, governed_by: Option<&str>) -> Vec<ViewStatus> {
-        let governed_by = governed_by.or(self.load.is_full().then(|| Obstacle::Behind.name()));
         let is_unlimited =
             |view: &View| view.rate_limit.is_none() && matches!(view.state, ViewState::Backfilling { .. });
         let are_threads_shared = present.views().filter(|(_, view)| is_unlimited(view)).count() > 1;

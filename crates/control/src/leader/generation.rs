@@ -139,6 +139,9 @@ pub(crate) struct LiveGeneration {
     congested: bool,
     /// Whether any view was being built then.
     is_building: bool,
+    /// Whether the cluster was full then, and what new views are told if one has already waited for capacity in vain.
+    is_full: bool,
+    refusal: Option<Error>,
     /// Whether its barriers pause merges, for a handover.
     pauses_merges: bool,
     /// Why a worker can't reach a table's source.
@@ -177,6 +180,8 @@ impl LiveGeneration {
             reports: BTreeMap::new(),
             committing: None,
             congested: false,
+            is_full: false,
+            refusal: None,
             pauses_merges: false,
             sources_down: BTreeMap::new(),
             objects_named: 0,
@@ -360,6 +365,7 @@ impl LiveGeneration {
             }
             _ => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
         };
+        let decision = decision.and_then(|it| builds::turn_away(self.refusal.as_ref(), &it.0).map(|()| it));
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
             self.define(definitions);
@@ -519,6 +525,7 @@ impl LiveGeneration {
             self.recovery.observe(took, data_epoch.period);
         }
         builds.measure_load(took, data_epoch, &reports);
+        (self.is_full, self.refusal) = (self.protection && builds.is_full(), builds.standing_refusal());
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
@@ -541,10 +548,9 @@ impl LiveGeneration {
         self.unsound = in_background().map(|part| part.view).collect();
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
-        let (stops_new_views, keeps_reserve) = (self.governor.stops_new_views(), self.protection);
+        let (stop, keeps_reserve) = (self.governor.stop(), self.protection);
         let generation_age = now - self.began_at;
-        let conditions =
-            Conditions { now, elapsed, generation_age, data_epoch_took, stops_new_views, keeps_reserve, counts };
+        let conditions = Conditions { now, elapsed, generation_age, data_epoch_took, stop, keeps_reserve, counts };
         let Steps { definitions, rejoining, wants_data_epoch } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports);
         if wants_data_epoch {
@@ -685,10 +691,10 @@ impl LiveGeneration {
             }
         }
         let staleness = self.cadence.staleness(now.elapsed);
-        let share = self.governor.update(now.elapsed, staleness, self.protection && self.is_building);
+        let share = self.governor.update(now.elapsed, staleness, self.is_full, self.protection && self.is_building);
         let allowance = Allowance {
             share: if self.is_stuck(now.elapsed) { 0.0 } else { share },
-            stops_new_views: self.governor.stops_new_views(),
+            stops_new_views: self.governor.stop().is_some(),
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };

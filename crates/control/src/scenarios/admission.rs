@@ -140,25 +140,21 @@ fn a_recovery_does_not_let_in_a_view_that_does_not_fit_but_the_end_of_its_load_d
     assert_eq!(committed_state(story.wait(3000)), "ready");
 }
 
-fn cost_a_little(_: &Barrier, report: &mut EpochReport) {
-    report.builds.iter_mut().for_each(|it| it.maintenance = Some(if it.view == V { 0.01 } else { 0.0 }));
-}
-
 #[test]
 fn a_view_waits_out_a_bulk_load_that_ends() {
     let mut story = backfilling(true);
-    story.symptoms(cost_a_little).live(10, true, |_| 300);
-    story.finish_stages("a", 2).finish_stages("b", 2).live(40, true, |_| 300);
-    assert_eq!(committed_state(story.expect_views("v stage1 10/16 live load").resume().wait(3000)), "ready");
+    story.live(10, true, |_| 300).finish_stages("a", 2).finish_stages("b", 2).live(40, true, |_| 300);
+    assert_eq!(committed_state(story.expect_views("v stage0 10/16 live load").resume().wait(3000)), "ready");
 }
 
 #[test]
-fn a_full_cluster_refuses_a_view_that_would_add_to_its_load_within_a_minute_but_takes_one_on_quiet_tables() {
+fn a_full_cluster_refuses_one_view_within_a_minute_and_the_next_at_once_until_it_has_capacity() {
     for (is_flood, milliseconds) in [(true, 300), (false, 1800)] {
         let mut story = backfilling(true);
-        story.symptoms(cost_a_little).live(15, is_flood, |_| milliseconds).finish_stages("a", 2).finish_stages("b", 2);
-        assert_eq!(committed_state(story.live(60, is_flood, |_| milliseconds)), "failed");
-        assert_eq!(ready_count(story.create("w", Some(2)).live(10, is_flood, |_| milliseconds)), 1);
+        assert_eq!(committed_state(story.live(65, is_flood, |_| milliseconds)), "failed");
+        story.skip().create("w", Some(2)).create("u", None).live(5, is_flood, |_| milliseconds);
+        assert!(story.trace.join("; ").contains("53000; ok"), "{:?}", story.trace);
+        assert!(story.resume().wait(3000).create("w", Some(2)).committed.find("w").is_some());
     }
 }
 

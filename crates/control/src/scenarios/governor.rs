@@ -34,15 +34,15 @@ fn after_a_join_backfills_start_small() {
 }
 
 #[test]
-fn a_full_cluster_leaves_a_backfill_its_idle_time_and_says_what_slows_it() {
-    let slowed = |fill: fn(&mut Story) -> &mut Story| {
+fn a_full_cluster_stops_a_backfill_until_it_has_capacity_again() {
+    let stopped = |fill: fn(&mut Story) -> &mut Story| {
         let mut story = backfilling(true);
-        assert!(!fill(&mut story).expect_views("v stage0 10/16 live load").stops_new_views);
+        assert!(fill(&mut story).expect_views("v stage0 10/16 live load").stops_new_views);
         assert_eq!(story.symptoms(|_, _| {}).live(8, false, |_| 1000).expect_views("v stage0 10/16 -").share, 1.0);
     };
-    slowed(|story| story.live(20, false, |_| 1700));
-    slowed(|story| story.live(10, true, |_| 300));
-    slowed(|story| story.symptoms(|_, report| report.memory_used = 1.1).wait(10_000));
+    stopped(|story| story.live(20, false, |_| 1700));
+    stopped(|story| story.live(10, true, |_| 300));
+    stopped(|story| story.symptoms(|_, report| report.memory_used = 1.1).wait(10_000));
 }
 
 #[test]
