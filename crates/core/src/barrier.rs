@@ -10,6 +10,10 @@ use crate::clock::Uptime;
 use crate::index::IndexCandidate;
 use crate::{Epoch, Error, PeerAddress, RelationId, Result, WorkerIndex};
 
+/// The longest that data epochs may take, one after another, within the five seconds: a change waits for one and runs in the next,
+/// which leaves half a second for the commit.
+pub const EPOCH_DEADLINE: Duration = Duration::from_millis(2250);
+
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Barrier {
@@ -31,6 +35,8 @@ pub struct Barrier {
     pub definitions: Vec<Definition>,
     /// The trailing views that have caught up, and are to be tried in this epoch.
     pub rejoining: Vec<RelationId>,
+    /// The ready views that are to trail from this epoch on, as the cluster is overloaded.
+    pub shed: Vec<RelationId>,
     /// What the unfinished views may take, from this barrier to the next.
     pub allowance: Allowance,
     /// The worker that is to run a [prepared write](crate::cluster::Command::AfterWrite) in this epoch, and the write's number.
@@ -88,6 +94,12 @@ pub struct EpochReport {
     pub memory_used: f64,
     /// For how long it had been holding back the writers of some table, as of the last data epoch.
     pub held_back: Duration,
+    /// The seconds that the rows which it admitted are reckoned to take.
+    pub cost: f64,
+    /// The part of that for rows within their tables' steady rates.
+    pub steady_cost: f64,
+    /// Each view's part of the time that the flows took by the wall clock; nothing, if the epoch was far from its deadline.
+    pub view_times: Vec<(RelationId, Duration)>,
     /// What its [steady clock](crate::clock::SteadyClock) says.
     pub time: Option<SystemTime>,
     /// Whether the barrier's [prepared write](Barrier::prepared) was made, if it is this worker's.
@@ -141,6 +153,8 @@ pub enum Overrun {
     Upstream,
     /// A relation that it reads has been truncated, loaded or replaced, or has had more changes than an epoch can take.
     BulkChange,
+    /// The cluster has had no room for all views, and it is among the youngest.
+    Overload,
 }
 
 impl Overrun {
@@ -153,6 +167,7 @@ impl Overrun {
             Self::Error => "a failed update",
             Self::Upstream => "upstream",
             Self::BulkChange => "a bulk change upstream",
+            Self::Overload => "older views",
         }
     }
 }
@@ -170,7 +185,7 @@ pub struct BuildProgress {
     pub stage_done: bool,
     /// Whether it is further behind the live changes than it means to be.
     pub is_behind: bool,
-    /// The share of this worker's threads that a new view would take in the epochs, once that has been measured.
+    /// The share of this worker's threads that the view would take in the epochs, once that has been measured.
     pub maintenance: Option<f64>,
     /// Why it was last left out of an epoch, if it is ready.
     pub overrun: Option<Overrun>,

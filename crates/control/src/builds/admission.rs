@@ -2,7 +2,8 @@
 //!
 //! Nothing is predicted. A new view enters once it has caught up in the time that epochs leave idle, if the maintenance
 //! that its workers have measured meanwhile fits beside the [load](super::load). If it overruns an epoch all the same, it
-//! trails. A view that trails had its capacity already, and needs only to catch up. No view waits without end.
+//! trails. A view that trails had its capacity already, and needs only to catch up, unless it was [shed](super::shedding).
+//! No view waits without end.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use super::load::MAX_LOAD;
 const MAX_WAIT: Duration = Duration::from_secs(50);
 /// For how long after a backfill has last scanned a row it counts as competing for the idle time.
 pub(super) const COMPETES_FOR: Duration = Duration::from_secs(10);
-/// How many times as long a view may stay behind through no fault of its own: ten minutes. That bounds its backlog.
+/// How many times as long a view may stay behind through no fault of its own: ten minutes if it is new, and two hours if it is
+/// ready. That bounds its backlog.
 pub(super) const EXCUSED_WAITS_LONGER: u32 = 12;
 /// An obstacle that has held a view for this long is shown in place of its rate limit.
 const LASTING: Duration = Duration::from_secs(5);
@@ -34,6 +36,8 @@ pub(super) enum Obstacle {
     Upstream,
     /// The cluster is full, or would be with it.
     NoCapacity { load: f64, maintenance: Option<f64> },
+    /// Ready views have been [shed](super::shedding), and are not all back.
+    Overload,
     /// It has yet to meet the live changes that will show what it costs.
     Unmeasured,
     /// Staleness is near the promise.
@@ -44,7 +48,7 @@ impl Obstacle {
     /// What `throttled_by` shows.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Behind | Self::NoCapacity { .. } | Self::Unmeasured => "live load",
+            Self::Behind | Self::NoCapacity { .. } | Self::Overload | Self::Unmeasured => "live load",
             Self::Upstream => "upstream",
             Self::Stale => "staleness",
         }
@@ -65,6 +69,9 @@ impl Obstacle {
                     percent(MAX_LOAD)
                 )
             }
+            Self::Overload => "the cluster has had no room for it beside older views. Add workers, drop views, or try again \
+                               at a lower load"
+                .into(),
             Self::Stale => "the existing views have been nearly five seconds stale. Add workers, or try again at a lower \
                             load, or when the store is faster"
                 .into(),

@@ -31,6 +31,13 @@ pub(crate) struct DataEpoch {
     pub(crate) slot: Duration,
 }
 
+impl DataEpoch {
+    /// The share of the time that it took.
+    pub(super) fn load(self) -> f64 {
+        self.took.div_duration_f64(self.slot.clamp(Duration::from_millis(1), MAX_PERIOD))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Load {
     average: f64,
@@ -64,8 +71,8 @@ impl Load {
     }
 
     /// While a worker `is_saturated` in some other way than by time, the load is 1.
-    pub fn observe_data_epoch(&mut self, DataEpoch { took, period, slot }: DataEpoch, is_saturated: bool) {
-        let of_streams = took.as_secs_f64() / slot.clamp(Duration::from_millis(1), MAX_PERIOD).as_secs_f64();
+    pub fn observe_data_epoch(&mut self, data_epoch: DataEpoch, is_saturated: bool) {
+        let (DataEpoch { took, period, .. }, of_streams) = (data_epoch, data_epoch.load());
         let of_statements = std::mem::take(&mut self.longest_statements).div_duration_f64(MAX_PERIOD);
         self.latest = if is_saturated { 1.0 } else { of_streams.max(of_statements).min(1.0) };
         // One data epoch is no trend, however long the stall before it or in it.

@@ -8,18 +8,20 @@ pub mod load;
 
 mod admission;
 mod eta;
+mod shedding;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::catalog::{Cause, Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, Result, SqlState, Trailing};
+use seamline_core::{BuildProgress, Catalog, EpochReport, Error, Overrun, RelationId, Result, SqlState, Trailing};
 
 use self::admission::{Admission, Obstacle};
 use self::eta::Eta;
 use self::governor::Stop;
 use self::load::{DataEpoch, Load};
+use self::shedding::Shedding;
 use crate::catalog::{indexes, seeds};
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
@@ -104,11 +106,13 @@ pub(crate) struct Conditions {
     pub(crate) elapsed: Duration,
     /// The time since the generation began.
     pub(crate) generation_age: Duration,
+    /// The epoch, if it was a data epoch.
+    pub(crate) data_epoch: Option<DataEpoch>,
     /// How long the last data epoch took.
     pub(crate) data_epoch_took: Duration,
     /// Why the governor has stopped the new views, if it has.
     pub(crate) stop: Option<Stop>,
-    /// Whether a new view has to fit beside the load. It needn't without protection.
+    /// Whether views have to fit beside the load. They needn't without protection.
     pub(crate) keeps_reserve: bool,
     /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
     pub(crate) counts: bool,
@@ -120,6 +124,8 @@ pub(crate) struct Steps {
     pub(crate) definitions: Vec<Definition>,
     /// See [`seamline_core::Barrier::rejoining`].
     pub(crate) rejoining: Vec<RelationId>,
+    /// See [`seamline_core::Barrier::shed`].
+    pub(crate) shed: Vec<RelationId>,
     /// Whether a view waits only for changes to be measured on.
     pub(crate) wants_data_epoch: bool,
 }
@@ -131,6 +137,9 @@ pub(crate) struct Builds {
     /// The views that damage has failed since they were last ready.
     retries: BTreeMap<RelationId, Retry>,
     load: Load,
+    shedding: Shedding,
+    /// Whether a view that was shed has yet to return.
+    is_overloaded: bool,
     /// The view without a rate limit whose scan has last moved on, and when.
     last_scan: Option<(RelationId, Duration)>,
     /// Whether a view has waited for capacity in vain, and the cluster has been full ever since.
@@ -184,17 +193,25 @@ impl Builds {
             None if reports.iter().any(|report| report.row_count > 0) => self.load.observe_statements(took),
             None => {}
         }
+        self.is_overloaded = reports[0].builds.iter().any(|part| part.overrun == Some(Overrun::Overload));
         self.has_refused &= self.is_full();
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.load.is_full()
+        self.is_overloaded || self.load.is_full()
+    }
+
+    /// What keeps new views out while the cluster is full.
+    fn lack_of_room(&self) -> Obstacle {
+        match self.is_overloaded {
+            true => Obstacle::Overload,
+            false => Obstacle::NoCapacity { load: self.load.average(), maintenance: None },
+        }
     }
 
     /// Why a new view is refused at once, if it is. It would only wait as the last one has.
     pub(crate) fn standing_refusal(&self) -> Option<Error> {
-        let obstacle = Obstacle::NoCapacity { load: self.load.average(), maintenance: None };
-        self.has_refused.then(|| SqlState::REFUSED.error(obstacle.explain()))
+        self.has_refused.then(|| SqlState::REFUSED.error(self.lack_of_room().explain()))
     }
 
     /// Takes every worker's report of one epoch, at whose end these views are `trailing`. Moves on the views whose stage
@@ -212,6 +229,10 @@ impl Builds {
         }
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
         let (mut steps, mut stuck) = (Steps::default(), BTreeMap::new());
+        if let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) {
+            steps.shed = self.shedding.observe(data_epoch, reports, catalog, trailing);
+        }
+        let lack_of_room = self.lack_of_room();
         for (id, parts) in by_view {
             // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
             let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
@@ -228,13 +249,18 @@ impl Builds {
             let is_new = !is_ready && !view.has_had_capacity();
             let (stop, load) = (conditions.stop.filter(|_| is_new), self.load.average());
             let would_enter = is_last && is_done && is_new && hopeless.is_none() && conditions.keeps_reserve;
+            let was_shed = parts[0].overrun == Some(Overrun::Overload);
             let maintenance = build.admission.maintenance(conditions.generation_age, &parts);
             build.admission.obstacle = match stop {
                 _ if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
                     Some(Obstacle::Upstream)
                 }
-                Some(Stop::Full) => Some(Obstacle::NoCapacity { load, maintenance: None }),
+                Some(Stop::Full) => Some(lack_of_room),
                 Some(Stop::Stale) => Some(Obstacle::Stale),
+                None if was_shed => {
+                    let returns = is_done && maintenance.is_some_and(|share| self.shedding.readmit(share));
+                    (!returns).then_some(Obstacle::Overload)
+                }
                 None if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
                 None if !would_enter => None,
                 None => match maintenance {
@@ -252,11 +278,12 @@ impl Builds {
             if stop.is_some() && view.rate_limit == Some(0) {
                 let is_behind = parts.iter().any(|part| part.is_behind);
                 if is_behind { elapsed /= admission::EXCUSED_WAITS_LONGER } else { build.admission.made_progress() }
-            } else if build.is_new
-                && build.admission.obstacle == Some(Obstacle::Behind)
-                && self.last_scan.is_some_and(competes)
+            } else if was_shed && !build.is_new
+                || build.is_new
+                    && build.admission.obstacle == Some(Obstacle::Behind)
+                    && self.last_scan.is_some_and(competes)
             {
-                // Whether it can keep up shows only once the other backfills leave it the idle time.
+                // Whether it can keep up shows only once the older views or the other backfills leave it the idle time.
                 elapsed /= admission::EXCUSED_WAITS_LONGER;
             }
             // A ready view fails with its upstream, if at all, and then comes back with it.

@@ -19,6 +19,7 @@ use seamline_core::{
 };
 
 use crate::builds::governor::Governor;
+use crate::builds::load::DataEpoch;
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, seeds, shadows, size, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
@@ -118,6 +119,8 @@ pub(crate) struct LiveGeneration {
     /// The views that trail as of the last epoch that all have run, and those of them that are to try the next.
     trailing: BTreeSet<RelationId>,
     rejoining: Vec<RelationId>,
+    /// The views that the next barrier sheds.
+    shed: Vec<RelationId>,
     /// The views that were in the background in that epoch, or may have had errors. Only while there are shadows is it complete.
     unsound: BTreeSet<RelationId>,
     /// The replacements and shadows that the last commit has ready, and neither it nor the next has trailing.
@@ -168,6 +171,7 @@ impl LiveGeneration {
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
             trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
             rejoining: Vec::new(),
+            shed: Vec::new(),
             unsound: BTreeSet::new(),
             whole_replacements: BTreeSet::new(),
             may_settle: false,
@@ -536,11 +540,17 @@ impl LiveGeneration {
         }
         contents.held_back = reports.iter().map(|report| report.held_back).max().unwrap_or_default();
 
-        self.advance_views(now, &reports, builds);
+        self.advance_views(now, data_epoch, &reports, builds);
     }
 
     /// Decides what follows for the views from all `reports` of an epoch. No other is running, so they are current.
-    fn advance_views(&mut self, now: Duration, reports: &[EpochReport], builds: &mut Builds) {
+    fn advance_views(
+        &mut self,
+        now: Duration,
+        data_epoch: Option<DataEpoch>,
+        reports: &[EpochReport],
+        builds: &mut Builds,
+    ) {
         let in_background = || reports[0].builds.iter();
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
         let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
@@ -550,8 +560,9 @@ impl LiveGeneration {
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
         let (stop, keeps_reserve) = (self.governor.stop(), self.protection);
         let generation_age = now - self.began_at;
-        let conditions = Conditions { now, elapsed, generation_age, data_epoch_took, stop, keeps_reserve, counts };
-        let Steps { definitions, rejoining, wants_data_epoch } =
+        let conditions =
+            Conditions { now, elapsed, generation_age, data_epoch, data_epoch_took, stop, keeps_reserve, counts };
+        let Steps { definitions, rejoining, shed, wants_data_epoch } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports);
         if wants_data_epoch {
             self.cadence.offer_data_epoch(now);
@@ -561,7 +572,7 @@ impl LiveGeneration {
         if definitions.iter().any(is_final) || !rejoining.is_empty() {
             self.ask(Need::Commit, self.cadence.next_epoch());
         }
-        self.rejoining = rejoining;
+        (self.rejoining, self.shed) = (rejoining, shed);
         self.define(if definitions.is_empty() { builds::dequeue(&self.catalog, &self.trailing) } else { definitions });
         self.define(shadows::follow_replacement(&self.catalog, &self.trailing));
         if self.may_settle {
@@ -712,6 +723,7 @@ impl LiveGeneration {
             pauses_merges: self.pauses_merges,
             definitions,
             rejoining,
+            shed: take(&mut self.shed),
             allowance,
             prepared,
         };

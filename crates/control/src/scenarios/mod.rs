@@ -10,6 +10,7 @@ mod indexes;
 mod membership;
 mod placement;
 mod shadows;
+mod shedding;
 mod trailing;
 mod views;
 
@@ -48,6 +49,9 @@ struct Story {
     trailing: BTreeSet<RelationId>,
     has_caught_up: bool,
     can_rejoin: bool,
+    /// The views that have ever been shed, and the milliseconds that each view takes in a data epoch.
+    shed: BTreeSet<RelationId>,
+    costs: BTreeMap<RelationId, u64>,
     /// What else the workers report of each epoch.
     symptoms: fn(&Barrier, &mut EpochReport),
     /// The last commit proposed, and its catalog.
@@ -94,6 +98,8 @@ impl Story {
             trailing: BTreeSet::new(),
             has_caught_up: false,
             can_rejoin: true,
+            shed: BTreeSet::new(),
+            costs: BTreeMap::new(),
             commit: None,
             committed: Catalog::default(),
             symptoms: |_, _| {},
@@ -354,6 +360,12 @@ impl Story {
         Vec::new()
     }
 
+    /// What each view that doesn't trail takes in a data epoch.
+    fn view_times(&self) -> impl Iterator<Item = (RelationId, Duration)> {
+        let in_epoch = self.costs.iter().filter(|(view, _)| !self.trailing.contains(view));
+        in_epoch.map(|(&view, &cost)| (view, Duration::from_millis(cost)))
+    }
+
     fn run_epoch(&mut self, workers: &[LinkId], barrier: &Barrier) -> Vec<Event> {
         let mut line = format!("{}{}", barrier.epoch, if barrier.commit { "!" } else { "" });
         line += if barrier.pauses_merges { " paused" } else { "" };
@@ -382,6 +394,11 @@ impl Story {
             line += &format!(" {}:rejoin", self.catalog.get(*view).unwrap().name);
             self.trailing.retain(|other| other != view || !self.can_rejoin);
         }
+        for view in &barrier.shed {
+            line += &format!(" {}:shed", self.catalog.get(*view).unwrap().name);
+            self.trailing.insert(*view);
+            self.shed.insert(*view);
+        }
         self.trace.push(line);
         self.data_epochs.extend(barrier.data_epoch.then_some(barrier.epoch.0));
         (self.share, self.stops_new_views) = (barrier.allowance.share, barrier.allowance.stops_new_views);
@@ -394,7 +411,8 @@ impl Story {
                 let (stage, done, overrun) = match relation.view()?.state {
                     ViewState::Backfilling { stage } => (stage, done, None),
                     ViewState::Ready { .. } if self.trailing.contains(&view) => {
-                        (1, 2 * u32::from(self.has_caught_up), Some(Overrun::Time))
+                        let overrun = if self.shed.contains(&view) { Overrun::Overload } else { Overrun::Time };
+                        (1, 2 * u32::from(self.has_caught_up), Some(overrun))
                     }
                     _ => return None,
                 };
@@ -405,13 +423,18 @@ impl Story {
                     stages: 2,
                     overrun,
                     stage_done: stage < done,
-                    maintenance: Some(0.0),
+                    maintenance: Some(self.costs.get(&view).map_or(0.0, |&cost| cost as f64 / 2000.0)),
                     rows_scanned: 5,
                     rows_total: 8,
                     ..BuildProgress::default()
                 })
             });
-            let mut report = EpochReport { builds: builds.collect(), threads: 2, ..EpochReport::default() };
+            let mut report = EpochReport {
+                builds: builds.collect(),
+                view_times: self.view_times().collect(),
+                threads: 2,
+                ..EpochReport::default()
+            };
             (self.symptoms)(barrier, &mut report);
             news.push((link, Progress::Ran(barrier.epoch, report)));
             let upload = Upload {

@@ -34,7 +34,7 @@ use seamline_core::catalog::{Constant, Kind, Relation};
 use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Overrun, Ownership, Pace, Partition,
+    Barrier, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun, Ownership, Pace, Partition,
     PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
@@ -175,6 +175,7 @@ impl Dataflow {
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took;
         let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
+        let view_times = Vec::from_iter(timed.wall_times().filter(|_| writes_took + flows_took > EPOCH_DEADLINE / 2));
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
         self.advance_bulk_shuffles(barrier).await?;
@@ -200,6 +201,7 @@ impl Dataflow {
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
+        report.view_times = view_times;
         (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
         tracing::debug!(
             epoch = barrier.epoch.0,
@@ -326,7 +328,8 @@ impl Dataflow {
                 output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
             });
         let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
-        let (mut carried, mut overruns) = (Carried::new(), Vec::new());
+        let shed = barrier.shed.iter().filter(|id| self.views.get(id).is_some_and(View::is_in_epoch));
+        let (mut carried, mut overruns) = (Carried::new(), Vec::from_iter(shed.map(|&id| (id, Overrun::Overload))));
         for (id, output) in outputs.map_err(|(_, error)| error)? {
             match output {
                 Ok(parts) => parts.into_iter().for_each(|(round, it)| carried.entry(round).or_default().extend(it)),
@@ -407,8 +410,11 @@ impl Dataflow {
 
     fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {
         let lags = &self.scheduler.lags;
-        let builds: Vec<_> =
+        let mut builds: Vec<_> =
             self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
+        for shed in builds.iter_mut().filter(|build| build.overrun == Some(Overrun::Overload)) {
+            shed.maintenance = Some(self.host.spending.cores(shed.view) / self.host.threads as f64);
+        }
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         EpochReport {
             row_count,

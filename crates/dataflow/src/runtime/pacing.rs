@@ -33,6 +33,15 @@ pub(super) struct Timed<'a> {
     pub stopped: &'a Stopped,
 }
 
+impl Timed<'_> {
+    /// Each view's part of the time that the flows took, by its processor time.
+    pub fn wall_times(&self) -> impl Iterator<Item = (RelationId, Duration)> {
+        let all_views: Duration = self.view_times.values().sum();
+        let busy = self.view_times.iter().filter(|(_, time)| !time.is_zero());
+        busy.map(move |(&view, time)| (view, self.flows_took.mul_f64(time.div_duration_f64(all_views))))
+    }
+}
+
 impl Pacing {
     pub fn new(host: &Host, workers: usize) -> Self {
         Self { quotas: Quotas::new(host.table_costs.clone(), workers, host.threads), sources: BTreeMap::new() }
@@ -78,7 +87,7 @@ impl Pacing {
         let (mut absent, mut awaited) = (BTreeMap::new(), BTreeSet::new());
         for (id, overrun) in views.iter().filter_map(|(id, view)| Some((id, view.overrun()?))) {
             sources(id)
-                .filter(|_| !epoch.stopped.contains_key(id))
+                .filter(|_| !epoch.stopped.contains_key(id) || overrun == Overrun::Overload)
                 .for_each(|table| *absent.entry(table).or_insert(0) += 1);
             awaited.extend(sources(id).filter(|_| overrun == Overrun::BulkChange));
         }
@@ -114,10 +123,8 @@ impl Pacing {
             }
         };
         charge(&written, epoch.puts_took);
-        let all_views: Duration = epoch.view_times.values().sum();
-        for (view, time) in epoch.view_times.iter().filter(|(_, time)| !time.is_zero()) {
-            let sources = self.sources.get(view).map_or(&[][..], Vec::as_slice);
-            charge(sources, epoch.flows_took.mul_f64(time.div_duration_f64(all_views)));
+        for (view, time) in epoch.wall_times() {
+            charge(self.sources.get(&view).map_or(&[][..], Vec::as_slice), time);
         }
         samples
     }

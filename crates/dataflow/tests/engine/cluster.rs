@@ -58,6 +58,8 @@ pub struct Cluster {
     /// The views that trail as of the last epoch, and those that are to try the next.
     pub trailing: BTreeMap<RelationId, Overrun>,
     rejoining: Vec<RelationId>,
+    /// The views that the next barrier sheds.
+    pub shed: Vec<RelationId>,
     writes: Vec<(usize, Write)>,
     uploading: Option<(Epoch, Catalog, Tables, Uploads, Trailing)>,
     committed: Option<(Commit, Catalog, Tables)>,
@@ -106,6 +108,7 @@ impl Cluster {
             definitions: Vec::new(),
             trailing: BTreeMap::new(),
             rejoining: Vec::new(),
+            shed: Vec::new(),
             history: BTreeMap::new(),
             writes: Vec::new(),
             uploading: None,
@@ -362,6 +365,7 @@ impl Cluster {
             congested: false,
             definitions,
             rejoining,
+            shed: std::mem::take(&mut self.shed),
             allowance,
             prepared: None,
         }

@@ -184,6 +184,29 @@ fn a_view_that_is_too_slow_trails_with_the_views_on_it_and_rejoins_across_restar
 }
 
 #[test]
+fn a_view_that_is_shed_trails_with_the_views_on_it_and_returns_exact_across_restarts() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        let copy = || Plan::Project(scan(table), vec![Op::Integer.of(&[0]), Op::Integer.of(&[1])]);
+        let [old, young] = [(); 2].map(|()| cluster.create_view(copy(), None, Placement::Owner));
+        let on_it = cluster.create_view(self_join(young), None, Placement::Owner);
+        cluster.finish_backfills().await;
+
+        (cluster.allowance.share, cluster.shed) = (0.0, vec![young]);
+        for first in [10, 20, 30] {
+            write(&mut cluster, table, first..first + 10);
+            cluster.commit().await;
+            let causes = [old, young, on_it].map(|view| cluster.trailing.get(&view).copied());
+            assert_eq!(causes, [None, Some(Overrun::Overload), Some(Overrun::Upstream)]);
+            cluster.restart(first as usize / 10).await;
+        }
+        cluster.allowance.share = 1.0;
+        cluster.finish_backfills().await;
+        assert_eq!(cluster.read(on_it, Default::default()).await.unwrap().len(), 1600);
+    });
+}
+
+#[test]
 fn a_stopped_view_holds_up_no_second_epoch_with_the_same_changes() {
     for_seeds(4, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;

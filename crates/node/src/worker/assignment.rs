@@ -191,11 +191,11 @@ impl WorkerAssignment {
             }
             let mut sealed = sealed?;
             sealed.report.verdict = has_prepared.then(|| sealed.outcomes.remove(0).map(drop));
-            sealed.report.held_back = self.inbox.held_back();
+            self.inbox.set_quotas(dataflow.quotas());
+            self.inbox.complete(&mut sealed.report);
             if let Some(observer) = &hooks.observer {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }
-            self.inbox.set_quotas(dataflow.quotas());
             self.inbox.settle(&barrier, sealed.outcomes)?;
             // It is drawn on only between generations.
             lacks_reserve = lacks_reserve && host.store.bucket().lacks_reserve().await;

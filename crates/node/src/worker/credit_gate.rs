@@ -15,7 +15,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::RelationId;
@@ -24,9 +23,6 @@ use tokio::sync::{Mutex as Fifo, OwnedMutexGuard, watch};
 
 /// The part of a data epoch that is shared out equally among the tables in it, for use even when it is full.
 const RESERVED_SHARE: f64 = 0.25;
-/// How much of its steady rate a table may always put into a data epoch. It is the longest period that keeps the five seconds: a
-/// change waits for one epoch and runs in the next, which leaves half a second for the commit.
-pub(super) const STEADY_CREDIT: Duration = Duration::from_millis(2250);
 
 #[derive(Default)]
 pub(super) struct CreditGate {
@@ -38,7 +34,7 @@ pub(super) struct CreditGate {
 #[derive(Default)]
 struct State {
     quotas: BTreeMap<RelationId, Quota>,
-    /// The rows that each table steadily brings in [`STEADY_CREDIT`].
+    /// The rows that each table steadily brings in the time of [`seamline_core::EPOCH_DEADLINE`].
     steady_rows: BTreeMap<RelationId, u64>,
     /// The rows of all [`Ticket`]s, and whether one is oversize.
     rows: BTreeMap<RelationId, u64>,
@@ -48,7 +44,7 @@ struct State {
 /// Some rows' share of their tables' quotas, until it is dropped.
 pub(super) struct Ticket {
     state: watch::Sender<State>,
-    rows: Vec<(RelationId, u64)>,
+    pub(super) rows: Vec<(RelationId, u64)>,
     pub(super) is_oversize: bool,
 }
 
@@ -83,6 +79,15 @@ impl State {
 impl CreditGate {
     pub(super) fn set(&self, quotas: BTreeMap<RelationId, Quota>, steady_rows: BTreeMap<RelationId, u64>) {
         self.state.send_modify(|state| (state.quotas, state.steady_rows) = (quotas, steady_rows));
+    }
+
+    /// The seconds that an epoch's `rows` are reckoned to take, and the part of that for rows within the steady rates.
+    pub(super) fn costs(&self, rows: &BTreeMap<RelationId, u64>) -> (f64, f64) {
+        let state = self.state.borrow();
+        rows.iter().fold((0.0, 0.0), |(all, steady), (&table, &rows)| {
+            let per_row = state.quotas.get(&table).map_or(0.0, |quota| quota.share_per_row);
+            (all + per_row * rows as f64, steady + per_row * rows.min(state.steady(table)) as f64)
+        })
     }
 
     /// Waits until the next epoch can take these `rows`. While it waits for an early data epoch, it holds what

@@ -22,12 +22,12 @@ use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Transaction, Write};
-use seamline_core::{Barrier, Epoch, RelationId, Result, SqlState, batches};
+use seamline_core::{Barrier, EPOCH_DEADLINE, Epoch, EpochReport, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Host, Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::credit_gate::{CreditGate, STEADY_CREDIT, Ticket};
+use super::credit_gate::{CreditGate, Ticket};
 use super::inflow::Inflow;
 use super::producers::Key;
 use super::recovering;
@@ -84,7 +84,9 @@ struct State {
     taken: Epoch,
     commits: u64,
     next: Admitted,
-    /// See [`seamline_core::EpochReport::held_back`].
+    /// The rows of the last epoch that was taken.
+    taken_rows: BTreeMap<RelationId, u64>,
+    /// See [`EpochReport::held_back`].
     held_back: Duration,
     /// That of an oversize write in the epoch being run. Only its end shows whether the table can take another.
     oversize: Option<Ticket>,
@@ -132,11 +134,15 @@ impl Inbox {
             .iter()
             .filter(|(_, quota)| quota.is_backpressured)
             .for_each(|(&table, _)| self.inflow.forget_rate(table));
-        self.credit_gate.set(quotas, self.inflow.steady_rows(STEADY_CREDIT));
+        self.credit_gate.set(quotas, self.inflow.steady_rows(EPOCH_DEADLINE));
     }
 
-    pub(super) fn held_back(&self) -> Duration {
-        self.state.lock().as_ref().map_or(Duration::ZERO, |state| state.held_back)
+    /// Adds what it knows to the `report` of the epoch that was taken last.
+    pub(super) fn complete(&self, report: &mut EpochReport) {
+        if let Some(state) = &*self.state.lock() {
+            report.held_back = state.held_back;
+            (report.cost, report.steady_cost) = self.credit_gate.costs(&state.taken_rows);
+        }
     }
 
     pub(super) async fn capacity_for(&self, writes: &[Write]) -> Result<CapacityPermit> {
@@ -203,6 +209,7 @@ impl Inbox {
 
     /// The receipt has the outcome of the batch's first write.
     pub(super) fn admit_batch(&self, capacity: CapacityPermit, Batch { writes, offsets }: Batch) -> Pending {
+        self.inflow.admit(&capacity.rows.rows);
         let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
         self.admit(&mut self.state.lock(), capacity, writes, |next, _| next.offsets.extend(offsets))
     }
@@ -244,6 +251,10 @@ impl Inbox {
         let is_due = barrier.data_epoch || state.next.is_awaited && barrier.prepared.is_none();
         let Admitted { mut writes, writers, offsets, permits, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
+        state.taken_rows.clear();
+        for &(table, rows) in permits.iter().flat_map(|capacity| &capacity.rows.rows) {
+            *state.taken_rows.entry(table).or_default() += rows;
+        }
         state.oversize = permits.into_iter().map(|capacity| capacity.rows).find(|rows| rows.is_oversize);
         (state.taken, state.running) = (barrier.epoch, writers);
         state.commits += u64::from(barrier.commit);

@@ -3,6 +3,8 @@
 //! Time is cut into *windows*, which end at data epochs. A table is *behind* in a window if its writes wait for more than a
 //! tenth of it. What was admitted then says nothing of what was offered, so only other windows count toward its steady rate.
 //! A flood therefore never raises that rate, and a cluster that falls behind never lowers it.
+//!
+//! Only streams count toward a rate. A statement's client waits for its commit, and so slows down with the cluster.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -10,13 +12,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::RelationId;
+use seamline_core::{EPOCH_DEADLINE, RelationId};
 use tokio::time::Instant;
 
 /// The shortest window: one period of a busy cluster's data epochs, or two of one at ease.
 const MIN_WINDOW: Duration = Duration::from_millis(1500);
 /// The share of a window for which a table that keeps up may wait, as it does from calling for a data epoch until that comes.
 const MAX_WAITING_SHARE: f64 = 0.1;
+/// After so many windows in a row that are longer than the deadline, shedding views has not helped. The tables that are behind then
+/// lose their steady rates, so that they are held to their quotas and the others stay fresh.
+const MAX_LONG_WINDOWS: u32 = 4;
 
 /// One worker's figures. They outlive generations, and clones share them.
 #[derive(Clone, Default)]
@@ -25,6 +30,7 @@ pub(super) struct Inflow(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     window_began: Option<Instant>,
+    long_windows: u32,
     tables: BTreeMap<RelationId, Table>,
 }
 
@@ -70,15 +76,25 @@ impl Inflow {
         Waiting(self, rows)
     }
 
+    /// Notes that a stream's batch of these `rows` has been admitted.
+    pub(super) fn admit(&self, rows: &[(RelationId, u64)]) {
+        let tables = &mut self.0.lock().tables;
+        rows.iter().for_each(|&(table, rows)| tables.entry(table).or_default().rows += rows);
+    }
+
     /// Notes that a data epoch begins. Returns the longest that a table whose writes it leaves waiting has been held back.
     pub(super) fn begin_data_epoch(&self) -> Duration {
-        let (State { window_began, tables }, now) = (&mut *self.0.lock(), Instant::now());
+        let (State { window_began, long_windows, tables }, now) = (&mut *self.0.lock(), Instant::now());
         tables.values_mut().for_each(|table| table.count_wait(now, 0));
         let held_back = tables.values().filter(|it| it.waiting.is_some()).map(|it| it.waited_before + it.waited).max();
         let length = now - *window_began.get_or_insert(now);
         if length >= MIN_WINDOW {
             *window_began = Some(now);
             tables.values_mut().for_each(|table| table.end_window(length));
+            *long_windows = if length > EPOCH_DEADLINE { *long_windows + 1 } else { 0 };
+            if *long_windows >= MAX_LONG_WINDOWS {
+                tables.values_mut().filter(|it| !it.waited_before.is_zero()).for_each(|it| it.rates = [0.0; 2]);
+            }
             tables.retain(|_, it| it.waiting.is_some() || !it.waited_before.is_zero() || it.rates[1] > 0.0);
         }
         held_back.unwrap_or_default()
@@ -104,11 +120,7 @@ impl Inflow {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let (tables, now) = (&mut self.0.0.lock().tables, Instant::now());
-        for (&table, rows) in self.1 {
-            let table = tables.entry(table).or_default();
-            table.count_wait(now, -1);
-            table.rows += rows;
-        }
+        self.1.keys().for_each(|&table| tables.entry(table).or_default().count_wait(now, -1));
     }
 }
 
@@ -123,8 +135,8 @@ mod tests {
     /// Plays 2 s up to a data epoch. `rows` are admitted, and a further write waits for the last `milliseconds`.
     /// Returns the steady rate, and the milliseconds that the table has been held back.
     async fn period(inflow: &Inflow, rows: u64, milliseconds: u64) -> (u64, u128) {
-        let (admitted, further) = ([(TABLE, rows)].into(), [(TABLE, 0)].into());
-        drop(inflow.arrive(&admitted));
+        let further = [(TABLE, 0)].into();
+        inflow.admit(&[(TABLE, rows)]);
         advance(Duration::from_millis(2000 - milliseconds)).await;
         let _waiting = (milliseconds > 0).then(|| inflow.arrive(&further));
         advance(Duration::from_millis(milliseconds)).await;
@@ -146,6 +158,15 @@ mod tests {
             assert_eq!(period(&inflow, rows, 1900).await, (100, 1900 * at));
         }
         assert_eq!(period(&inflow, 200, 0).await, (100, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_table_that_stays_behind_while_epochs_miss_their_deadline_loses_its_steady_rate() {
+        let inflow = steady().await;
+        for rate in [100, 100, 100, 0] {
+            advance(Duration::from_secs(1)).await;
+            assert_eq!(period(&inflow, 225, 750).await.0, rate);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,0 +1,91 @@
+"""When a steady load no longer fits, the youngest views trail and the oldest stay fresh."""
+
+import contextlib
+import os
+import signal
+import threading
+import time
+
+import pyarrow as pa
+import pytest
+
+from harness import in_background, known_issue, until
+from harness.loads import USUAL, hashed, stream_steadily
+from harness.staleness import PROMISE_S
+
+pytestmark = pytest.mark.timed
+
+#: Oldest first.
+VIEWS = [f"v{view}" for view in range(10)]
+
+
+def query(view):
+    return f"SELECT count(*) AS n, max(at) AS at FROM events WHERE {hashed(6, f'(n + {view[1:]})::text')} < '8'"
+
+
+def loaded(launch, load):
+    """A cluster whose views take about this share of its one thread. Each row has the time at which it was due."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE events (n bigint, at float8)", *(f"CREATE MATERIALIZED VIEW {view} AS {query(view)}" for view in VIEWS))
+    cluster.sql(*["INSERT INTO events SELECT n, 0 FROM generate_series(1, 10000) AS numbers (n)"] * 10)
+    rows = int(load / 10 * 100_000 / cluster.value("SELECT sum(cpu_seconds) FROM seamline.views"))
+    began = time.monotonic()
+    stream_steadily(cluster, "events", lambda offset: pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows}), 10)
+    time.sleep(12)
+    return cluster
+
+
+@contextlib.contextmanager
+def slowed(worker, speed):
+    """Lets the worker run for only this share of each 20 ms."""
+    is_over = threading.Event()
+
+    def keep_pausing():
+        while not is_over.wait(0.02 * speed):
+            os.kill(worker.pid, signal.SIGSTOP)
+            time.sleep(0.02 * (1 - speed))
+            os.kill(worker.pid, signal.SIGCONT)
+
+    pausing = in_background(keep_pausing)
+    try:
+        yield
+    finally:
+        is_over.set()
+        pausing.result()
+
+
+def trailing(cluster):
+    return dict(cluster.sql("SELECT name, throttled_by FROM seamline.views WHERE trailing ORDER BY name"))
+
+
+def staleness_s(cluster, view):
+    return time.monotonic() - cluster.value(f"SELECT at FROM {view}")
+
+
+def test_the_youngest_views_trail_on_a_slow_worker_and_are_exact_once_they_are_back(launch):
+    cluster = loaded(launch, 0.4)
+    with slowed(cluster.workers[0], 0.2):
+        shed = until(lambda: trailing(cluster), "some views trail")
+        assert shed == dict.fromkeys(VIEWS[-len(shed) :], "older views") and VIEWS[0] not in shed
+        until(lambda: staleness_s(cluster, VIEWS[0]) < PROMISE_S, "the oldest view is fresh")
+    until(lambda: not trailing(cluster), "all views are back")
+    for view in VIEWS[0], VIEWS[-1]:
+        assert cluster.sql(f"SELECT * FROM {view} EXCEPT {query(view)}") == []
+
+
+# LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding. See
+# journal/who-goes-first.md.
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
+@known_issue("views are shed only after two long epochs, which make the oldest views late too", strict=False)
+def test_the_oldest_views_keep_the_five_seconds_at_half_speed(launch):
+    cluster, samples = loaded(launch, 0.7), []
+    with slowed(cluster.workers[0], 0.5):
+        end = time.monotonic() + 60
+        while time.monotonic() < end:
+            samples.append(staleness_s(cluster, VIEWS[0]))
+            time.sleep(0.1)
+        shed = list(trailing(cluster))
+    until(lambda: not trailing(cluster), "all views are back")
+    back_s, late = time.monotonic() - end, sum(sample > PROMISE_S for sample in samples) / len(samples)
+    print(f"the oldest was up to {max(samples):.1f} s stale, and late {late:.0%} of the time; {shed} were back after {back_s:.0f} s")
+    assert max(samples) <= PROMISE_S and back_s <= 60
