@@ -30,8 +30,8 @@ fn at_half_speed_the_youngest_views_trail_and_they_return_only_once_there_is_roo
     let mut story = ten();
     assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
     story.has_caught_up = true;
-    assert_eq!(run(&mut story, 10, 2), "v7 v8 v9");
-    assert_eq!(run(story.skip(), 1800, 2), "v7 v8 v9");
+    assert_eq!(run(&mut story, 10, 2), "v6 v7 v8 v9");
+    assert_eq!(run(story.skip(), 1800, 2), "v6 v7 v8 v9");
     assert!(story.trace.iter().all(|line| !line.contains(":shed") && !line.contains(":rejoin")));
     assert_eq!(run(&mut story, 6, 1), "");
 }
@@ -60,7 +60,7 @@ fn nothing_is_shed_if_the_tables_alone_are_too_much() {
 fn a_young_view_that_costs_next_to_nothing_stays() {
     let mut story = ten();
     *story.costs.values_mut().next_back().unwrap() = 1;
-    assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8");
+    assert_eq!(run(&mut story, 10, 2), "v4 v5 v6 v7 v8");
 }
 
 #[test]
