@@ -193,7 +193,7 @@ impl Builds {
             None if reports.iter().any(|report| report.row_count > 0) => self.load.observe_statements(took),
             None => {}
         }
-        self.is_overloaded = reports[0].builds.iter().any(|part| part.overrun == Some(Overrun::Overload));
+        self.is_overloaded = shedding::is_overloaded(reports);
         self.has_refused &= self.is_full();
     }
 

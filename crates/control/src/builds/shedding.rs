@@ -1,8 +1,9 @@
 //! Load shedding: when the steady load no longer fits, the youngest views trail, so that the older ones stay fresh.
 //!
 //! Floods are held to their quotas, but a table's steady rate is always taken in. So a machine that slows down, or views that
-//! grow dearer, show as data epochs whose steady part misses the [`EPOCH_DEADLINE`]. After two in a row the promise is lost for
-//! all views. The leader then takes views out of the epochs, lowest in rank first, until the rest leave the usual reserve.
+//! grow dearer, show as data epochs whose steady part misses the [`EPOCH_DEADLINE`]. One may be an accident, but after two the
+//! promise is lost for all views. The leader then takes views out of the epochs, lowest in rank first, until the rest leave the
+//! usual reserve. While any are out, it does so again at each miss.
 //!
 //! A view's *rank* is its age, and whatever it reads ranks above it. So no view is made late for the sake of a younger one.
 //!
@@ -12,21 +13,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::{Catalog, EPOCH_DEADLINE, EpochReport, RelationId};
+use seamline_core::{Catalog, EPOCH_DEADLINE, EpochReport, Overrun, RelationId};
 
 use super::load::{DataEpoch, MAX_LOAD, MAX_PERIOD};
 
 /// The load up to which views return. It lies between what shedding leaves and the deadline, so they are not shed again at once.
-const MAX_RETURN_LOAD: f64 = 0.95;
+const MAX_RETURN_LOAD: f64 = 0.9;
 /// A view that takes under one part in this many of the mean is never shed. All such views together take less than that part.
 const NEGLIGIBLE_PART: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Shedding {
-    /// The share of the time that the last data epoch's steady part took, and the room that has been given away since.
+    /// The share of the time that data epochs' steady parts take, and the room that has been given away. It rises at once, and
+    /// falls by half of the way with each data epoch, so that one quick epoch brings no view back.
     load: f64,
-    /// Whether that part missed the deadline, and nothing was shed for it.
-    has_missed: bool,
+    /// The steady part of the last data epoch.
+    last_took: Duration,
 }
 
 impl Shedding {
@@ -48,11 +50,15 @@ impl Shedding {
                 false => *times.entry(view).or_default() += time,
             }
         }
-        self.load = DataEpoch { took, ..data_epoch }.load();
-        let misses = took > EPOCH_DEADLINE;
-        let shed = if misses && self.has_missed { choose(took, &times, catalog) } else { Vec::new() };
-        self.has_missed = misses && shed.is_empty();
-        shed
+        // The older views first get the room to take in what their producers have had to hold back. A flood has no such claim.
+        let is_draining = 2.0 * steady > all && reports.iter().any(|report| !report.held_back.is_zero());
+        let load = DataEpoch { took, ..data_epoch }.load().clamp(f64::from(is_draining), 1.0);
+        self.load = load.max(load.midpoint(self.load));
+
+        let before = std::mem::replace(&mut self.last_took, took);
+        let before = if is_overloaded(reports) { took } else { before };
+        let misses = before.min(took) > MAX_PERIOD && before + took > 2 * EPOCH_DEADLINE;
+        if misses { choose(took, &times, catalog) } else { Vec::new() }
     }
 
     /// Takes room for a view whose catching up takes this `share` of a worker's threads, if there is enough. It counts twice
@@ -62,6 +68,11 @@ impl Shedding {
         self.load += if fits { 2.0 * share } else { 0.0 };
         fits
     }
+}
+
+/// Whether a view that was shed has yet to return, by all `reports` of an epoch.
+pub(super) fn is_overloaded(reports: &[EpochReport]) -> bool {
+    reports[0].builds.iter().any(|part| part.overrun == Some(Overrun::Overload))
 }
 
 /// The views without whose `times` an epoch that `took` so long would have left the reserve. If the tables' own writes are too

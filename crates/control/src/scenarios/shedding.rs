@@ -30,10 +30,21 @@ fn at_half_speed_the_youngest_views_trail_and_they_return_only_once_there_is_roo
     let mut story = ten();
     assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
     story.has_caught_up = true;
-    assert_eq!(run(&mut story, 10, 2), "v6 v7 v8 v9");
-    assert_eq!(run(story.skip(), 1800, 2), "v6 v7 v8 v9");
+    assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
+    assert_eq!(run(story.skip(), 1800, 2), "v5 v6 v7 v8 v9");
     assert!(story.trace.iter().all(|line| !line.contains(":shed") && !line.contains(":rejoin")));
-    assert_eq!(run(&mut story, 6, 1), "");
+    assert_eq!(run(&mut story, 8, 1), "");
+}
+
+#[test]
+fn no_view_returns_until_the_older_ones_have_taken_in_what_was_held_back() {
+    let mut story = ten();
+    run(&mut story, 10, 2);
+    story.has_caught_up = true;
+    story.symptoms(|_, it| (it.cost, it.steady_cost, it.held_back) = (1.0, 1.0, Duration::from_secs(1)));
+    assert_eq!(run(&mut story, 20, 1), "v5 v6 v7 v8 v9");
+    story.symptoms(|_, it| (it.cost, it.steady_cost, it.held_back) = (1.0, 0.3, Duration::from_secs(1)));
+    assert_eq!(run(&mut story, 10, 1), "", "a flood keeps none out");
 }
 
 #[test]

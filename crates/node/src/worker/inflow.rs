@@ -21,7 +21,7 @@ const MIN_WINDOW: Duration = Duration::from_millis(1500);
 const MAX_WAITING_SHARE: f64 = 0.1;
 /// After so many windows in a row that are longer than the deadline, shedding views has not helped. The tables that are behind then
 /// lose their steady rates, so that they are held to their quotas and the others stay fresh.
-const MAX_LONG_WINDOWS: u32 = 4;
+const MAX_LONG_WINDOWS: u32 = 8;
 
 /// One worker's figures. They outlive generations, and clones share them.
 #[derive(Clone, Default)]
@@ -163,7 +163,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_table_that_stays_behind_while_epochs_miss_their_deadline_loses_its_steady_rate() {
         let inflow = steady().await;
-        for rate in [100, 100, 100, 0] {
+        for rate in [100, 100, 100, 100, 100, 100, 100, 0] {
             advance(Duration::from_secs(1)).await;
             assert_eq!(period(&inflow, 225, 750).await.0, rate);
         }
