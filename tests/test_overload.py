@@ -74,7 +74,7 @@ def test_the_youngest_views_trail_on_a_slow_worker_and_are_exact_once_they_are_b
 
 
 # LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding. See
-# journal/who-goes-first.md.
+# journal/shedding.md.
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
 @known_issue("views are shed only after two long epochs, which make the oldest views late too", strict=False)
 def test_the_oldest_views_keep_the_five_seconds_at_half_speed(launch):
