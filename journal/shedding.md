@@ -17,7 +17,8 @@ One worker with one thread has ten equal views at a load of 70%, and is then sto
 | --- | --: | --: | --- |
 | views return after one quick epoch (`control: the youngest views trail when the steady load misses the deadline`) | 60 s | 23.2 s | late for 90% of the time, with no view out at the end; not traced |
 | the same | 30 s | 9.5 s, and rising | five were shed, and two came back at once |
-RESULTS
+| **as it is now** | 60 s | **6.7 s** | late for the first 10 s or so, and then at most 4.4 s. The five youngest trailed, and all were back about 18 s after the end |
+| `f5b0a632`, without shedding | 60 s | 25.0 s | no view trailed, and all fell further behind throughout |
 
 **The first build lost** for two reasons, which the second run's log shows. One epoch of 1.5 s let two views return while the producer still had a backlog. The next epochs took 2.8, 2.2 and 2.9 s, which is never
 two misses in a row; and after four long ones the table lost its steady rate, so its load passed for a flood. Now the load falls only by halves, no view returns while steady writers are held back, one miss is enough
