@@ -34,8 +34,8 @@ use seamline_core::catalog::{Constant, Kind, Relation};
 use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun, Ownership, Pace, Partition,
-    PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
+    Barrier, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun, Ownership, Pace,
+    Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
