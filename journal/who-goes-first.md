@@ -62,7 +62,7 @@ These are the tests of `tests/test_waits.py`.
 A full cluster also stops every backfill, and after one refusal it refuses every `CREATE`. Removing both rules **lost** (`control: a full cluster no longer stops or refuses every new view`):
 a jump to 90% of capacity then made views 7.7 s stale, against 3.5 s. So a view on quiet tables still waits for another table's bulk load.
 
-Of the seven views with large groups under a trickle, six passed in one run with three tests side by side. Their groups are still computed whole, so the outcome depends on the machine's speed.
+Of the seven views with large groups under a trickle, six passed in one run with three tests side by side, and none in another, beside compilers. Their groups are still computed whole, so the outcome depends on the machine's speed.
 
 ## What the alert shows
 
