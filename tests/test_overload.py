@@ -26,11 +26,16 @@ def query(view):
 def loaded(launch, load):
     """A cluster whose views take about this share of its one thread. Each row has the time at which it was due."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
-    cluster.sql("CREATE TABLE events (n bigint, at float8)", *(f"CREATE MATERIALIZED VIEW {view} AS {query(view)}" for view in VIEWS))
+    cluster.sql(
+        "CREATE TABLE events (n bigint, at float8)",
+        *(f"CREATE MATERIALIZED VIEW {view} AS {query(view)}" for view in VIEWS),
+    )
     cluster.sql(*["INSERT INTO events SELECT n, 0 FROM generate_series(1, 10000) AS numbers (n)"] * 10)
     rows = int(load / 10 * 100_000 / cluster.value("SELECT sum(cpu_seconds) FROM seamline.views"))
     began = time.monotonic()
-    stream_steadily(cluster, "events", lambda offset: pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows}), 10)
+    stream_steadily(
+        cluster, "events", lambda offset: pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows}), 10
+    )
     time.sleep(12)
     return cluster
 
@@ -73,8 +78,8 @@ def test_the_youngest_views_trail_on_a_slow_worker_and_are_exact_once_they_are_b
         assert cluster.sql(f"SELECT * FROM {view} EXCEPT {query(view)}") == []
 
 
-# LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding. See
-# journal/shedding.md.
+# LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding.
+# See journal/shedding.md.
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
 @known_issue("views are shed only after two long epochs, which make the oldest views late too", strict=False)
 def test_the_oldest_views_keep_the_five_seconds_at_half_speed(launch):
@@ -87,5 +92,6 @@ def test_the_oldest_views_keep_the_five_seconds_at_half_speed(launch):
         shed = list(trailing(cluster))
     until(lambda: not trailing(cluster), "all views are back")
     back_s, late = time.monotonic() - end, sum(sample > PROMISE_S for sample in samples) / len(samples)
-    print(f"the oldest was up to {max(samples):.1f} s stale, and late {late:.0%} of the time; {shed} were back after {back_s:.0f} s")
+    print(f"the oldest was up to {max(samples):.1f} s stale, and late {late:.0%} of the time")
+    print(f"{shed} were back after {back_s:.0f} s")
     assert max(samples) <= PROMISE_S and back_s <= 60
