@@ -44,6 +44,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [ledger](ledger.md) | one ledger of memory for each node, kept by the allocator, and who gives way when it is full |
 | [paged-storage](paged-storage.md) | small checksummed blocks and a cache of our own, instead of mapped files |
 | [commit-log](commit-log.md) | where commits are decided |
+| [commit-cost](commit-cost.md) | manifests as deltas, three uploads for a commit, hedges by priority, collecting without a listing |
 | [identity](identity.md) | telling a cluster from its copies, and a process from its namesakes: every link and stored position |
 | [bucket-faults](bucket-faults.md) | telling damage from an outage, and a dead connection from a narrow link; spares; the way out of a full disk |
 | [recovery](recovery.md) | generations, and how long a failure takes |

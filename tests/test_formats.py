@@ -24,6 +24,7 @@ ROOTS = {
         "core/catalog:Revision",
         "store/log:Entry",
         "store/trace:Abridged",
+        "store/trace:Delta",
         "dataflow/runtime:Positions",
         "dataflow/backfill:RelativeProgress",
         "dataflow/graph:StoredGraph",

@@ -118,6 +118,13 @@ def test_a_producer_is_pushed_back_whichever_worker_its_rows_go_to(bucket):
         producer.result(2 * PATIENCE_S)
 
 
+def test_garbage_is_deleted_many_objects_to_a_request(bucket, cluster):
+    batches = []
+    bucket.drops = lambda _, data, is_request: is_request and batches.append(data.count(b"<Key>cluster/objects/"))
+    cluster.sql("CREATE TABLE t (id int)")
+    until(lambda: cluster.sql("INSERT INTO t VALUES (1)") or max(batches) >= 5, "one request deletes five objects")
+
+
 @pytest.fixture
 def distant():
     """Two workers, whose store takes 100 ms for a request, as a bucket does."""

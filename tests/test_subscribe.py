@@ -471,14 +471,21 @@ def test_time_in_which_the_whole_cluster_is_paused_does_not_count_against_a_subs
 
 
 def test_nothing_is_kept_once_the_last_subscriber_has_been_gone_for_the_retention(cluster):
-    def manifest_bytes():
-        return cluster.value("SELECT manifest_bytes FROM seamline.commits ORDER BY epoch DESC LIMIT 1")
+    """Each commit's changes have an object of their own, which lives for as long as they are retained."""
+
+    def objects():
+        return len(list((cluster.folder / "store/objects").iterdir()))
+
+    def few_are_left_of_more_changes():
+        for _ in range(60):
+            cluster.sql("UPDATE t SET n = n + 1")
+        return any(time.sleep(0.5) or objects() < kept / 2 for _ in range(10))
 
     cluster.sql("SET subscribe_retention = '15s'", "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE t")
     for _ in range(60):
         cluster.sql("UPDATE t SET n = n + 1")
-    kept = manifest_bytes()
-    until(lambda: cluster.sql("UPDATE t SET n = n + 1") or manifest_bytes() < kept / 2, "the history has gone")
+    kept = min(time.sleep(0.5) or objects() for _ in range(10))
+    until(few_are_left_of_more_changes, "the history has gone")
 
 
 def test_copies_equal_reads_at_the_same_epoch_through_crashes_and_rebalancing(launch):

@@ -2,8 +2,10 @@
 //!
 //! An object is *condemned* at a commit if neither that commit nor any later one can name it. Only a read of an earlier
 //! commit may still want it, and only if the object was written before that commit. So an open transaction keeps what
-//! existed when it began, and nothing that came and went since. As this works from a listing of the bucket, it needs no
-//! durable state, and finds what failed generations left behind.
+//! existed when it began, and nothing that came and went since.
+//!
+//! Any name may be put up for judgement. Those that workers have [released](Holdings::released_since) take no request to find. A
+//! listing of the bucket has the rest, such as what failed generations left behind, so there is no durable state.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +21,18 @@ impl Holdings {
     /// See [`Upload::changelog_segments`].
     pub fn changelog_segments(&self) -> BTreeSet<Extent> {
         self.0.iter().flat_map(|upload| &upload.changelog_segments).copied().collect()
+    }
+
+    /// The names that the workers held at an `earlier` commit of the same generation, or have given out since, and hold no more.
+    pub fn released_since(&self, earlier: &Self, generation: Generation) -> Vec<ObjectName> {
+        let mut released = Vec::new();
+        for ((now, then), writer) in self.0.iter().zip(&earlier.0).zip(0..) {
+            let new =
+                (then.next_sequence..now.next_sequence).map(|sequence| ObjectName { generation, writer, sequence });
+            let held = BTreeSet::from_iter(&now.held);
+            released.extend(then.held.iter().copied().chain(new).filter(|object| !held.contains(object)));
+        }
+        released
     }
 }
 
@@ -130,6 +144,17 @@ mod tests {
             [names("1-1-0"), born_later].concat()
         );
         assert_eq!(garbage.take(&from(60)), kept);
+    }
+
+    #[test]
+    fn released_objects_include_those_that_came_and_went_between_two_commits() {
+        let holdings = |held, next_sequence| {
+            let (held, (failing, changelog_segments, stored)) = (names(held), Default::default());
+            let manifest = Extent { object: held[0], offset: 0, len: 0, checksum: 0 };
+            Holdings(vec![Upload { manifest, failing, held, changelog_segments, stored, next_sequence }])
+        };
+        let (earlier, later) = (holdings("1-1-0 1-1-1 2-0-1", 3), holdings("1-1-1 2-0-4", 6));
+        assert_eq!(later.released_since(&earlier, Generation(2)), names("1-1-0 2-0-1 2-0-3 2-0-5"));
     }
 
     #[test]

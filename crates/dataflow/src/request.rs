@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use seamline_core::cluster::Sample;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
-use seamline_store::{History, retry};
+use seamline_store::{ArrangementId, History, retry};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -35,6 +35,8 @@ pub(crate) enum Ask {
     Sample(SampleRead),
     /// Of this view, with the worker's manifest.
     Profile(RelationId, Extent),
+    /// The bytes of each arrangement in this manifest.
+    Storage(Extent),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +46,7 @@ pub(crate) enum Reply {
     History(Option<History>),
     Sample(Sample),
     Profile(Profile),
+    Storage(Vec<(ArrangementId, u64)>),
 }
 
 /// Reaches other workers.
@@ -59,6 +62,10 @@ pub async fn serve(host: &Host, request: Request) -> Result<Response> {
         Ask::Read(read) => Reply::Read(read.run(host).await?),
         Ask::Sample(read) => Reply::Sample(read.run(host).await?),
         Ask::Profile(view, manifest) => Reply::Profile(Profile::of_worker(host, view, manifest).await?),
+        Ask::Storage(manifest) => {
+            let manifest = host.store.manifest(manifest).await?;
+            Reply::Storage(manifest.traces.iter().map(|(&id, trace)| (id, trace.bytes_in_bucket())).collect())
+        }
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
             let shared = Arc::new((step, host.in_background()));

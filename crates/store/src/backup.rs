@@ -215,9 +215,9 @@ async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<Extents> {
         manifests.extend(commit.members.iter().map(|member| member.manifest));
     }
     while let Some(extent) = manifests.pop() {
-        let Manifest { traces, backlogs, histories, base, .. } = Manifest::read(bucket, extent).await?;
+        let Manifest { traces, backlogs, histories, bases, .. } = Manifest::read(bucket, extent).await?;
         let traces = traces.values().map(AsRef::as_ref).chain(backlogs.values().flatten().map(|(_, trace)| trace));
-        extents.extend(traces.flat_map(|trace| trace.extents()).chain(base).chain([extent]));
+        extents.extend(traces.flat_map(|trace| trace.extents()).chain(bases).chain([extent]));
         let changelog_segments = histories
             .values()
             .flat_map(|history| &history.changelog_segments)

@@ -221,7 +221,7 @@ async fn a_checkpoint_holds_just_its_epoch_and_needs_only_the_objects_that_it_re
         let upload = upload.await.unwrap();
         for object in bucket.list().await.unwrap() {
             if object.sequence < upload.next_sequence && !upload.held.contains(&object) {
-                bucket.delete(object).await.unwrap();
+                bucket.delete(&[object]).await.unwrap();
             }
         }
         assert_eq!(committed(&Store::new(bucket.clone(), None).unwrap(), &upload).await.unwrap(), at_checkpoint);
@@ -422,7 +422,7 @@ async fn a_manifest_does_not_repeat_the_blocks_of_long_runs() {
 
     for object in bucket.list().await.unwrap() {
         if !second.held.contains(&object) {
-            bucket.delete(object).await.unwrap();
+            bucket.delete(&[object]).await.unwrap();
         }
     }
     assert_eq!(committed(&Store::new(bucket, None).unwrap(), &second).await.unwrap(), Model::from_iter(rows));
@@ -491,6 +491,71 @@ async fn a_manifest_repeats_nothing_of_the_many_arrangements_that_have_not_chang
     assert_eq!(committed(&elsewhere, &later).await.unwrap(), Model::from([((1, 1), 1), ((2, 2), 1)]));
     let manifest = elsewhere.manifest(later.manifest).await.unwrap();
     assert!(manifest.traces.keys().copied().eq([ID].into_iter().chain(others.skip(1))));
+}
+
+/// The mean bytes of a manifest, if each commit changes ten arrangements whose changes all stay in their backlogs.
+async fn manifest_bytes_after(commits: u64) -> u64 {
+    let bucket = Bucket::new(Arc::new(InMemory::new()));
+    let mut state = state_in(&Store::new(bucket.clone(), None).unwrap());
+    let ids = (2..12).map(|relation| ArrangementId { relation: RelationId(relation), index: 0 });
+    ids.clone().for_each(|id| state.create(id, Arc::new(layout())));
+    state.keep_backlogs(&ids.clone().map(|id| (id, Epoch(0))).collect());
+    let (mut uploads, mut model) = (Vec::new(), Model::new());
+    for epoch in 1..=commits {
+        let rows = sorted(&[((epoch as i64, 0), 1)]);
+        add(&mut model, rows.changes());
+        ids.clone().for_each(|id| state.append(id, Epoch(epoch), Block::pack(&rows)));
+        uploads.push(checkpoint(&mut state).await);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let (last, mut unheld) = (uploads.last().unwrap(), bucket.list().await.unwrap());
+    unheld.retain(|object| !last.held.contains(object));
+    bucket.delete(&unheld).await.unwrap();
+    let elsewhere = Store::new(bucket, None).unwrap();
+    assert_eq!(committed(&elsewhere, last).await.unwrap(), model);
+    let manifest = elsewhere.manifest(last.manifest).await.unwrap();
+    assert!(manifest.backlogs[&ID].iter().map(|(epoch, _)| epoch.0).eq(1..=commits));
+    assert!(manifest.bases.len() < 20, "{} deltas", manifest.bases.len());
+    uploads.iter().map(|upload| upload.manifest.len).sum::<u64>() / commits
+}
+
+#[tokio::test(start_paused = true)]
+async fn manifests_follow_the_changes_and_not_the_backlogs() {
+    let (short, long) = (manifest_bytes_after(25).await, manifest_bytes_after(250).await);
+    println!("{short} bytes for each of 25 commits, and {long} for each of 250");
+    assert!(long < 2 * short, "{short} bytes became {long}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_fetches_only_each_commits_own_object() {
+    let bucket = Bucket::new(Arc::new(InMemory::new()));
+    let [own, follower] = [(); 2].map(|()| Store::new(bucket.clone(), None).unwrap());
+    let mut state = state_in(&own);
+    state.pause_merges(true);
+    for commit in 1..=40 {
+        let rows = Vec::from_iter((0..if commit % 3 == 1 { 2_000 } else { 1 }).map(|key| ((key, commit), 1)));
+        state.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
+        let manifest = checkpoint(&mut state).await.manifest;
+        let (written, read) = (own.manifest(manifest).await.unwrap(), follower.manifest(manifest).await.unwrap());
+        assert_eq!(read.traces[&ID].bytes_in_bucket(), written.traces[&ID].bytes_in_bucket());
+        bucket.delete(&bucket.list().await.unwrap()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_commit_with_vital_rows_and_a_listing_stores_three_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let (sizes, here) = (Sizes { block_bytes: 2_000, ..Sizes::default() }, Handle::current());
+    let mut state = State::new(reopen(folder.path(), 0), (Generation(1), 0), sizes, &here, &here);
+    let (ordinary, rows) = (ArrangementId { index: 1, ..ID }, Vec::from_iter((0..2_000).map(|key| ((key, key), 1))));
+    for (id, layout) in [(ID, layout().vital()), (ordinary, layout())] {
+        state.create(id, Arc::new(layout));
+        state.append(id, Epoch(1), Block::pack(&sorted(&rows)));
+    }
+    let upload = checkpoint(&mut state).await;
+    let files = ["bucket/objects", "bucket/spares"].map(|it| folder.path().join(it).read_dir().unwrap().count());
+    assert_eq!((files, upload.manifest.object.sequence), ([2, 1], 1));
+    assert_eq!(committed(&reopen(folder.path(), 0), &upload).await.unwrap(), Model::from_iter(rows));
 }
 
 /// Partitions move at random, some flows trail, and a commit is kept for 60 of the 200.

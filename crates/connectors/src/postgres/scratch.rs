@@ -115,7 +115,7 @@ impl Drop for Scratch {
         let delete = async move {
             for chunk in chunks {
                 if let Chunk::Object(object) = chunk {
-                    let _ = bucket.delete(object).await;
+                    let _ = bucket.delete(&[object]).await;
                 }
             }
         };

@@ -19,7 +19,7 @@ use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Sample, Stored};
 use seamline_core::source::{SourceState, rejects_of};
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, PeerAddress, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Changes, Commit, Error, Member, PeerAddress, RelationId, Result, SqlState};
 
 use crate::graph::{Finalizer, Graphs, errors_of, pending_of, rows_of};
 use crate::host::pages::Lease;
@@ -132,14 +132,25 @@ fn owners(selector: &Selector, commit: &Commit) -> BTreeSet<usize> {
     }
 }
 
-/// What each relation has in the store, by these manifests. It reads no rows.
-pub async fn storage(host: &Host, manifests: &[Extent]) -> Result<BTreeMap<RelationId, Stored>> {
-    let manifests = try_join_all(manifests.iter().map(|&manifest| host.store.manifest(manifest))).await?;
+/// What each relation has in the store, by the manifests of these `members`. Each adds up its own, and no rows are read.
+pub async fn storage(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    members: &[Member],
+) -> Result<BTreeMap<RelationId, Stored>> {
+    let reader = Reader::new(host, caller);
+    let ask = async |member: &Member| {
+        let mut owner = Some(member.address.clone());
+        match reader.ask(&mut owner, || Ask::Storage(member.manifest)).await? {
+            Reply::Storage(sizes) => Ok(sizes),
+            _ => Err(SqlState::INTERNAL.error("the wrong reply to a request for sizes")),
+        }
+    };
     let mut storage = BTreeMap::<_, Stored>::new();
-    for (id, trace) in manifests.iter().flat_map(|manifest| &manifest.traces) {
+    for (id, bytes) in try_join_all(members.iter().map(ask)).await?.into_iter().flatten() {
         let Stored { rows_bytes, state_bytes } = storage.entry(id.relation).or_default();
-        let is_result = [rows_of(id.relation), pending_of(id.relation)].contains(id);
-        *(if is_result { rows_bytes } else { state_bytes }) += trace.bytes_in_bucket();
+        let is_result = [rows_of(id.relation), pending_of(id.relation)].contains(&id);
+        *(if is_result { rows_bytes } else { state_bytes }) += bytes;
     }
     Ok(storage)
 }

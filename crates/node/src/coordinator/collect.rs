@@ -1,7 +1,7 @@
-//! The shell around [`Garbage`]: it lists the bucket after commits, and deletes as reads move on.
+//! The shell around [`Garbage`]: it has objects judged after commits, and deletes as reads move on.
 //!
 //! A large bucket has millions of objects. So the collector is a task of its own, which no barrier waits for, and it lists
-//! at a fixed rate of objects.
+//! at a fixed rate of objects. Most garbage never waits for a listing, as the workers' holdings show what they have released.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use seamline_control::{Garbage, Holdings, Horizon, Reads};
 use seamline_core::{Commit, Epoch, Extent, ObjectName, Result, Timeline};
 use seamline_store::{Bucket, Manifest, log};
@@ -28,15 +27,15 @@ pub(super) const PULSE_EVERY: Duration = Duration::from_millis(1200);
 const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
 /// The time from one listing to the next, for each object in it. S3 lists a thousand in a request, so that is one a second.
 const PAUSE_PER_OBJECT: Duration = Duration::from_millis(1);
-const DELETES_AT_ONCE: usize = 64;
-/// In a folder each takes two threads, for the object and its metadata replica, and some must be left for the log.
-const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
 
 pub(super) struct Collector {
     pub me: log::Incumbent,
     pub bucket: Bucket,
     pub environment: Environment,
 }
+
+/// The objects that each changelog segment needs.
+type ChangelogSegments = BTreeMap<Extent, Vec<ObjectName>>;
 
 impl Collector {
     pub(super) async fn run(
@@ -46,21 +45,31 @@ impl Collector {
     ) -> Infallible {
         let (mut garbage, mut changelog_segments, mut next_listing) =
             (Garbage::default(), BTreeMap::new(), Instant::now());
-        let (mut judged_by, mut horizons) = (Epoch::default(), BTreeMap::new());
+        let (mut judged_by, mut horizons) = (None::<Arc<Published>>, BTreeMap::new());
         loop {
             sleep(PAUSE).await;
             let round = async {
                 let started = Instant::now();
-                if started >= next_listing && published.has_changed().unwrap_or(false) {
+                if published.has_changed().unwrap_or(false) {
                     let latest = published.borrow_and_update().clone().expect("a commit has been published");
-                    let objects = self.objects_outside(latest.1.changelog_segments(), &mut changelog_segments).await?;
-                    next_listing = started + PAUSE_PER_OBJECT * objects.len() as u32;
-                    let earlier = self.earlier_horizons(&latest.0, &mut horizons).await?;
-                    garbage.condemn(&latest.0, &earlier, &latest.1, objects);
-                    judged_by = latest.0.epoch;
+                    let (commit, holdings) = &*latest;
+                    let mut objects = self.follow(holdings.changelog_segments(), &mut changelog_segments).await?;
+                    if let Some(last) = judged_by.as_ref().filter(|last| last.0.generation == commit.generation) {
+                        objects.extend(holdings.released_since(&last.1, commit.generation));
+                    }
+                    if started >= next_listing {
+                        let listed = [self.bucket.list().await?, self.bucket.list_half_written().await?].concat();
+                        next_listing = started + PAUSE_PER_OBJECT * listed.len() as u32;
+                        objects.extend(listed);
+                    }
+                    let mut objects = BTreeSet::from_iter(objects);
+                    changelog_segments.values().flatten().for_each(|needed| _ = objects.remove(needed));
+                    let earlier = self.earlier_horizons(commit, &mut horizons).await?;
+                    garbage.condemn(commit, &earlier, holdings, Vec::from_iter(objects));
+                    judged_by = Some(latest);
                 }
                 let reads = reads.borrow().clone();
-                self.delete(&mut garbage, &reads, judged_by).await
+                self.delete(&mut garbage, &reads, judged_by.as_ref().map(|it| it.0.epoch).unwrap_or_default()).await
             };
             if let Err(error) = round.await {
                 tracing::warn!("garbage will be collected later: {error}");
@@ -68,21 +77,14 @@ impl Collector {
         }
     }
 
-    /// Lists the bucket, but for what these changelog segments need. Each is read only once, into `known`.
-    async fn objects_outside(
-        &self,
-        changelog_segments: BTreeSet<Extent>,
-        known: &mut BTreeMap<Extent, Vec<ObjectName>>,
-    ) -> Result<Vec<ObjectName>> {
-        known.retain(|changelog_segment, _| changelog_segments.contains(changelog_segment));
-        for changelog_segment in changelog_segments {
+    /// Has `known` be of just the `current` changelog segments, reading each only once. Returns the objects of those that have gone.
+    async fn follow(&self, current: BTreeSet<Extent>, known: &mut ChangelogSegments) -> Result<Vec<ObjectName>> {
+        for &changelog_segment in &current {
             if let Entry::Vacant(unread) = known.entry(changelog_segment) {
                 unread.insert(Manifest::objects_of_changelog_segment(&self.bucket, changelog_segment).await?);
             }
         }
-        let needed = BTreeSet::from_iter(known.values().flatten());
-        let objects = [self.bucket.list().await?, self.bucket.list_half_written().await?].concat();
-        Ok(objects.into_iter().filter(|object| !needed.contains(object)).collect())
+        Ok(known.extract_if(.., |it, _| !current.contains(it)).flat_map(|(_, objects)| objects).collect())
     }
 
     /// The horizons of the earlier commits that `commit` names. Each record is read only once, into `known`.
@@ -106,9 +108,7 @@ impl Collector {
         if objects.is_empty() || !self.environment.log.latest().await?.is_some_and(leads) {
             return Ok(());
         }
-        let deletes = stream::iter(objects.clone()).map(Ok);
-        let at_once = if self.bucket.is_remote() { DELETES_AT_ONCE } else { DELETES_AT_ONCE_IN_A_FOLDER };
-        deletes.try_for_each_concurrent(at_once, |name| self.bucket.delete(name)).await?;
+        self.bucket.delete(&objects).await?;
         self.bucket.delete_half_written(&objects).await
     }
 }

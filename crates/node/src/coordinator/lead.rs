@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
 use super::collect::{Collector, Published};
+use super::lookups::Lookups;
 use crate::admission::Examiner;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
 use crate::{Environment, SUCCESSION_POLL};
@@ -53,9 +54,10 @@ impl Coordinator {
         let collector =
             Collector { me: self.me.clone(), bucket: self.bucket.clone(), environment: self.environment.clone() };
         let collecting = AbortOnDropHandle::new(tokio::spawn(collector.run(published.subscribe(), reads.subscribe())));
+        let lookups = Lookups::new(self.bucket.clone());
         tokio::select! {
             biased;
-            () = self.record(entry, catalogs, records, &events, &published) => {}
+            () = self.record(entry, catalogs, records, &lookups, &events, &published) => {}
             () = self.environment.succession(&self.me, SUCCESSION_POLL) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
             never = self.keep_reserve(&events, published.subscribe()) => match never {},
@@ -63,7 +65,7 @@ impl Coordinator {
             never = self.trim_mirror(timeline) => match never {},
             never = self.environment.log.keep_compact() => match never {},
             never = self.keep_pulse(timeline) => match never {},
-            never = self.welcome(timeline, &events) => match never {},
+            never = self.welcome(timeline, &lookups, &events) => match never {},
             never = collecting => match never.expect("the collector doesn't panic") {},
         }
     }
@@ -117,13 +119,15 @@ impl Coordinator {
         mut entry: Entry,
         mut catalogs: Catalogs,
         mut records: mpsc::Receiver<Record>,
+        lookups: &Lookups,
         events: &mpsc::Sender<Input>,
         published: &watch::Sender<Option<Arc<Published>>>,
     ) {
         let (mut last_generation, mut planner) = (Generation(0), PhysicalPlanner::default());
         while let Some(record) = records.recv().await {
             let stored = if let Record::Commit(proposal) = &record { proposal.stored().collect() } else { Vec::new() };
-            if !self.is_in_store(&entry, &stored).await {
+            let (has_entry, unconfirmed) = futures::join!(self.is_in_store(&entry, &[]), lookups.unconfirmed(stored));
+            if !has_entry || !unconfirmed.is_empty() && !self.is_in_store(&entry, &unconfirmed).await {
                 return;
             }
             let last = entry.clone();
@@ -232,7 +236,7 @@ impl Coordinator {
         }
     }
 
-    async fn welcome(&self, timeline: Timeline, events: &mpsc::Sender<Input>) -> Infallible {
+    async fn welcome(&self, timeline: Timeline, lookups: &Lookups, events: &mpsc::Sender<Input>) -> Infallible {
         // Otherwise a worker that is given up wrongly costs all the time that its successors take to fill their caches.
         let is_failover_cheap = self.settings.second_homes || !self.bucket.is_remote();
         let wants_object = self.has_missed_objects.load(Ordering::Relaxed);
@@ -244,6 +248,7 @@ impl Coordinator {
             followers.spawn(hear(
                 self.environment.clone(),
                 examiner.clone(),
+                lookups.clone(),
                 is_failover_cheap,
                 connection,
                 id,
@@ -258,6 +263,7 @@ impl Coordinator {
 async fn hear(
     environment: Environment,
     examiner: Examiner,
+    lookups: Lookups,
     is_failover_cheap: bool,
     connection: Box<dyn Connection>,
     id: LinkId,
@@ -285,6 +291,8 @@ async fn hear(
     while let Ok(message) = receiver.recv().await {
         if let ToLeader::Progress(generation, Progress::Failed(reason)) = &message {
             tracing::warn!("{name} can't go on with generation {generation}: {reason}");
+        } else if let ToLeader::Progress(_, Progress::Uploaded(upload)) = &message {
+            lookups.begin(upload);
         }
         events.send((Event::Heard(id, message), None)).await.ok()?;
     }

@@ -4,6 +4,7 @@
 
 mod collect;
 mod lead;
+mod lookups;
 mod standby;
 
 use std::sync::Arc;

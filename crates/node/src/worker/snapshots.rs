@@ -333,8 +333,7 @@ impl Snapshot for Pinned {
 
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {
         let snapshots = &self.pin.snapshots;
-        let manifests: Vec<_> = self.commit.members.iter().map(|member| member.manifest).collect();
-        let adding_up = seamline_dataflow::storage(&snapshots.host, &manifests);
+        let adding_up = seamline_dataflow::storage(&snapshots.host, &snapshots.caller, &self.commit.members);
         adding_up.or_else(|error| snapshots.judge(self.commit.epoch, error)).await
     }
 }

@@ -270,7 +270,7 @@ async fn a_lost_workers_partitions_are_already_in_the_cache_of_their_second_home
     rig.cut_off("b");
     a.command(Command::Flush).await.unwrap();
     for object in rig.bucket.list().await.unwrap().into_iter().filter(|object| object.writer == 1) {
-        rig.bucket.delete(object).await.unwrap();
+        rig.bucket.delete(&[object]).await.unwrap();
     }
     assert_eq!(rows(&a).await.len(), 100);
 }

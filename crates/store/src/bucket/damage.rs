@@ -137,8 +137,8 @@ impl Bucket {
         }
     }
 
-    /// Copies a metadata replica to its object, in the background. Only `extent` can be verified, so the copy replaces
-    /// nothing unless that is all of it: an object that `is_missing` may be so only for this node. If the object has
+    /// Copies a metadata replica to its object, in the background. The copy replaces nothing unless all of it can be
+    /// verified, by `extent` or by its [`seal`]: an object that `is_missing` may be so only for this node. If the object has
     /// just been collected, it will be again.
     fn repair(&self, extent @ Extent { object, .. }: Extent, is_missing: bool) {
         if !self.repairs {
@@ -147,7 +147,7 @@ impl Bucket {
         let bucket = self.clone();
         tokio::spawn(async move {
             let Ok(metadata_replica) = bucket.get_file(METADATA_REPLICAS, &object.to_string()).await else { return };
-            let is_whole = extent.len == metadata_replica.len() as u64;
+            let is_whole = extent.len == metadata_replica.len() as u64 || is_sealed(&metadata_replica);
             if holds(&metadata_replica, &extent) && (is_whole || is_missing) {
                 let (path, mode) = (path(OBJECTS, object), if is_whole { PutMode::Overwrite } else { PutMode::Create });
                 match bucket
@@ -292,6 +292,15 @@ pub(super) fn is_refusal(error: &object_store::Error) -> bool {
     }
 }
 
+/// Ends a vital object of several parts with the checksum of them all, so that a metadata replica can be verified whole.
+pub(crate) fn seal(object: &mut Vec<u8>) {
+    object.extend(crc32fast::hash(object).to_le_bytes());
+}
+
+fn is_sealed(object: &[u8]) -> bool {
+    object.split_last_chunk().is_some_and(|(parts, seal)| crc32fast::hash(parts).to_le_bytes() == *seal)
+}
+
 /// Whether `extent` is sound in these bytes of its whole object.
 fn holds(object: &[u8], extent: &Extent) -> bool {
     let Range { start, end } = range_of(extent);
@@ -356,6 +365,21 @@ mod tests {
         const POSITIONAL_NAME: &str = "";
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn an_object_of_several_documents_is_repaired_only_from_a_replica_that_is_sound_throughout() {
+        for is_replica_sound in [true, false] {
+            let (bucket, mut bytes) = (Bucket::new(Arc::new(object_store::memory::InMemory::new())), Vec::new());
+            let [_, second] = [7, 8].map(|number| Bucket::append_document(OBJECT, &mut bytes, &number));
+            seal(&mut bytes);
+            bytes[0] ^= u8::from(!is_replica_sound);
+            bucket.put_vital(OBJECT, bytes.clone().into()).await.unwrap();
+            bucket.put(OBJECT, vec![0; bytes.len()].into()).await.unwrap();
+            assert_eq!(bucket.clone().repairing().get_document(second).await, Ok(8));
+            sleep(GLITCH).await;
+            assert_eq!(bucket.get_file(OBJECTS, &OBJECT.to_string()).await.unwrap() == bytes, is_replica_sound);
+        }
+    }
+
     #[tokio::test]
     async fn a_document_outlives_either_copy_and_both_are_collected() {
         for folder in [OBJECTS, METADATA_REPLICAS] {
@@ -364,7 +388,7 @@ mod tests {
             bucket.delete_file(folder, &OBJECT.to_string()).await.unwrap();
             assert_eq!(bucket.get_document(extent).await, Ok(7));
             assert_eq!(bucket.list().await.unwrap(), [OBJECT]);
-            bucket.delete(OBJECT).await.unwrap();
+            bucket.delete(&[OBJECT]).await.unwrap();
             assert_eq!(bucket.get(extent).await.unwrap_err().state, SqlState::MISSING);
         }
     }

@@ -8,6 +8,9 @@
 //!
 //! So a wrong guess wastes bandwidth, and loses no progress. The waste is bounded too. Few bytes are hedged at a time, and only
 //! while the store answers probes and the link isn't full; and each hedge that was in vain makes all requests wait longer, as TCP's timeout backs off.
+//!
+//! A commit waits for the slowest upload of all workers. So the uploads of merges and backfills have a [`Priority`] of their own, and
+//! their bytes, their hedges and their back-off delay no hedge of a commit's.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -25,7 +28,7 @@ use crate::budget::ByteBudget;
 
 /// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
 pub(super) const SMALL_BYTES: u64 = 16 << 10;
-/// The most bytes that hedges have in flight in one direction, unless there is only one.
+/// The most bytes that hedges have in flight in one direction at one priority, unless there is only one.
 const MAX_HEDGED_BYTES: u64 = 1 << 20;
 /// The shortest silence after which a request is hedged.
 const MIN_TIMEOUT: Duration = Duration::from_millis(300);
@@ -50,48 +53,69 @@ pub(super) enum Direction {
     Download,
 }
 
+/// Whether anybody waits for a request.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Priority {
+    Foreground,
+    Background,
+}
+
 /// What is known of the link to the store, in one direction.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Traffic {
     /// What a small request has taken of late.
     latency: Mutex<Duration>,
-    /// The rate that is expected of all requests together, in bytes per second.
+    /// For each [`Priority`].
+    classes: [Class; 2],
+}
+
+/// The requests of one priority.
+#[derive(Debug)]
+struct Class {
+    /// The rate that is expected of them and those of any higher priority together, in bytes per second.
     rate: Mutex<f64>,
     bytes_in_flight: AtomicU64,
     hedges: ByteBudget,
 }
 
-impl Default for Traffic {
+impl Default for Class {
     fn default() -> Self {
-        let (latency, bytes_in_flight) = Default::default();
-        Self { latency, rate: Mutex::new(MAX_RATE), bytes_in_flight, hedges: ByteBudget::new(MAX_HEDGED_BYTES) }
+        Self {
+            rate: Mutex::new(MAX_RATE),
+            bytes_in_flight: AtomicU64::new(0),
+            hedges: ByteBudget::new(MAX_HEDGED_BYTES),
+        }
     }
 }
 
 impl Traffic {
     /// How long a request of `bytes` may be silent before it is hedged.
-    fn timeout(&self, bytes: u64) -> Duration {
+    fn timeout(&self, priority: Priority, bytes: u64) -> Duration {
         let latency = (*self.latency.lock() * 3).max(MIN_TIMEOUT);
-        latency + self.time_to_carry(bytes, *self.rate.lock())
+        latency + self.time_to_carry(priority, bytes, *self.classes[priority as usize].rate.lock())
     }
 
-    /// How long a request of `bytes` takes at `rate`, as it shares the link with all others.
-    fn time_to_carry(&self, bytes: u64, rate: f64) -> Duration {
-        let shared = if bytes > SMALL_BYTES { self.bytes_in_flight.load(Ordering::Relaxed) } else { 0 };
+    /// How long a request of `bytes` takes at `rate`, if it shares the link with all others down to this `priority`.
+    fn time_to_carry(&self, priority: Priority, bytes: u64, rate: f64) -> Duration {
+        let in_flight = self.classes[..=priority as usize].iter().map(|it| it.bytes_in_flight.load(Ordering::Relaxed));
+        let shared: u64 = if bytes > SMALL_BYTES { in_flight.sum() } else { 0 };
         Duration::from_secs_f64(shared as f64 / rate)
     }
 
     /// Learns from an attempt that has carried `bytes`. A large one shows that the link is at least that fast.
     fn measure(&self, bytes: u64, took: Duration) {
         if bytes > SMALL_BYTES {
-            let mut rate = self.rate.lock();
-            *rate = (bytes as f64 / (took * BACKOFF).as_secs_f64()).clamp(*rate, MAX_RATE);
+            for mut rate in self.classes.iter().map(|class| class.rate.lock()) {
+                *rate = (bytes as f64 / (took * BACKOFF).as_secs_f64()).clamp(*rate, MAX_RATE);
+            }
         } else {
             let mut latency = self.latency.lock();
             *latency = (*latency * 7 + took) / 8;
         }
     }
+}
 
+impl Class {
     /// Learns from a hedge of `bytes` that was in vain.
     fn back_off(&self, bytes: u64) {
         if bytes > SMALL_BYTES {
@@ -133,7 +157,8 @@ impl Bucket {
         F: Future<Output = object_store::Result<T>>,
     {
         let traffic = &self.traffic[direction as usize];
-        let _in_flight = InFlight::count(&traffic.bytes_in_flight, bytes);
+        let class = &traffic.classes[self.priority as usize];
+        let _in_flight = InFlight::count(&class.bytes_in_flight, bytes);
         let make = |attempt: &Attempt| {
             let (began, answer) = (Instant::now(), request(attempt.clone()));
             async move {
@@ -149,18 +174,22 @@ impl Bucket {
         let (hedge_began, is_large) = (watch::Sender::new(Instant::now()), bytes > SMALL_BYTES);
         let hedges = async {
             loop {
-                silence(&[&first.progress], || traffic.timeout(bytes)).await;
+                silence(&[&first.progress], || traffic.timeout(self.priority, bytes)).await;
+                // The first attempt may be anything but silent: the client repeats it while the store asks to slow down.
+                while self.throttles.0[direction as usize].is_on() {
+                    sleep(MIN_TIMEOUT).await;
+                }
                 // A folder has no connections to lose, and each attempt that hangs in it keeps a thread.
                 if self.unpooled.is_none() {
                     return make(&hedge).await;
                 }
                 let mut first_progress = first.progress.subscribe();
                 let hedging = async {
-                    let _reserved = if is_large { Some(traffic.hedges.reserve(bytes).await) } else { None };
+                    let _reserved = if is_large { Some(class.hedges.reserve(bytes).await) } else { None };
                     while is_large && !self.is_worth_hedging(direction, bytes, &*hedge.objects).await {}
                     hedge_began.send_replace(Instant::now());
-                    let timeout = || (traffic.timeout(bytes) * BACKOFF).max(MIN_HEDGE_TIMEOUT);
-                    let (signs, in_vain) = ([&hedge_began, &hedge.progress], InVain(traffic, bytes));
+                    let timeout = || (traffic.timeout(self.priority, bytes) * BACKOFF).max(MIN_HEDGE_TIMEOUT);
+                    let (signs, in_vain) = ([&hedge_began, &hedge.progress], InVain(class, bytes));
                     tokio::select! {
                         biased;
                         answer = make(&hedge) => {
@@ -205,7 +234,7 @@ impl Bucket {
         tokio::select! {
             biased;
             () = outage, if bytes > SMALL_BYTES => {}
-            () = silence(signs, || TIMEOUT + traffic.time_to_carry(bytes, MIN_RATE)) => {}
+            () = silence(signs, || TIMEOUT + traffic.time_to_carry(Priority::Background, bytes, MIN_RATE)) => {}
         }
     }
 
@@ -216,7 +245,7 @@ impl Bucket {
         if !is_answering || direction == Direction::Download || bytes <= SAMPLE_BYTES as u64 {
             return is_answering;
         }
-        let (began, timeout) = (Instant::now(), self.traffic[direction as usize].timeout(0));
+        let (began, timeout) = (Instant::now(), self.traffic[direction as usize].timeout(self.priority, 0));
         let is_stored = unhedged(unpooled.put(&PROBE.into(), vec![0; SAMPLE_BYTES].into())).await.is_ok();
         let is_prompt = is_stored && began.elapsed() < timeout;
         if !is_prompt {
@@ -264,7 +293,7 @@ async fn silence(signs: &[&watch::Sender<Instant>], timeout: impl Fn() -> Durati
 }
 
 /// A hedge of so many bytes, which was in vain if this is dropped.
-struct InVain<'a>(&'a Traffic, u64);
+struct InVain<'a>(&'a Class, u64);
 
 impl Drop for InVain<'_> {
     fn drop(&mut self) {
@@ -327,6 +356,25 @@ mod tests {
         let (took, is_ok, attempts) = outcome(&bucket, LARGE_BYTES, |_| 200).await;
         assert!((took, is_ok) == (200, true) && attempts <= 6, "{took} s, {attempts} attempts");
         assert_eq!(outcome(&bucket, LARGE_BYTES, |_| 200).await, (200, true, 1));
+    }
+
+    /// The last case is what would happen with only one priority.
+    #[tokio::test(start_paused = true)]
+    async fn a_commits_upload_is_hedged_as_soon_beside_a_backfills_as_alone() {
+        let mut millis = Vec::new();
+        for (backfills, priority) in [(0, Priority::Foreground), (4, Priority::Foreground), (4, Priority::Background)] {
+            let bucket = Bucket { priority, ..bucket() };
+            let background = bucket.in_background();
+            let backfills = futures::future::join_all((0..backfills).map(|_| outcome(&background, LARGE_BYTES, |_| 5)));
+            let commit = async {
+                let began = Instant::now();
+                outcome(&bucket, 1 << 20, |attempt| if attempt == 0 { 5 } else { 0 }).await;
+                began.elapsed().as_millis()
+            };
+            millis.push(tokio::join!(backfills, commit).1);
+        }
+        println!("{millis:?} ms");
+        assert!(millis[0] < 350 && millis[1] == millis[0] && millis[2] > 1500, "{millis:?}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,6 +18,7 @@ mod hedge;
 mod probe;
 mod reserve;
 mod served;
+mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -28,7 +29,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -39,10 +40,12 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use self::damage::Unreadable;
+pub(crate) use self::damage::seal;
 use self::hangs::Hanging;
-use self::hedge::{Attempt, Direction, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
+use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
 pub use self::served::{Note, forget_store};
 use self::served::{Served, term_label};
+use self::throttle::Throttles;
 use crate::budget::ByteBudget;
 use crate::format::{self, Document, tagged};
 use crate::watch::Watch;
@@ -63,8 +66,13 @@ const CLUSTER: &str = "cluster";
 
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
-/// The most bytes of uploads in flight, small ones aside. On a narrow link, more would only make each of them take longer.
+/// The most bytes of uploads in flight at each [`Priority`], small ones aside. On a narrow link, more would only make each of them take longer.
 const MAX_UPLOAD_BYTES: u64 = 64 << 20;
+/// The most objects that one request deletes. With their metadata replicas, that makes the 1,000 keys that S3 allows.
+const DELETE_BATCH: usize = 500;
+const DELETE_BATCHES_AT_ONCE: usize = 16;
+/// In a folder each object takes two threads, for itself and its metadata replica, and some must be left for the log.
+const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
 /// The S3 client's own retries, which take a few seconds in all. Its default pauses grow to 15 s, and would outlast an outage.
 const RETRIES: RetryConfig = RetryConfig {
     backoff: BackoffConfig {
@@ -98,7 +106,10 @@ pub struct Bucket {
     folder: Option<Arc<str>>,
     /// For each [`Direction`].
     traffic: Arc<[Traffic; 2]>,
-    uploads: Arc<ByteBudget>,
+    throttles: Throttles,
+    priority: Priority,
+    /// For each [`Priority`].
+    uploads: Arc<[ByteBudget; 2]>,
     unreadable: Arc<Unreadable>,
     /// See [`Self::repairing`].
     repairs: bool,
@@ -123,7 +134,9 @@ impl Bucket {
             location: Arc::default(),
             folder: None,
             traffic: Arc::default(),
-            uploads: Arc::new(ByteBudget::new(MAX_UPLOAD_BYTES)),
+            throttles: Throttles::default(),
+            priority: Priority::Foreground,
+            uploads: Arc::new([MAX_UPLOAD_BYTES; 2].map(ByteBudget::new)),
             unreadable: Arc::default(),
             repairs: false,
             hanging: Some(Arc::default()),
@@ -143,11 +156,14 @@ impl Bucket {
             let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).with_retry(RETRIES);
             // The client's own timeout is for a whole request, however well that progresses.
             let s3 = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
+            let throttles = Throttles::default();
+            let s3 = s3.with_http_connector(throttles.clone());
             let pooled = s3.clone().build().map_err(unavailable)?;
             let unpooled = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost), "0");
             let unpooled = unpooled.with_credentials(pooled.credentials().clone()).build().map_err(unavailable)?;
             let [pooled, unpooled] = [pooled, unpooled].map(|s3| Arc::new(PrefixStore::new(s3, prefix)));
-            return Ok(Self { location: url.trim_end_matches('/').into(), ..Self::over_network(pooled, unpooled) });
+            let location = url.trim_end_matches('/').into();
+            return Ok(Self { location, throttles, ..Self::over_network(pooled, unpooled) });
         }
         let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
         let folder = folder_at(url).ok_or_else(unknown)?;
@@ -280,6 +296,11 @@ impl Bucket {
         Self { slowed: Some(Arc::default()), ..self }
     }
 
+    /// The same, for uploads that no commit waits for. Others neither queue behind them, nor are hedged later for them.
+    pub(crate) fn in_background(&self) -> Self {
+        Self { priority: Priority::Background, ..self.clone() }
+    }
+
     /// Whether a read of it takes much longer than one of the disk cache.
     pub fn is_remote(&self) -> bool {
         self.folder.is_none() || self.slowed.is_some()
@@ -287,14 +308,16 @@ impl Bucket {
 
     /// Stores one value as a vital object of its own.
     pub async fn put_document(&self, object: ObjectName, document: &impl Serialize) -> Result<Extent> {
-        let (extent, bytes) = Self::document(object, document);
-        self.put_vital(object, bytes).await.map(|()| extent)
+        let mut bytes = Vec::new();
+        let extent = Self::append_document(object, &mut bytes, document);
+        self.put_vital(object, bytes.into()).await.map(|()| extent)
     }
 
-    /// What [`Self::put_document`] would return, and store.
-    pub(crate) fn document(object: ObjectName, document: &impl Serialize) -> (Extent, Bytes) {
-        let bytes = tagged::encode(document, format::header(format::OBJECT));
-        (Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) }, bytes.into())
+    /// Appends a value to the `bytes` that are to be stored as `object`, and says where it will lie.
+    pub(crate) fn append_document(object: ObjectName, bytes: &mut Vec<u8>, document: &impl Serialize) -> Extent {
+        let (offset, encoded) = (bytes.len() as u64, tagged::encode(document, format::header(format::OBJECT)));
+        bytes.extend_from_slice(&encoded);
+        Extent { object, offset, len: encoded.len() as u64, checksum: crc32fast::hash(&encoded) }
     }
 
     /// Reads what [`Self::put_document`] stored, in this release or an earlier one.
@@ -304,6 +327,15 @@ impl Bucket {
 
     /// The same, with the version of its format.
     pub(crate) async fn get_versioned<T: Document>(&self, extent: Extent) -> Result<(u32, T)> {
+        self.get_decoded(extent, |version, body| Ok((version, format::decode(version, body)?))).await
+    }
+
+    /// Reads a document, and has `decode` make a value of its version and its body.
+    pub(crate) async fn get_decoded<T>(
+        &self,
+        extent: Extent,
+        decode: impl FnOnce(u32, &[u8]) -> Result<T>,
+    ) -> Result<T> {
         let bytes = self.get(extent).boxed().await?;
         let subject = format!("object {}", extent.object);
         let (version, body) = format::split_header(format::OBJECT, &bytes, &subject)?;
@@ -311,7 +343,7 @@ impl Bucket {
         let unreadable = |error: Error| {
             SqlState::NOT_SUPPORTED.error(format!("{subject} is in another version's format: {}", error.message))
         };
-        Ok((version, format::decode(version, body).map_err(unreadable)?))
+        decode(version, body).map_err(unreadable)
     }
 
     /// The last failure of a read or a write, if that was lately. Background work has nobody else to tell.
@@ -406,10 +438,27 @@ impl Bucket {
         Ok(self.list_files(METADATA_REPLICAS).await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// Removes an object and its metadata replica, if they are there.
-    pub async fn delete(&self, object: ObjectName) -> Result<()> {
-        let name = object.to_string();
-        try_join(self.delete_file(OBJECTS, &name), self.delete_file(METADATA_REPLICAS, &name)).await.map(drop)
+    /// Removes some objects and their metadata replicas, if they are there.
+    pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
+        if self.folder.is_none() {
+            let batches = Vec::from_iter(objects.chunks(DELETE_BATCH).map(|batch| self.delete_batch(batch)));
+            return stream::iter(batches).buffer_unordered(DELETE_BATCHES_AT_ONCE).try_collect().await;
+        }
+        let delete = |object: ObjectName| async move {
+            let name = object.to_string();
+            try_join(self.delete_file(OBJECTS, &name), self.delete_file(METADATA_REPLICAS, &name)).await.map(drop)
+        };
+        stream::iter(objects.to_vec()).map(delete).buffer_unordered(DELETES_AT_ONCE_IN_A_FOLDER).try_collect().await
+    }
+
+    async fn delete_batch(&self, objects: &[ObjectName]) -> Result<()> {
+        let both = |it: &ObjectName| [OBJECTS, METADATA_REPLICAS].map(|folder| Ok(format!("{folder}/{it}").into()));
+        let paths = Vec::from_iter(objects.iter().flat_map(both));
+        let deletions = self.objects.delete_stream(stream::iter(paths).boxed()).map(|outcome| match outcome {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error),
+        });
+        unhedged(deletions.try_collect().boxed()).await.map_err(unavailable)
     }
 
     /// The objects of which a folder has a half-written file: their writers are still at it, or have crashed.
@@ -509,7 +558,8 @@ impl Bucket {
 
     pub(crate) async fn put_file(&self, folder: &str, name: &str, bytes: Bytes) -> Result<()> {
         let (path, bytes, len) = (&Path::from_iter([folder, name]), &bytes, bytes.len() as u64);
-        let _reserved = if len > SMALL_BYTES { Some(self.uploads.reserve(len).await) } else { None };
+        let uploads = &self.uploads[self.priority as usize];
+        let _reserved = if len > SMALL_BYTES { Some(uploads.reserve(len).await) } else { None };
         let put =
             |attempt: Attempt| async move { self.while_mounted(attempt.objects.put(path, bytes.clone().into())).await };
         self.hedged(Direction::Upload, len, put).await.map(drop).map_err(|error| self.noted(unavailable(error)))

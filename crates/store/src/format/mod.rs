@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 /// The version that is written. It rises with the first change to a stored form after a release.
 pub const VERSION: u32 = 25;
 /// The first version that was released.
-const POSITIONAL: u32 = 24;
+pub(crate) const POSITIONAL: u32 = 24;
 
 /// The letters that open an object, and an entry of the log.
 pub(crate) const OBJECT: &str = "SEAM";

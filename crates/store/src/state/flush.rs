@@ -3,6 +3,11 @@
 //! Flushes are done one at a time and in order, and runs that are [ingested](super::ingest) meanwhile wait apart. So the
 //! stored runs, and those that a checkpoint's flush writes, add up to just its epoch, however far the worker has run ahead.
 //! Its manifest lists both, and is uploaded at the same time as the rows: nothing points to it until both are durable.
+//!
+//! A commit waits for the slowest upload of all workers, so each makes three: the rows, and twice an object with the vital rows
+//! and the manifest. Only rows that overflow an object add to that, and the rare commit that closes changelog segments.
+//!
+//! > A manifest's object is named after all others that the manifest names. The collector tells by that what a pinned commit needs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,8 +15,8 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::future::{try_join, try_join_all};
-use seamline_core::{ObjectName, RelationId, Result, Upload};
+use futures::future::try_join;
+use seamline_core::{RelationId, Result, Upload};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -19,7 +24,7 @@ use super::backlog::{self, Backlog, Slot};
 use super::writer::{Errand, Writer};
 use super::{Arrangement, Shared};
 use crate::trace::manifest::ManifestWriter;
-use crate::trace::run::Run;
+use crate::trace::run::{Hold, Merge, Run};
 use crate::{ArrangementId, History, Key, Manifest, Trace, retry};
 
 pub(super) struct Flush {
@@ -33,8 +38,8 @@ pub(super) struct Checkpoint {
     pub arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
     pub backlogs: BTreeMap<ArrangementId, Backlog>,
     pub histories: BTreeMap<ArrangementId, History>,
-    /// The new ones among their changelog segments.
-    pub changelog_segments: Vec<(ObjectName, Bytes)>,
+    /// The object with the new ones among their changelog segments.
+    pub changelog_segments: Option<(Hold, Bytes)>,
     pub scans: Bytes,
     pub failing: Vec<RelationId>,
     pub done: oneshot::Sender<Upload>,
@@ -56,7 +61,7 @@ impl Flush {
 }
 
 pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Flush>) -> Result<()> {
-    let mut manifests = ManifestWriter::default();
+    let mut manifests = ManifestWriter::new(shared.objects.sizes.packed_block_bytes);
     while let Some(mut flush) = queue.recv().await {
         // Each costs a round trip to the bucket, so those that have piled up go together; but none with an earlier commit.
         while flush.checkpoint.is_none()
@@ -75,23 +80,25 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) -> Result<()> {
     let (Flush { runs, backlogs, checkpoint }, objects) = (flush, &shared.objects);
     let mut writer = objects.writer(Errand::Flush);
-    let written = Written::by(&mut writer, shared, runs, backlogs).await?;
+    let written = Written::by(&mut writer, shared, runs, backlogs, checkpoint.as_ref()).await?;
     let Some(checkpoint) = checkpoint else {
         return writer.finish().await.map(|()| written.install(shared));
     };
     let (manifest, unheld) = written.manifest(&checkpoint);
-    let (extent, documents) = manifests.write(&manifest, || objects.next_name());
-    let all = documents.iter().map(|(name, bytes)| (**name, bytes.clone())).chain(checkpoint.changelog_segments);
-    let put = async |(name, bytes): (ObjectName, Bytes)| {
-        retry(|| objects.store.bucket().put_vital(name, bytes.clone())).await
+    let (object, bytes) = writer.vital_object();
+    let extent = manifests.write(&manifest, object, bytes);
+    let put_changelog_segments = async {
+        let Some((name, bytes)) = &checkpoint.changelog_segments else { return Ok(()) };
+        retry(|| objects.store.bucket().put_vital(**name, bytes.clone())).await?;
+        objects.stored.lock().push(**name);
+        Ok(())
     };
-    let (mut stored, uploads): (Vec<_>, Vec<_>) = all.map(|document| (document.0, put(document))).unzip();
-    try_join(writer.finish(), try_join_all(uploads)).await?;
+    try_join(writer.finish(), put_changelog_segments).await?;
     written.install(shared);
 
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (held, next_sequence) = objects.held();
-    stored.extend(objects.stored.lock().drain(..).filter(|object| held.contains(object)));
+    let stored = objects.stored.lock().drain(..).filter(|object| held.contains(object)).collect();
     let changelog_segments =
         manifest.histories.values().flat_map(|history| &history.changelog_segments).map(|it| it.manifest).collect();
     objects.is_committing.send_replace(false);
@@ -119,6 +126,8 @@ struct Written {
     /// For each of those, their sum.
     stored: Vec<Option<Arc<Run>>>,
     backlogs: Vec<(Slot, Vec<Arc<Run>>)>,
+    /// For each arrangement of the checkpoint, its stored runs and its large merges, from before any vital object was named.
+    earlier: Vec<(Vec<Arc<Run>>, Vec<Merge>)>,
 }
 
 impl Written {
@@ -127,31 +136,44 @@ impl Written {
         shared: &Shared,
         flushed: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
         backlogs: Vec<Slot>,
+        checkpoint: Option<&Checkpoint>,
     ) -> Result<Self> {
         let parts = Vec::from_iter(backlogs.iter().map(|slot| backlog::parts(slot, shared.objects.sizes.block_bytes)));
         let traces = flushed.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
-        let traces = traces.chain(parts.iter().flatten().cloned()).map(|trace| (trace, Key::everything())).collect();
-        let mut runs = writer.write(&shared.objects.store, traces).await?.into_iter().map(|run| run.map(Arc::new));
+        let traces = Vec::from_iter(traces.chain(parts.iter().flatten().cloned()));
+        let are_vital = Vec::from_iter(traces.iter().map(|trace| trace.layout.is_vital()));
+        let (vital, ordinary) =
+            traces.into_iter().map(|trace| (trace, Key::everything())).partition(|(trace, _)| trace.layout.is_vital());
+
+        let mut ordinary = writer.write(&shared.objects.store, ordinary).await?.into_iter();
+        let earlier = Vec::from_iter(checkpoint.iter().flat_map(|it| it.arrangements.values()).map(|arrangement| {
+            let runs = arrangement.runs.lock();
+            (runs.stored.clone(), runs.merges.iter().filter(|merge| !merge.is_small).cloned().collect())
+        }));
+        let mut vital = writer.write(&shared.objects.store, vital).await?.into_iter();
+
+        let next = |is_vital| if is_vital { vital.next() } else { ordinary.next() }.flatten().map(Arc::new);
+        let mut runs = are_vital.into_iter().map(next);
         let stored = runs.by_ref().take(flushed.len()).collect();
         let of_slots = backlogs.into_iter().zip(&parts).map(|(slot, parts)| {
             let all = backlog::stored(&slot).into_iter().chain(runs.by_ref().take(parts.len()).flatten()).collect();
             (slot, all)
         });
-        Ok(Self { backlogs: of_slots.collect(), flushed, stored })
+        Ok(Self { backlogs: of_slots.collect(), flushed, stored, earlier })
     }
 
     /// The manifest of these runs and of those that are stored; and its traces again, holding no objects.
     fn manifest(&self, checkpoint: &Checkpoint) -> (Manifest, Traces) {
         let added = HashMap::from_iter(self.flushed.iter().map(|(it, _)| Arc::as_ptr(it)).zip(&self.stored));
         let (mut traces, mut unheld, mut merges) = (Vec::new(), Vec::new(), Vec::new());
-        for (&id, arrangement) in &checkpoint.arrangements {
-            let mut runs = arrangement.runs.lock().stored.clone();
+        for ((&id, arrangement), (earlier, merging)) in checkpoint.arrangements.iter().zip(&self.earlier) {
+            let mut runs = earlier.clone();
             runs.extend(added.get(&Arc::as_ptr(arrangement)).and_then(|&run| run.clone()));
             if let Some([trace, copy]) = arrangement.listed(runs) {
                 traces.push((id, trace));
                 unheld.push((id, copy));
             }
-            merges.extend(arrangement.runs.lock().merges.iter().filter(|it| !it.is_small).map(|it| (id, it.clone())));
+            merges.extend(merging.iter().map(|it| (id, it.clone())));
         }
         let slots = HashMap::from_iter(self.backlogs.iter().map(|(slot, runs)| (Arc::as_ptr(slot), runs)));
         let stored_as = |slot: &Slot| slots.get(&Arc::as_ptr(slot)).map(|runs| runs.to_vec());
@@ -161,7 +183,7 @@ impl Written {
             histories: checkpoint.histories.clone(),
             merges,
             scans: checkpoint.scans.clone(),
-            base: None,
+            ..Manifest::default()
         };
         (manifest, unheld.into_iter().collect())
     }

@@ -48,7 +48,7 @@ impl RunWriter {
         let tasks = Vec::from_iter(shards.into_iter().map(|shard| {
             let (shared, (indices, parts)): (_, (Vec<_>, _)) = (self.0.clone(), shard.into_iter().unzip());
             let writing =
-                async move { shared.objects.write_ranges(&shared.objects.store.cold(), parts, Errand::Flush).await };
+                async move { shared.objects.write_ranges(&shared.objects.store.cold(), parts, Errand::Ingest).await };
             (indices, AbortOnDropHandle::new(tokio::spawn(writing)))
         }));
         let mut layers = vec![Vec::<Arc<Run>>::new(); sums.len()];

@@ -22,9 +22,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use seamline_core::subscription::Retention;
-use seamline_core::{
-    Epoch, Error, Generation, ObjectName, Partition, RelationId, Result, SqlState, Upload, WorkerIndex,
-};
+use seamline_core::{Epoch, Error, Generation, Partition, RelationId, Result, SqlState, Upload, WorkerIndex};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -35,7 +33,8 @@ use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
 pub use self::ingest::{Bulk, RunWriter};
 use self::writer::Objects;
-use crate::trace::run::{Layer, Merge, Run};
+use crate::bucket::seal;
+use crate::trace::run::{Hold, Layer, Merge, Run};
 use crate::{ArrangementId, Block, ChangelogSegment, History, Layout, Manifest, Milestone, Pool, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
@@ -413,8 +412,10 @@ impl State {
 
     /// Moves the oldest commits of each long history to a changelog segment, unless a flow has yet to see them. None of
     /// them is the commit that is under way, so their changes are stored.
-    fn close_changelog_segments(&mut self) -> Vec<(ObjectName, Bytes)> {
-        let (objects, mut closed) = (&self.shared.objects, Vec::new());
+    ///
+    /// Returns the one object that is to have those segments, if there are any.
+    fn close_changelog_segments(&mut self) -> Option<(Hold, Bytes)> {
+        let (objects, mut closed) = (&self.shared.objects, None);
         for (&id, history) in &mut self.histories {
             let size = objects.sizes.changelog_segment_commits;
             if history.commits.len() > size
@@ -423,13 +424,14 @@ impl State {
                 && self.seen.get(&id).is_none_or(|&seen| seen >= last)
             {
                 let backlog = self.backlogs.get_mut(&id).expect("a history has one").take_through(last);
-                let (manifest, bytes) =
-                    Manifest::changelog_segment(*objects.next_name(), id, history.split(last), backlog);
+                let (object, bytes) = closed.get_or_insert_with(|| (objects.next_name(), Vec::new()));
+                let manifest = Manifest::append_changelog_segment((**object, bytes), id, history.split(last), backlog);
                 history.changelog_segments.push(ChangelogSegment { manifest, first, last, at });
-                closed.push((manifest.object, bytes));
             }
         }
-        closed
+        let (object, mut bytes) = closed?;
+        seal(&mut bytes);
+        Some((object, bytes.into()))
     }
 
     fn flush(&mut self, checkpoint: Option<Checkpoint>) {

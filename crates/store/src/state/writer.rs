@@ -2,13 +2,15 @@
 //! bytes written and not the number of arrangements. Only [vital](crate::Layout::vital) runs are kept apart from the others.
 //!
 //! All workers get the same shares of the same changes, so their merges fall due in the same second. Lest they fill the
-//! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker.
+//! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker. Nor does a
+//! backfill begin one then, if the two would share a link.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
 use tokio::runtime::Handle;
@@ -18,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
 use super::fuel::Fuel;
+use crate::bucket::seal;
 use crate::format;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
@@ -32,7 +35,10 @@ const ALIKE_GROWTH: usize = 4;
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Errand {
+    /// The next commit waits for it.
     Flush,
+    /// Its runs are to be [ingested](super::ingest).
+    Ingest,
     /// It runs as fast as its caller's threads allow.
     Merge,
     /// Its pages need [`Fuel`] or idle time.
@@ -194,6 +200,11 @@ impl Writer<'_> {
         Ok(runs.into_iter().map(finish).collect())
     }
 
+    /// The vital object that is being filled, or else a new one, for documents to be appended to.
+    pub fn vital_object(&mut self) -> &mut (Hold, Vec<u8>) {
+        self.open[usize::from(true)].get_or_insert_with(|| (self.objects.next_name(), Vec::new()))
+    }
+
     /// Waits until all that it has written is durable.
     pub async fn finish(mut self) -> Result<()> {
         self.close_object(false).await?;
@@ -230,20 +241,29 @@ impl Writer<'_> {
     }
 
     async fn close_object(&mut self, is_vital: bool) -> Result<()> {
-        let Some((name, bytes)) = self.open[usize::from(is_vital)].take() else { return Ok(()) };
-        if self.errand != Errand::Flush {
+        let Some((name, mut bytes)) = self.open[usize::from(is_vital)].take() else { return Ok(()) };
+        let (store, is_merge) =
+            (self.objects.store.clone(), matches!(self.errand, Errand::Merge | Errand::FueledMerge));
+        if is_merge {
             self.wait_for_uploads(0).await?;
+        }
+        if is_merge || self.errand == Errand::Ingest && store.bucket().is_remote() {
             let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
         }
-        let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
-        let stored = self.objects.stored.clone();
-        store.disk.heat(self.heats.then_some(name));
+        if is_vital {
+            seal(&mut bytes);
+        }
+        let bucket = if self.errand == Errand::Flush { store.bucket().clone() } else { store.bucket().in_background() };
+        let (name, bytes, stored) = (*name, Bytes::from(bytes), self.objects.stored.clone());
+        // Documents follow the rows, and are never read from the disk cache.
+        let rows = self.lengths.get(&name).map(|&len| bytes.slice(..len as usize));
+        store.disk.heat((self.heats && rows.is_some()).then_some(name));
         self.uploads.spawn(async move {
             let upload = retry(|| async {
-                let (bucket, bytes) = (store.bucket(), bytes.clone());
+                let bytes = bytes.clone();
                 if is_vital { bucket.put_vital(name, bytes).await } else { bucket.put(name, bytes).await }
             });
-            let keep = store.disk.write(name, 0, bytes.clone());
+            let keep = OptionFuture::from(rows.map(|rows| store.disk.write(name, 0, rows)));
             futures::join!(upload, keep).0.map(|()| stored.lock().push(name))
         });
         self.wait_for_uploads(UPLOADS_AT_ONCE).await

@@ -1,6 +1,7 @@
 //! Fills the disk cache with partitions that another worker owns, and that may come to this one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,8 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Catalog, Commit, Extent, ObjectName, Partition, PeerAddress, Result};
 use tokio::time::Instant;
 
-use crate::Store;
 use crate::storage::disk::Spared;
+use crate::{Manifest, Store};
 
 /// How many objects are fetched from at a time. A large one takes eight requests.
 const OBJECTS_AT_ONCE: usize = 8;
@@ -25,6 +26,8 @@ pub type AskOwner =
 pub struct Prefetcher {
     store: Store,
     spared: BTreeMap<ObjectName, Spared>,
+    /// The manifests of the last fetch. While they live, only what has changed is fetched of the next.
+    manifests: Vec<Arc<Manifest>>,
 }
 
 /// The bytes that one fetch was to have in the cache, and those of them that were not there.
@@ -42,7 +45,7 @@ pub struct Fetched {
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        Self { store, spared: BTreeMap::new() }
+        Self { store, spared: BTreeMap::new(), manifests: Vec::new() }
     }
 
     /// Fetches what `partitions` have at a commit. The unfinished views of its `catalog` are left out, as no epoch waits for those.
@@ -61,6 +64,7 @@ impl Prefetcher {
         let owners = BTreeSet::from_iter(partitions.iter().map(|&partition| commit.ownership.owner(partition)));
         let manifests =
             try_join_all(owners.iter().map(|&owner| store.manifest(commit.members[owner].manifest))).await?;
+        self.manifests.clone_from(&manifests);
         let mut runs = Vec::new();
         for (&owner, manifest) in owners.iter().zip(&manifests) {
             let kept =

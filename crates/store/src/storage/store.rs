@@ -22,6 +22,7 @@ use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::{Cached, MemoryCache};
 use crate::storage::waits::ScanWaits;
+use crate::trace::manifest::ManifestReader;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
 use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Symptom, Trace};
 
@@ -44,6 +45,7 @@ pub struct Store {
     pub(crate) disk: Arc<DiskCache>,
     reads: Arc<Mutex<CacheStats>>,
     manifests: Arc<Mutex<RecentManifests>>,
+    manifest_reader: Arc<ManifestReader>,
     catalogs: Arc<tokio::sync::Mutex<Catalogs>>,
     lane: Arc<Lane>,
     background_lane: Arc<Lane>,
@@ -117,6 +119,7 @@ impl Store {
             disk,
             reads: Arc::default(),
             manifests: Arc::default(),
+            manifest_reader: Arc::default(),
             catalogs: Arc::default(),
             lane,
             background_lane,
@@ -254,9 +257,9 @@ impl Store {
             return Ok(manifest.clone());
         }
         // Others wait for this fetch, so it must go on while its caller is a cursor that has paused.
-        let bucket = self.bucket.clone();
+        let (bucket, reader) = (self.bucket.clone(), self.manifest_reader.clone());
         detached(async move {
-            cell.get_or_try_init(|| async { Manifest::read(&bucket, extent).await.map(Arc::new) }).await.cloned()
+            cell.get_or_try_init(|| async { reader.read(&bucket, extent).await.map(Arc::new) }).await.cloned()
         })
         .await
     }

@@ -3,7 +3,7 @@
 //! The backlog has every change after `floor`, and each of them belongs to the first listed commit that is no earlier.
 //! Commits that changed nothing here are left out, so an arrangement at rest costs nothing, and never loses its history.
 //!
-//! Each manifest spells all that out, and commits can come by the hundred a second. So the oldest are moved, with their
+//! Whoever reads a manifest gets all that, and commits can come by the hundred a second. So the oldest are moved, with their
 //! changes, to a [`ChangelogSegment`], which is written once. A change is in the backlog or in one changelog segment,
 //! and never in both.
 
@@ -15,7 +15,7 @@ use seamline_core::{Epoch, Extent};
 use serde::{Deserialize, Serialize};
 
 /// What one worker can tell of an arrangement's past.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     /// The commit that it starts from.
     pub floor: Epoch,
@@ -33,7 +33,7 @@ pub struct History {
 const STILL_TRAILING: Epoch = Epoch(u64::MAX);
 
 /// Some commits of one worker's history, stored as a manifest that has only those and their backlog.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChangelogSegment {
     /// Where that is.
     pub manifest: Extent,
@@ -44,7 +44,7 @@ pub struct ChangelogSegment {
 }
 
 /// A commit in a [`History`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Milestone {
     /// When its barrier was sent.
     pub at: Uptime,

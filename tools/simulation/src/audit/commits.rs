@@ -90,7 +90,7 @@ impl Audit {
         let traces = manifests.iter().flat_map(|manifest| manifest.traces.values()).map(Arc::as_ref);
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
-        let bases = manifests.iter().filter_map(|manifest| Some(manifest.base?.object));
+        let bases = manifests.iter().flat_map(|manifest| &manifest.bases).map(|base| base.object);
         let earlier = commit.trailing.records().flat_map(|record| {
             let stored: Commit = at_once(store.bucket().get_document(record)).expect("an earlier commit's record");
             let earlier = self.at(stored.epoch);
@@ -98,6 +98,10 @@ impl Audit {
             earlier.own_objects.clone().into_iter().chain([record.object])
         });
         let own_objects: BTreeSet<_> = traces.flat_map(|trace| trace.objects()).chain(documents).chain(bases).collect();
+        for object in own_objects.iter().filter(|object| object.generation == commit.generation) {
+            let writer = commit.members.get(object.writer as usize);
+            assert!(writer.is_none_or(|it| *object <= it.manifest.object), "{object} is beyond its commit's horizon");
+        }
         let objects = earlier.chain(own_objects.iter().copied()).collect();
         self.objects.named_by_commit(&objects);
 

@@ -98,20 +98,22 @@ impl ObjectStore for Objects {
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
         let (this, world) = (*self, self.0.world);
-        let delete = move |path: Path| {
-            name(&path).into_iter().for_each(|object| world.audit().deletion_begun(this.0.actor(), object));
-            this.request(move || {
+        let delete = move |paths: Vec<Path>| async move {
+            let objects = Vec::from_iter(paths.iter().filter_map(name));
+            objects.iter().for_each(|&object| world.audit().deletion_begun(this.0.actor(), object));
+            let delete_one = move |path: Path| {
                 name(&path).into_iter().for_each(|object| world.audit().object_deleted(object));
                 entry_number(&path).into_iter().for_each(|number| world.audit().copy_deleted(number));
                 at_once(world.objects.delete(&path)).map(|()| path)
-            })
-        };
-        let ended = move |deleted: &Result<Path>| {
-            if !deleted.as_ref().is_ok_and(|path| name(path).is_none()) {
+            };
+            let outcomes = this.request(move || Ok(Vec::from_iter(paths.into_iter().map(delete_one)))).await;
+            if outcomes.is_err() || !objects.is_empty() {
                 world.audit().warrant(this.0.actor());
             }
+            outcomes.map(stream::iter)
         };
-        paths.and_then(delete).inspect(ended).boxed()
+        // As on S3, one request deletes them all.
+        stream::once(paths.try_collect()).and_then(delete).try_flatten().boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

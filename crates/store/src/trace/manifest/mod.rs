@@ -1,0 +1,102 @@
+//! A worker's durable state at one epoch.
+//!
+//! A manifest is written at every commit, so its size must follow that commit's changes, and not the state. It is stored as a
+//! [*delta*](delta): the runs that have come and gone since an earlier manifest, which is a delta too. The worker holds that
+//! whole *chain*, and [keeps it short](write). Each generation starts a new one.
+//!
+//! A delta spells out only the runs of a few segments. A longer run is spelt out once, in a *listing* written with the first
+//! manifest that has it, and from then on is only pointed to. As runs never change, that stays true for as long as the run
+//! lives, and holds its listing.
+//!
+//! A delta shares its object with its listing and its commit's vital rows, and that has a metadata replica. In the object of
+//! the other rows it would save a request, but losing those rows would then lose the way to all others.
+
+mod delta;
+mod format_24;
+mod read;
+mod write;
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_core::{Epoch, Extent, ObjectName, RelationId, Result};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::read::ManifestReader;
+pub(crate) use self::write::ManifestWriter;
+use crate::trace::history::History;
+use crate::trace::run::Merge;
+use crate::{Bucket, Trace};
+
+/// Names an arrangement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArrangementId {
+    /// The table or view that it belongs to.
+    pub relation: RelationId,
+    /// Which of that relation's arrangements it is.
+    pub index: u32,
+}
+
+impl ArrangementId {
+    /// The index of an arrangement that is stored and merged like any other, but that no manifest lists.
+    pub const TRANSIENT: u32 = u32::MAX;
+}
+
+/// Lists the stored runs of each of a worker's arrangements, all as of one epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The arrangements that have any runs.
+    pub traces: BTreeMap<ArrangementId, Arc<Trace>>,
+    /// The changes of each epoch that unfinished views have yet to see, or that are retained for subscribers.
+    pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
+    /// For those that have subscribers, the commits that their backlogs fall into.
+    pub histories: BTreeMap<ArrangementId, History>,
+    /// The large merges that are under way, for the next owner to go on with.
+    pub(crate) merges: Vec<(ArrangementId, Merge)>,
+    /// The worker's scan positions. They are stored here so that they can't commit apart from what they describe.
+    #[serde(default)]
+    pub scans: Bytes,
+    /// The earlier manifests that it was read on top of.
+    #[serde(skip)]
+    pub bases: Vec<Extent>,
+    /// The deltas and listings that it was read from, which a [`ManifestReader`] finds for as long as they live.
+    #[serde(skip)]
+    pub(crate) documents: Vec<Arc<dyn Any + Send + Sync>>,
+}
+
+impl Manifest {
+    /// The same with only the state of the relations that `is_kept` accepts.
+    pub fn keeping(mut self, is_kept: impl Fn(RelationId) -> bool) -> Self {
+        let stays = |id: &ArrangementId| is_kept(id.relation);
+        self.traces.retain(|id, _| stays(id));
+        self.backlogs.retain(|id, _| stays(id));
+        self.histories.retain(|id, _| stays(id));
+        self.merges.retain(|(id, _)| stays(id));
+        self
+    }
+
+    /// The objects that a stored changelog segment needs, its own among them.
+    pub async fn objects_of_changelog_segment(bucket: &Bucket, changelog_segment: Extent) -> Result<Vec<ObjectName>> {
+        let Self { backlogs, .. } = Self::read(bucket, changelog_segment).await?;
+        Ok(backlogs
+            .values()
+            .flatten()
+            .flat_map(|(_, trace)| trace.objects())
+            .chain([changelog_segment.object])
+            .collect())
+    }
+
+    /// What the commits later than `after` and through `through` did to an arrangement with a history, changelog segments aside.
+    pub(crate) fn changes(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Option<Trace> {
+        let (after, backlog) = (self.histories.get(&id)?.last_through(after), self.backlogs.get(&id)?);
+        let [first, end] = [after, through].map(|bound| backlog.partition_point(|(epoch, _)| *epoch <= bound));
+        let runs = backlog.get(first..end)?.iter().flat_map(|(_, trace)| trace.runs.clone());
+        Some(Trace { runs: runs.collect(), ..backlog.first()?.1.blank() })
+    }
+
+    pub(crate) async fn read(bucket: &Bucket, extent: Extent) -> Result<Self> {
+        ManifestReader::default().read(bucket, extent).await
+    }
+}

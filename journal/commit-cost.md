@@ -1,0 +1,61 @@
+# What a commit costs in requests and in metadata
+
+A commit should cost what its changes do. It cost what the state did, and waited for more requests than it had to.
+
+## Why manifests grew
+
+A manifest was a difference only if under a quarter of the arrangements had changed, which under load never holds. Backlogs and histories were never left out at all.
+After a chaos run of 14 faults, the largest manifest had 555 KB, of which backlogs were 515 and the arrangements' own runs 16. Three things multiply there:
+
+- **Subscribers and sinks** keep up to 256 commits of each relation in its backlog, and each manifest spelt them all out, each epoch with its layout: 1,486 epochs here.
+- **Faults.** A new owner inherits a run for each epoch from each old owner, with the set of partitions that it keeps: 2,825 runs here.
+- **Replacements,** truncations and loads put a whole relation's runs in the backlog, where long runs were not moved to listings. This one is from reading the code.
+
+That run was too short to reach the 19 MB that a longer one had shown for a whole commit.
+
+## A chain of deltas (`store/trace/manifest`)
+
+A manifest lists the runs, backlog epochs and commits of histories that have come and gone. Deltas are folded by size, four to one, as runs are.
+With 100 arrangements that change at each commit and keep all changes in their backlogs, a manifest takes 48 KB on average over 25 commits, and 70 KB over 250.
+So it grows with the logarithm of the state. Two designs were rejected on paper:
+
+- **Every run in a listing, and only pointers in the manifest.** The pointers still grow with the state, and a cold reader needs one object for each commit with a live run.
+- **A whole manifest every so many commits.** That divides the cost by a constant, and a cold reader fetches as many deltas.
+
+The price is one more round trip for a cold reader, up to five times the bytes of a whole manifest for it, and about a dozen more small objects for each worker.
+At first even a manifest of three runs had a chain. A test that removes both copies of a cluster's first object then stopped that cluster, so one that fits a block is now written whole.
+A warm standby keeps the deltas and listings of its neighbours' last manifests, so each commit costs it one request for each neighbour. Before, it fetched every listing again.
+
+## Three uploads (`store/state/flush`)
+
+Rows, vital rows, a listing and a manifest made seven uploads, with their replicas. The last three now share an object. That object must be named last,
+as the collector takes a manifest's number for its commit's horizon. So a flush writes the ordinary rows, then notes the stored runs, and only then writes the vital ones.
+It ends with a checksum of its whole, without which a replica could no longer be verified well enough to repair its twin.
+
+## Hedges by priority (`store/bucket/hedge`)
+
+A hedge waited for all bytes in flight to have had their time, and then for the budget of hedges. On a virtual clock, a commit's upload of 1 MiB that
+straggles beside 64 MiB of backfills' was overtaken after 1.66 s. With counts of its own it is overtaken after 0.32 s, as when it is alone.
+Its timeout still allows for all bytes, since on a narrow link it does share it.
+
+## Lookups as reports arrive (`node/coordinator/lookups`)
+
+The leader looked for all new objects once the last report was in. It now waits only for the last report's two, beside its look for the log's last entry, which it
+needs anyway. The gain in latency hasn't been measured.
+
+## Collecting without a listing (`node/coordinator/collect`)
+
+The collector paused a millisecond for each object that it had listed. Above 1,000 new objects a second, each listing was therefore longer than the last.
+A worker's names are consecutive, and each commit says which it holds, so the released ones need no request to find. Listings remain for orphans, catalogs, and what trailing views kept.
+One request deletes 500 objects, where each took two. The rate that this sustains hasn't been measured.
+
+## Slowing down (`store/bucket/throttle`)
+
+The S3 client repeats a 503 by itself. That looked like silence, which was hedged, so a store that asked for fewer requests got twice as many.
+Requests are now spaced beneath the client, and not hedged meanwhile. Refusals of one object alone don't count, or one bad object would slow all others.
+On a virtual clock, 64 clients that want 1,067 requests a second make 240 while the store takes 200, and are back at full speed two seconds after it relents.
+
+## Not done
+
+Objects' names still begin with their generation, so each generation starts on a prefix that S3 hasn't split yet. A hashed prefix needs a mark in each name that
+tells it from the first release's, as trying both paths would blur the verdict that an object is missing.
