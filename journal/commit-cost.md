@@ -59,3 +59,8 @@ On a virtual clock, 64 clients that want 1,067 requests a second make 240 while 
 
 Objects' names still begin with their generation, so each generation starts on a prefix that S3 hasn't split yet. A hashed prefix needs a mark in each name that
 tells it from the first release's, as trying both paths would blur the verdict that an object is missing.
+
+## Planted mistakes
+
+Seed 0 catches `base_of_a_delta_not_held`, `delta_keeps_merged_runs`, `manifest_named_before_its_rows` and `released_by_one_worker_is_garbage`.
+Seed 2000011 catches `any_answer_taken_for_a_find` and `objects_taken_on_trust`. They were tried in one build, each behind a switch.
