@@ -80,6 +80,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [sql](sql.md) | PostgreSQL's semantics, with a binder and an evaluator of our own |
 | [ties](ties.md) | one choice among ties in every copy of a subquery; errors only for the rows that reach them |
 | [order-within-a-key](order-within-a-key.md) | range and as-of joins without all pairs; windows that read only around a change |
+| [selection-by-rank](selection-by-rank.md) | percentiles and modes that don't read their groups |
+| [neighbours-of-a-change](neighbours-of-a-change.md) | windows that seek in all their changed partitions at once |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
 | [transactions](transactions.md) | Transactions of several writes |

@@ -74,4 +74,4 @@ The band with no key built a seek for each probe and level, six million for a pa
 make one range for each level; a debug build on a busy machine then took 7 s, and 6.4 s of processor time to DuckDB's 5.6. It still ran on one worker.
 Since `9dec6f2` a bucket of time [is added to the key](join-rewrites.md) where one side is points: 0.52 s to DuckDB's 0.72, in one run.
 
-A change to a long partition costs about 80 µs. It makes small reads of its own, which could be batched across partitions.
+A change to a long partition costs about 80 µs. It makes small reads of its own, which have since been [batched across partitions](neighbours-of-a-change.md).

@@ -258,7 +258,7 @@ pub enum Total {
     Sum(usize),
 }
 
-/// A value computed from a group. All but `CountRows` skip NULLs; sums, minimums and maximums of nothing are NULL.
+/// A value computed from a group. All but `CountRows` skip NULLs; of nothing, all but counts are NULL.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Aggregate {
     /// The number of rows, as `Int64`.
@@ -272,6 +272,44 @@ pub enum Aggregate {
     Min(usize),
     /// The greatest value of this column.
     Max(usize),
+    /// An ordered-set aggregate: one of a column's values, by its place in an order.
+    Pick {
+        /// Which one.
+        pick: Pick,
+        /// The column of the values. Rows that tie in the order are ordered by it, ascending.
+        column: usize,
+        /// The column that orders them, which is NULL in the same rows. It may be the same column.
+        by: usize,
+        /// Whether its greater values come first.
+        descending: bool,
+    },
+}
+
+/// Which of a group's ordered values to pick. A fraction is held as the bits of an `f64` from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Pick {
+    /// The first of the most frequent.
+    Mode,
+    /// `percentile_disc`: the first by which this fraction of the values have come.
+    Percentile(u64),
+    /// The earlier of the two that `percentile_cont` of this fraction lies between.
+    Below(u64),
+    /// The later of them.
+    Above(u64),
+}
+
+impl Pick {
+    /// How many of `count` values come before the one that is picked, if there is any and their number decides it.
+    pub fn rank(self, count: i64) -> Option<i64> {
+        let last = (count > 0).then(|| count - 1)?;
+        let rank = match self {
+            Self::Mode => return None,
+            Self::Percentile(fraction) => (f64::from_bits(fraction) * count as f64).ceil() as i64 - 1,
+            Self::Below(fraction) => (f64::from_bits(fraction) * last as f64).floor() as i64,
+            Self::Above(fraction) => (f64::from_bits(fraction) * last as f64).ceil() as i64,
+        };
+        Some(rank.clamp(0, last))
+    }
 }
 
 /// The values that are counted or summed.

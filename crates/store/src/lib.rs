@@ -47,6 +47,7 @@ pub use pool::Pool;
 pub use read::filter::RuntimeFilter;
 pub use read::lookup::{Found, Located};
 pub use read::matches::Matches;
+pub use read::neighbours::{Direction, StoredRow, Walk};
 pub use read::page::{Cut, Page};
 pub use read::slices::Slices;
 pub use read::vector::Vector;

@@ -14,7 +14,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use seamline_core::expr::{Compiler, Expr, Function};
-use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, RangeJoin, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, Operand, Pick, Plan, RangeJoin, Ranking, SortKey};
 use seamline_core::{RelationId, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,8 @@ pub enum Op {
     Offset(i64),
     /// Its argument as a [long text](texts_of), with a prefix of this length.
     Text(usize),
+    /// Half its argument, rounded down.
+    Half,
 }
 
 thread_local! {
@@ -104,6 +106,7 @@ impl Op {
             Self::RunningSum | Self::Frame(_) => unreachable!("a function of groups"),
             Self::Offset(offset) => arguments[0] + offset,
             Self::Shift(bits) => arguments[0].saturating_mul(1 << bits),
+            Self::Half => arguments[0] >> 1,
             Self::Add => arguments[0] + arguments[1],
             Self::Divide => {
                 arguments[0].checked_div(arguments[1]).ok_or(SqlState::new("22012").error("division by zero"))?
@@ -313,6 +316,20 @@ fn aggregate(aggregate: Aggregate, group: &[Row]) -> Value {
         Aggregate::Sum(operand) => values(operand).reduce(|a, b| a + b),
         Aggregate::Min(column) => values(Operand { column, distinct: false }).min(),
         Aggregate::Max(column) => values(Operand { column, distinct: false }).max(),
+        Aggregate::Pick { pick, column, by, descending } => {
+            let place = |row: &Row| row[by].map(|key| if descending { !key } else { key }).zip(row[column]);
+            let mut sorted = Vec::from_iter(group.iter().filter_map(place));
+            sorted.sort();
+            let (count, of) = (sorted.len() as f64, f64::from_bits);
+            let mut ranked = (0..).map(f64::from).zip(&sorted);
+            let picked = match pick {
+                Pick::Mode => return Some(sorted.chunk_by(|a, b| a.0 == b.0).min_by_key(|run| !run.len())?[0].1),
+                Pick::Percentile(fraction) => ranked.find(|(rank, _)| rank + 1.0 >= of(fraction) * count),
+                Pick::Below(fraction) => ranked.find(|(rank, _)| rank + 1.0 > of(fraction) * (count - 1.0)),
+                Pick::Above(fraction) => ranked.find(|(rank, _)| *rank >= of(fraction) * (count - 1.0)),
+            };
+            picked.map(|(_, row)| row.1)
+        }
     }
 }
 

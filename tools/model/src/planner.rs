@@ -3,7 +3,7 @@
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan, RangeJoin, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Pick, Plan, RangeJoin, Ranking, SortKey};
 
 use crate::{Frame, Op, Unit};
 
@@ -30,10 +30,12 @@ pub enum Shape {
     RangeJoin,
     /// A window whose reach is bounded.
     Frame,
+    /// Percentiles and modes, perhaps beside another aggregate.
+    OrderedSet,
 }
 
 /// All of them, the stateless three first.
-pub const SHAPES: [Shape; 12] = [
+pub const SHAPES: [Shape; 13] = [
     Shape::Filter,
     Shape::Project,
     Shape::Union,
@@ -46,6 +48,7 @@ pub const SHAPES: [Shape; 12] = [
     Shape::Compare,
     Shape::RangeJoin,
     Shape::Frame,
+    Shape::OrderedSet,
 ];
 
 /// Draws plans.
@@ -106,6 +109,20 @@ impl Planner<'_> {
                     has_small_groups: aggregates.len() != 2,
                     aggregates,
                 }
+            }
+            Shape::OrderedSet => {
+                // Halves put unequal values in one place of the order.
+                let column = self.rng.random_range(0..3);
+                let input = Plan::Project(input, (0..3).map(Expr::Column).chain([Op::Half.of(&[column])]).collect());
+                let mut aggregates = Vec::from_iter(self.rng.random::<bool>().then(|| self.aggregate()));
+                for _ in 0..self.rng.random_range(1..3) {
+                    let fraction = [0.0_f64, 0.1, 0.5, 0.5, 0.75, 1.0].choose(self.rng).unwrap().to_bits();
+                    let picks = [Pick::Mode, Pick::Percentile(fraction), Pick::Below(fraction), Pick::Above(fraction)];
+                    let (pick, by) = (*picks.choose(self.rng).unwrap(), *[column, 3].choose(self.rng).unwrap());
+                    aggregates.push(Aggregate::Pick { pick, column, by, descending: self.rng.random() });
+                }
+                let keys = self.columns(0..=1, 3);
+                Plan::Aggregate { input: Box::new(input), keys, aggregates, has_small_groups: false }
             }
             Shape::Join(kind) => {
                 let (right, fewest_keys) = (Box::new(self.plan(0)), self.rng.random_bool(0.8).into());

@@ -189,6 +189,7 @@ impl Teller<'_> {
                 };
                 let readings = reduce.readings.iter().map(|&(input, reading)| match reading {
                     Reading::Weight => "count(*)".into(),
+                    Reading::Percentile(column, _) => format!("percentile({})", name(&inputs[input], column)),
                     Reading::Count(column) | Reading::Sum { sum: column, .. } | Reading::Value(column) => {
                         name(&inputs[input], column)
                     }

@@ -2,7 +2,7 @@
 
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Pick, Plan, Ranking, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
 use super::index_candidate::Input;
@@ -21,6 +21,30 @@ enum Tally {
     DistinctTotals(usize),
     /// A column's values in order, NULLs last.
     Values { column: usize, descending: bool },
+    /// The same, but never as a shortlist or behind a filter, so that weights give ranks.
+    Ranked(OrderedSet),
+    /// The distinct values and then their counts, the most frequent first.
+    Frequencies(OrderedSet),
+}
+
+/// The operands of an [`Aggregate::Pick`].
+#[derive(Clone, Copy, PartialEq)]
+struct OrderedSet {
+    column: usize,
+    by: usize,
+    descending: bool,
+}
+
+impl OrderedSet {
+    /// The columns that a tally keeps after the group's key. The values are the last.
+    fn columns(self) -> Vec<usize> {
+        if self.by == self.column { vec![self.column] } else { vec![self.by, self.column] }
+    }
+
+    /// Their order, in such a tally.
+    fn order(self, key_len: usize) -> SortKey {
+        SortKey { descending: self.descending, ..SortKey::ascending(key_len) }
+    }
 }
 
 /// The tallies that some aggregates need, each with its sums, and how the aggregates are read from them.
@@ -37,11 +61,15 @@ impl Tallies {
             Aggregate::Count(_) | Aggregate::Sum(_) => Some(Tally::Totals),
             Aggregate::Min(column) => Some(Tally::Values { column, descending: false }),
             Aggregate::Max(column) => Some(Tally::Values { column, descending: true }),
+            Aggregate::Pick { pick, column, by, descending } => {
+                let set = OrderedSet { column, by, descending };
+                Some(if pick == Pick::Mode { Tally::Frequencies(set) } else { Tally::Ranked(set) })
+            }
         };
         // Rows are counted by their weights, in any tally that has them all.
         let has_all_rows = |tally: &Tally| match tally {
-            Tally::Totals => true,
-            Tally::DistinctTotals(_) => false,
+            Tally::Totals | Tally::Ranked(_) => true,
+            Tally::DistinctTotals(_) | Tally::Frequencies(_) => false,
             // Without a key, they may be only a shortlist.
             Tally::Values { .. } => key_len > 0,
         };
@@ -59,6 +87,10 @@ impl Tallies {
                     Reading::Sum { sum: sum(Measure::Sum(of.column)), count: sum(Measure::Count(of.column)) }
                 }
                 Aggregate::Min(_) | Aggregate::Max(_) => Reading::Value(key_len),
+                Aggregate::Pick { pick, column, by, .. } => {
+                    let column = key_len + usize::from(by != column);
+                    if pick == Pick::Mode { Reading::Value(column) } else { Reading::Percentile(column, pick) }
+                }
             };
             this.readings.push((index, reading));
         }
@@ -164,8 +196,24 @@ impl Lowering<'_> {
                 }
                 return self.ordered(&values, Layout::new(values.types.clone(), &group, &[by_value]));
             }
+            Tally::Ranked(set) => {
+                let values = input.clone().select(&[keys, &set.columns()].concat());
+                self.arrange_once(&values, Layout::new(values.types.clone(), &group, &[set.order(keys.len())]))
+            }
+            Tally::Frequencies(set) => self.frequencies(input, keys, set),
         };
         self.whole(totals)
+    }
+
+    /// Counts each value of each group, and arranges the counts by group. NULL has the count 0, and so comes last.
+    fn frequencies(&mut self, input: &Stream, keys: &[usize], set: OrderedSet) -> ArrangementId {
+        let (kept, finer) = ([keys, &set.columns()].concat(), Vec::from_iter(0..=keys.len()));
+        let counts = self.totals(input, &kept, &finer, vec![Measure::Count(set.column)]);
+        let counts = self.whole(counts);
+        let readings = (finer.len()..kept.len()).map(Reading::Value).chain([Reading::Count(kept.len())]);
+        let counts = self.reduce(vec![counts], readings.map(|reading| (0, reading)).collect());
+        let order = [SortKey { descending: true, ..SortKey::ascending(kept.len()) }, set.order(keys.len())];
+        self.arrange(&counts, Layout::new(counts.types.clone(), &finer[..keys.len()], &order))
     }
 
     pub(super) fn whole(&mut self, id: ArrangementId) -> Input {

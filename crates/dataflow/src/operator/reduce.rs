@@ -1,5 +1,5 @@
 //! `GROUP BY`. The arrangements have done the work: they add up counts and sums, and keep each group's values in
-//! order. What is left is to read a group's totals and first row, at a cost that doesn't grow with the group.
+//! order. What is left is to read a group's totals and its row at some rank, at a cost that hardly grows with the group.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{nullif, take};
 use arrow::datatypes::{DataType, Int64Type};
+use seamline_core::plan::Pick;
 use seamline_core::{Changes, Result};
 use seamline_store::{Located, Sorted};
 use serde::{Deserialize, Serialize};
@@ -35,13 +36,15 @@ pub(crate) enum Reading {
     Sum { sum: usize, count: usize },
     /// This column of the first, or NULL.
     Value(usize),
+    /// This column of the row at a percentile. The rows whose order begins with NULL come last, and don't count.
+    Percentile(usize, Pick),
 }
 
 impl Reading {
     pub fn data_type(self, input: &[DataType]) -> DataType {
         match self {
             Self::Weight | Self::Count(_) => DataType::Int64,
-            Self::Sum { sum: column, .. } | Self::Value(column) => input[column].clone(),
+            Self::Sum { sum: column, .. } | Self::Value(column) | Self::Percentile(column, _) => input[column].clone(),
         }
     }
 
@@ -54,7 +57,7 @@ impl Reading {
                 let is_empty = BooleanArray::from_unary(sums[count].as_primitive::<Int64Type>(), |count| count == 0);
                 nullif(&sums[sum], &is_empty).expect("a count for each sum")
             }
-            Self::Value(_) => unreachable!("it is no total"),
+            Self::Value(_) | Self::Percentile(..) => unreachable!("it is no total"),
         }
     }
 }
@@ -72,6 +75,7 @@ impl Reduce {
         let existence =
             if is_counted || self.filter_projects[0].filters.is_empty() { Reading::Weight } else { Reading::Value(0) };
         let (mut weights, mut sums, mut firsts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let mut value_counts = BTreeMap::new();
         for &(input, reading) in self.readings.iter().chain([&(0, existence)]) {
             match reading {
                 Reading::Weight if !weights.contains_key(&input) => {
@@ -83,6 +87,9 @@ impl Reduce {
                 Reading::Value(_) if !firsts.contains_key(&input) => {
                     firsts.insert(input, self.filter_projects[input].first(&inputs[input], 1, output).await?);
                 }
+                Reading::Percentile(..) if !value_counts.contains_key(&input) => {
+                    value_counts.insert(input, inputs[input].weights_of_values().await?);
+                }
                 _ => {}
             }
         }
@@ -91,6 +98,10 @@ impl Reduce {
             columns.push(match reading {
                 Reading::Weight => reading.of_totals(&weights[&input], &[]),
                 Reading::Count(_) | Reading::Sum { .. } => reading.of_totals(&[], &sums[&input]),
+                Reading::Percentile(column, pick) => {
+                    let ranks = value_counts[&input].iter().map(|&count| pick.rank(count)).collect();
+                    inputs[input].at_ranks(column, ranks).await?
+                }
                 Reading::Value(column) => {
                     let first = &firsts[&input];
                     let rows = first.by_key(keys.len()).map(|mut rows| rows.next().map(|row| row as u32));

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
 use seamline_core::expr::{Pin, Selection};
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Reach, SortKey};
 use seamline_model::{Op, PROCESSOR_TIME, batch_of};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -56,6 +56,17 @@ fn a_row_at_the_end_of_a_window_leaves_the_others_alone() {
             rows_emitted(seed, |_, input| Plan::Window { input, keys: vec![1], order, functions, reach: None }).await,
             1
         );
+    });
+}
+
+#[test]
+fn a_window_of_bounded_reach_is_computed_only_around_a_change() {
+    for_seeds(12, |seed| async move {
+        let (order, functions) = (vec![SortKey::ascending(0)], vec![Op::Slow(1).of(&[0])]);
+        let reach = Some(Reach { rows: 1, ..Reach::default() });
+        // Here the function takes time too, for each row that it sees before the change and after it.
+        let rows = rows_emitted(seed, |_, input| Plan::Window { input, keys: vec![1], order, functions, reach }).await;
+        assert!(rows <= 20, "{rows}");
     });
 }
 

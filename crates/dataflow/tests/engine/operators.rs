@@ -20,6 +20,11 @@ fn aggregates() {
 }
 
 #[test]
+fn percentiles_and_modes() {
+    for_seeds(80, |seed| random_history(seed, &[Shape::OrderedSet], 1));
+}
+
+#[test]
 fn inner_joins() {
     for_seeds(40, |seed| random_history(seed, &[Shape::Join(JoinKind::Inner)], 1));
 }

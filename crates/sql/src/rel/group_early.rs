@@ -86,7 +86,8 @@ impl Joins {
         });
         let extremes = extremes.into_iter().map(|(var, mut call)| (var, call.arguments.remove(0)));
         let keys = &Vec::from_iter(keys.iter().cloned().chain(extremes));
-        let operands = Vec::from_iter(aggregates.iter().flat_map(|(_, call)| &call.arguments));
+        let orders = aggregates.iter().flat_map(|(_, call)| &call.order).map(|sort| &sort.key);
+        let operands = Vec::from_iter(aggregates.iter().flat_map(|(_, call)| &call.arguments).chain(orders));
         // They would also meet the rows that have no match.
         if operands.iter().copied().chain(keys.iter().map(|key| &key.1)).any(Scalar::can_fail) {
             return None;

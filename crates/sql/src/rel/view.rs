@@ -178,7 +178,11 @@ fn aggregate(aggregate: &Aggregate, row: &[Var]) -> plan::Aggregate {
         Fold::Sum => plan::Aggregate::Sum(operand),
         Fold::Min => plan::Aggregate::Min(operand.column),
         Fold::Max => plan::Aggregate::Max(operand.column),
-        Fold::Concatenate | Fold::Pick(_) => unreachable!("a view computes ordered aggregates in a window"),
+        Fold::Pick(pick) => {
+            let Sort { ref key, descending, .. } = aggregate.order[0];
+            plan::Aggregate::Pick { pick, column: operand.column, by: position(key, row), descending }
+        }
+        Fold::Concatenate => unreachable!("a view joins strings in a window"),
     }
 }
 

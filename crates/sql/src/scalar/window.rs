@@ -8,11 +8,10 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, make_comparator};
 use arrow::compute::{SortOptions, cast, take};
 use seamline_core::cancel::checkpoint;
-use seamline_core::plan::Ranking;
+use seamline_core::plan::{Pick, Ranking};
 use seamline_core::{Changes, Result, terms};
 use serde::{Deserialize, Serialize};
 
-use super::Pick;
 use crate::value::Type;
 use crate::value::rows::{Output, Rows, check_column, natives};
 
@@ -122,7 +121,12 @@ impl WindowFunction {
                 let picked = |Place { row, partition, .. }: &Place| {
                     let values = (*row == partition.start).then(|| partition.clone())?;
                     let values = Vec::from_iter(values.filter(|&row| arguments[0].is_valid(row)));
-                    which.among(&values, |a, b| places.rows[a].peers == places.rows[b].peers)
+                    let runs = values.chunk_by(|&a, &b| places.rows[a].peers == places.rows[b].peers);
+                    match which {
+                        // Of several maxima, the last that it meets is returned.
+                        Pick::Mode => Some(runs.rev().max_by_key(|run| run.len())?[0]),
+                        _ => Some(values[which.rank(values.len() as i64)? as usize]),
+                    }
                 };
                 pick(&arguments[0], rows.map(picked))
             }

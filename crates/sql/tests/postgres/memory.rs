@@ -20,7 +20,7 @@ use seamline_core::cluster::{
 };
 use seamline_core::expr::{Compiler, Expr, Selection};
 use seamline_core::ipc::batch_of;
-use seamline_core::plan::{Aggregate, JoinKind, Plan, RangeJoin, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, Pick, Plan, RangeJoin, Ranking, SortKey};
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState, terms};
@@ -289,6 +289,19 @@ fn aggregate(rows: &RecordBatch, groups: &[Vec<usize>], call: Aggregate) -> Arra
         }
         Aggregate::Count(operand) | Aggregate::Sum(operand) => (operand.column, operand.distinct),
         Aggregate::Min(column) | Aggregate::Max(column) => (column, false),
+        Aggregate::Pick { pick: which, column, by, descending } => {
+            let (order, values) =
+                (sort_keys(rows, &[SortKey { descending, ..SortKey::ascending(by) }]), keys(rows, &[column]));
+            let picked = groups.iter().map(|group| {
+                let mut group = Vec::from_iter(group.iter().copied().filter(|&row| rows.column(by).is_valid(row)));
+                group.sort_by_key(|&row| (&order[row], &values[row]));
+                match which {
+                    Pick::Mode => Some(group.chunk_by(|&a, &b| order[a] == order[b]).min_by_key(|run| !run.len())?[0]),
+                    _ => Some(group[which.rank(group.len() as i64)? as usize]),
+                }
+            });
+            return pick(rows, picked).column(column).clone();
+        }
     };
     let (column, keys) = (rows.column(index), keys(rows, &[index]));
     let groups = groups.iter().map(|group| {

@@ -314,6 +314,12 @@ impl Block {
         self.weights().constant()
     }
 
+    /// Whether a row's weight may be further from 0 than `limit`.
+    pub(crate) fn may_outweigh(&self, limit: u64) -> bool {
+        let (least, most) = self.weights().bounds();
+        least.unsigned_abs().max(most.unsigned_abs()) > limit.into()
+    }
+
     /// The sum of some rows' weights, at a cost that doesn't grow with their number.
     #[inline]
     pub(crate) fn weight_of(&self, rows: Range<usize>) -> i64 {

@@ -39,7 +39,7 @@ impl Located {
     }
 
     /// The sum of each key's weights below its cut, across which no gap may lie.
-    fn weights_below(&self, cuts: &Cuts) -> Vec<i64> {
+    pub(super) fn weights_below(&self, cuts: &Cuts) -> Vec<i64> {
         let mut weights = vec![0i64; self.key_count];
         let mut add = |key: u32, weight| weights[key as usize] = weights[key as usize].wrapping_add(weight);
         let is_below = |gap: &&Gap| cuts.get(&gap.key).is_some_and(|cut| gap.bounds.end <= *cut);

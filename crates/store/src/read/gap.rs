@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use seamline_core::Result;
+use seamline_core::{Extent, Result};
 
 use crate::block::{Pick, Size};
 use crate::segment::{Address, Index, Part};
@@ -35,6 +35,13 @@ pub(crate) struct Gap {
     address: Address,
     /// Whether its rows count with the opposite of their stored weights, as they already do in `size`.
     is_negated: bool,
+}
+
+impl Gap {
+    /// The bytes that reading it fetches.
+    pub fn extent(&self) -> Extent {
+        self.address.extent
+    }
 }
 
 /// A place within each of some keys, by the key's index.

@@ -3,6 +3,7 @@
 pub mod filter;
 pub mod lookup;
 pub mod matches;
+pub mod neighbours;
 pub mod page;
 pub mod probes;
 pub mod slices;
@@ -15,7 +16,9 @@ mod gap;
 mod heads;
 mod locate;
 mod prelocated;
+mod rank;
 mod sizes;
+mod spans;
 
 #[cfg(test)]
 mod tests;

@@ -1,9 +1,11 @@
 //! Reads of stored segments: what they find, and how many reads that takes.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray, UInt32Array};
+use arrow::compute::take;
 use rand::prelude::*;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Generation, ObjectName};
@@ -11,7 +13,7 @@ use seamline_core::{Changes, Generation, ObjectName};
 use crate::segment::Segment;
 use crate::storage::store::Access;
 use crate::trace::run::Run;
-use crate::{Bucket, Cut, Key, Layout, Sorted, Store, Trace};
+use crate::{Bucket, Cut, Found, Key, Layout, Sorted, Store, Trace};
 
 /// The columns of some keys, from a number for each.
 type Keys = fn(&[i64]) -> Vec<ArrayRef>;
@@ -291,6 +293,114 @@ async fn the_negated_segments_of_a_large_key_stay_unread_until_its_rows_are_need
     assert_eq!(located.first(5).await.unwrap().changes, *left.slice(0..5).changes());
     assert_eq!(located.weights_where(&[1], |rows| vec![true; rows.len()].into()).await.unwrap(), [39_000]);
     assert_eq!(located.all(None).await.unwrap().changes, *left.changes());
+}
+
+/// Some stored runs and one in memory, of which one retracts many rows of another; and their sum. Half of the rows have one key.
+async fn skewed_runs(store: &Store, rng: &mut StdRng, values: Keys) -> (Trace, Sorted) {
+    let changes = |numbers: &[i64], weight| {
+        let keys = integers(numbers, |it| Some(it.trailing_zeros().into()));
+        Changes { columns: [vec![keys], values(numbers)].concat(), weights: vec![weight; numbers.len()].into() }
+    };
+    let numbers = [3_000, 500, 100, 20].map(|count| Vec::from_iter((0..count).map(|_| rng.random_range(-900..900))));
+    let gone = Vec::from_iter(numbers[0].iter().copied().filter(|it| it % 5 == 0 || (-900..-200).contains(it)));
+    let runs = Vec::from_iter([changes(&gone, -1)].into_iter().chain(numbers.iter().map(|it| changes(it, 1))));
+    let types = runs[0].columns.iter().map(|column| column.data_type().clone()).collect();
+    let layout =
+        Layout::new(types, &[0], &[SortKey { column: 1, descending: rng.random(), nulls_first: rng.random() }]);
+    let mut trace = Trace::new(Arc::new(layout.clone()), Vec::new()).with(&Sorted::new(&layout, &runs[4], 3));
+    for run in &runs[..4] {
+        let run = (layout.clone(), Sorted::new(&layout, run, 3));
+        trace = trace.plus(&[stored(store, &run, rng.random_range(30..300), rng.random_range(1..200)).await]);
+    }
+    (trace, Sorted::new(&layout, &Changes::concat(&runs), 3))
+}
+
+#[tokio::test]
+async fn the_row_at_a_rank_in_several_runs_is_that_of_their_sum() {
+    let (rng, store) = (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap());
+    for values in AWKWARD[1..].iter().chain(&[PLAIN, URLS]).cycle().take(24) {
+        let (trace, sum) = skewed_runs(&store, rng, *values).await;
+        let (keys, sum) = Found::of(&trace.layout, &sum);
+        let located = trace.locate(&store, &keys).await.unwrap();
+        let copies = |row: usize| std::iter::repeat_n(row as u32, sum.changes.weights[row] as usize);
+        let groups = Vec::from_iter(sum.by_key(keys.len()).map(|rows| Vec::from_iter(rows.flat_map(copies))));
+        let column = &sum.changes.columns[1];
+        let counts = groups.iter().map(|rows| rows.iter().filter(|&&row| column.is_valid(row as usize)).count() as i64);
+        assert_eq!(located.weights_of_values().await.unwrap(), Vec::from_iter(counts));
+        for _ in 0..30 {
+            let rank = |rows: &Vec<u32>| {
+                let any = Some(rng.random_range(0..rows.len()));
+                *[None, Some(0), Some(rows.len() - 1), Some(rows.len()), any, any, any, any].choose(rng).unwrap()
+            };
+            let ranks = Vec::from_iter(groups.iter().map(rank));
+            let rows =
+                UInt32Array::from_iter(groups.iter().zip(&ranks).map(|(rows, rank)| rows.get((*rank)?).copied()));
+            let ours = located.at_ranks(1, ranks.iter().map(|rank| rank.map(|it| it as i64)).collect()).await.unwrap();
+            assert_eq!(&ours, &take(column, &rows, None).unwrap());
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_row_at_a_rank_among_weights_that_have_wrapped_doesnt_depend_on_their_runs() {
+    let (rng, store, (layout, all)) =
+        (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap(), rows(PLAIN, &[7; 50], 1));
+    let empty = Trace::new(Arc::new(layout.clone()), Vec::new());
+    for _ in 0..50 {
+        let all =
+            all.reweighed(Changes { weights: (0..50).map(|_| rng.random::<i64>()).collect(), ..all.changes().clone() });
+        let (cut, rank) = (rng.random_range(1..50), rng.random_range(0..i64::MAX));
+        let select = async |trace: Trace| {
+            trace.locate(&store, &all.keys(&layout)).await.unwrap().at_ranks(1, vec![Some(rank)]).await.unwrap()
+        };
+        assert_eq!(
+            &select(empty.with(&all)).await,
+            &select(empty.with(&all.slice(0..cut)).with(&all.slice(cut..50))).await
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_rows_around_probes_in_several_runs_are_those_of_their_sum() {
+    let (rng, store) = (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap());
+    for values in AWKWARD[1..].iter().chain(&[PLAIN, URLS]).cycle().take(24) {
+        let (trace, sum) = skewed_runs(&store, rng, *values).await;
+        let keys_of_rows = Found::of(&trace.layout, &sum).1.keys;
+        for (count, depth) in [(1, 1), (1, 40), (5, 3), (30, 1), (30, 8), (400, 2)] {
+            let probed = BTreeSet::from_iter((0..count).map(|_| rng.random_range(0..sum.len())));
+            let probes = sum.filter(&Vec::from_iter((0..sum.len()).map(|row| probed.contains(&row))).into());
+            let is_near = |row: usize| {
+                probed.range(row.saturating_sub(depth)..=row + depth).any(|&it| keys_of_rows[it] == keys_of_rows[row])
+            };
+            let absent = probes.reweighed(probes.changes().negated());
+            for (trace, has_probes) in [(trace.clone(), true), (trace.with(&absent), false)] {
+                let located = trace.locate(&store, &probes.keys(&trace.layout)).await.unwrap();
+                let near = located.around(&probes, usize::MAX, |walk, _| _ = walk.nth(depth - 1)).await.unwrap();
+                let kept = (0..sum.len()).map(|row| is_near(row) && (has_probes || !probed.contains(&row)));
+                let expected = sum.filter(&Vec::from_iter(kept).into());
+                assert_eq!(near.unwrap().all(None).await.unwrap().changes, *expected.changes());
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_rank_or_the_neighbours_of_a_row_in_a_large_key_cost_a_few_reads() {
+    let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &[7; 100_000], 1));
+    let trace = stored(&start(&bucket, folder.path()), &all, 5_000, 200).await;
+    let store = start(&bucket, folder.path());
+    let located = trace.locate(&store, &all.1.keys(&all.0)).await.unwrap();
+    assert_eq!(&located.at_ranks(1, vec![Some(61_234)]).await.unwrap(), &integers(&[61_234], Some));
+    let reads = store.stats().disk_reads;
+    assert!(reads <= 10, "{reads}");
+
+    let probe = all.1.slice(30_000..30_001);
+    assert!(located.around(&probe, 10, |walk, _| _ = walk.nth(2)).await.unwrap().is_none());
+    let near = located.around(&probe, usize::MAX, |walk, _| _ = walk.nth(2)).await.unwrap().unwrap();
+    assert_eq!(near.all(None).await.unwrap().changes, *all.1.slice(29_997..30_004).changes());
+    let whole = located.around(&probe, usize::MAX, |walk, _| walk.keep_whole_key()).await.unwrap().unwrap();
+    assert_eq!(whole.weights(), [100_000]);
+    assert!(store.stats().disk_reads <= reads + 6, "{:?}", store.stats());
 }
 
 /// A filter whose bits meant something else, after an upgrade of its crate or of the hash, would hide stored rows.

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, Int64Array, NullArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::take;
-use seamline_core::plan::{Reach, SortKey};
+use arrow::compute::{concat, take};
+use seamline_core::plan::{Carry, Reach, SortKey};
 use seamline_core::{Changes, Partition, Result, SqlState, batches, memory};
-use seamline_store::{Layout, Located, Rows, Sorted};
+use seamline_store::{Found, Layout, Located, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
 use super::totals::{Totals, TotalsCache};
@@ -35,12 +35,40 @@ pub(crate) struct Window {
     pub totals: TotalsCache,
 }
 
-/// What sets a segment of a group apart from a whole one.
+/// What sets segments of groups apart from whole ones.
 pub struct Part {
     /// Whether each row is to be output: first the old rows, then the changes.
     pub shown: Vec<bool>,
-    /// The totals before and after the segment: without the changes, and then with them.
-    pub outside: Vec<[Totals; 2]>,
+    /// The segment of each of those rows, unless there is only one.
+    pub segments: Vec<u32>,
+    /// For each segment, the totals before and after it: without the changes, and then with them.
+    pub outside: Vec<[[Totals; 2]; 2]>,
+}
+
+impl Part {
+    /// For `old` rows and `changes` that are the last of their groups, given the totals that each `whole` group had.
+    fn of_tails(reach: &Reach, whole: &[Totals], old: &Found, changes: &Found) -> Self {
+        let outside =
+            whole.iter().zip(Totals::of_each(reach, &old.changes, old.by_key(whole.len()))).map(|(whole, tail)| {
+                let before = whole.clone().plus(-1, &tail);
+                [before.clone(), before].map(|before| [before, Totals::default()])
+            });
+        let segments = [&old.keys[..], &changes.keys].concat();
+        Self { shown: vec![true; segments.len()], segments, outside: outside.collect() }
+    }
+
+    /// A function's `values` for these `copies` of rows, plus what it carries in from outside their segments. The `side` is 0
+    /// without the changes and 1 with them.
+    fn carried(&self, carry: &Carry, side: usize, copies: &[u32], values: &ArrayRef) -> Result<ArrayRef> {
+        let (segment, mut end) = (|row: u32| self.segments.get(row as usize).map_or(0, |&it| it as usize), 0);
+        let sums = Vec::from_iter(copies.chunk_by(|&a, &b| segment(a) == segment(b)).map(|own| {
+            let [before, after] = &self.outside[segment(own[0])][side];
+            let totals = Totals::default().plus(carry.from_start.into(), before).plus(carry.to_end.into(), after);
+            end += own.len();
+            totals.added_to(carry.total, &values.slice(end - own.len(), own.len()))
+        }));
+        Ok(if sums.is_empty() { values.clone() } else { concat(&Vec::from_iter(sums.iter().map(AsRef::as_ref)))? })
+    }
 }
 
 /// Every copy of every row of some groups, before and after a change, as indices into the old rows and then the changes.
@@ -82,7 +110,7 @@ impl Window {
         let held = reserve(rows.net_rows(), rows.bytes() / rows.len().max(1), output).await;
         let copies = (0..).zip(&rows.weights).flat_map(|(row, &weight)| repeat_n(row, weight as usize));
         let copies = Vec::from_iter(copies);
-        let values = self.compute(layout, rows, &copies, 1, part.as_ref().map(|part| &part.outside[0]), output).await?;
+        let values = self.compute(layout, rows, &copies, 1, part.as_ref(), output).await?;
         let is_shown = |&row: &u32| part.as_ref().is_none_or(|part| part.shown[row as usize]);
         let rows = assemble(rows, &copies, values, Vec::from_iter(copies.iter().map(is_shown)), 1);
         output.meter.hold(-held);
@@ -90,11 +118,13 @@ impl Window {
         Ok(())
     }
 
-    /// Emits what `changes` do to the output of the `groups` with these `keys`, a few at a time.
+    /// Emits what `changes` do to the output of the `groups` with these `keys`, a few at a time. If the groups may
+    /// lack their first rows, `whole` has the totals of all the rows of each.
     pub(super) async fn update_groups(
         &self,
         keys: &Sorted,
         groups: &Located,
+        whole: Option<&[Totals]>,
         changes: &Sorted,
         output: &mut Output<'_>,
     ) -> Result<()> {
@@ -113,7 +143,10 @@ impl Window {
             }
             output.meter.make_room(output.host, groups.bytes(), PARTITION).await?;
             let old = groups.all(None).await?;
-            self.emit_difference(layout, &old.partitions(&keys.slice(some)), &old.changes, &changes, None, output)
+            let part = (self.reach.as_ref().zip(whole)).map(|(reach, whole)| {
+                Part::of_tails(reach, &whole[some.clone()], &old, &Found::of(layout, &changes).1)
+            });
+            self.emit_difference(layout, &old.partitions(&keys.slice(some)), &old.changes, &changes, part, output)
                 .await?;
         }
         Ok(())
@@ -134,10 +167,9 @@ impl Window {
         let held = reserve(old.net_rows() + rows.net_rows(), rows.bytes() / rows.len().max(1), output).await;
         let Copies { sides: copies, kept } =
             merge(&Rows::new(partitions, &old.columns, layout.order()), &old.weights, changes, layout);
-        let outside = |side: usize| part.as_ref().map(|part| &part.outside[side]);
         let sides = [
-            self.compute(layout, &rows, &copies[0], -1, outside(0), output).await?,
-            self.compute(layout, &rows, &copies[1], 1, outside(1), output).await?,
+            self.compute(layout, &rows, &copies[0], -1, part.as_ref(), output).await?,
+            self.compute(layout, &rows, &copies[1], 1, part.as_ref(), output).await?,
         ];
         let kept = kept.map(UInt32Array::from);
         let mut is_changed = BooleanBuffer::new_unset(kept[0].len());
@@ -155,8 +187,8 @@ impl Window {
         Ok(())
     }
 
-    /// The functions' values for the rows that in order are these `copies`, given the totals `outside` them if they are not
-    /// whole groups. Only the columns that the functions and the order read are copied, as the others may be wide. Errors
+    /// The functions' values for the rows that in order are these `copies`, which are whole groups or a `part` of
+    /// some. Only the columns that the functions and the order read are copied, as the others may be wide. Errors
     /// are counted with the weight `sign`.
     async fn compute(
         &self,
@@ -164,7 +196,7 @@ impl Window {
         rows: &Changes,
         copies: &[u32],
         sign: i64,
-        outside: Option<&[Totals; 2]>,
+        part: Option<&Part>,
         output: &mut Output<'_>,
     ) -> Result<Vec<ArrayRef>> {
         let sizes = rows.row_bytes();
@@ -198,11 +230,8 @@ impl Window {
         values.iter_mut().for_each(Array::shrink_to_fit);
         // They are copied to be compared, and again to be emitted.
         output.meter.announce(2 * values.iter().map(|it| bytes_of(it)).sum::<usize>()).await;
-        for (carry, [before, after]) in
-            self.reach.iter().flat_map(|reach| &reach.carries).zip(outside.into_iter().cycle())
-        {
-            let totals = Totals::default().plus(carry.from_start.into(), before).plus(carry.to_end.into(), after);
-            values[carry.function] = totals.added_to(carry.total, &values[carry.function]);
+        for (carry, part) in self.reach.iter().flat_map(|reach| &reach.carries).zip(part.into_iter().cycle()) {
+            values[carry.function] = part.carried(carry, usize::from(sign > 0), copies, &values[carry.function])?;
         }
         Ok(values)
     }

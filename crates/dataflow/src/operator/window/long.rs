@@ -11,10 +11,11 @@ use std::ops::Range;
 
 use seamline_core::Result;
 use seamline_core::plan::Reach;
-use seamline_store::{Key, Sorted, Trace};
+use seamline_store::{Direction, Key, Sorted, Trace};
 
 use super::groups::{PARTITION, Part, Window};
-use super::segment::{Direction, Segment, out_of_reach};
+use super::reach::out_of_reach;
+use super::segment::Segment;
 use super::totals::Totals;
 use crate::Host;
 use crate::output::Output;
@@ -60,11 +61,8 @@ impl<'a> LongGroup<'a> {
             (window.reach.as_ref().expect("a bounded reach"), key.rows(&inputs[0].layout().of_key()).key(0));
         let mut stored = Totals::default();
         if !reach.carries.is_empty() {
-            let (rows, mut sums) = (inputs[0].locate(&host.store, key).await?.weights()[0], Vec::new());
-            if let Some(totals) = inputs.get(1) {
-                sums = totals.lookup(&host.store, key).await?.changes.columns.split_off(totals.layout().first_sum());
-            }
-            stored = Totals::of_sums(reach, rows, &sums);
+            let group = inputs[0].locate(&host.store, key).await?;
+            stored = Totals::of_groups(host, reach, inputs, key, &group).await?.remove(0);
         }
         let bounds = start.clone()..start.successor();
         let rows_before = if changes.is_empty() {
@@ -90,10 +88,11 @@ impl<'a> LongGroup<'a> {
     pub async fn scan(mut self, segment: Segment, output: &mut Output<'_>) -> Result<()> {
         let shown = segment.range.clone();
         let Loaded { segment, .. } = self.load(segment, &shown, false, output).await?;
-        let [outside, _] = self.outside(&segment.range).await?;
+        let outside = self.outside(&segment.range).await?;
         let rows = segment.rows.rows(self.inputs[0].layout()).within(&shown);
         let part = Part {
             shown: Vec::from_iter((0..segment.rows.len()).map(|row| rows.contains(&row))),
+            segments: Vec::new(),
             outside: vec![outside],
         };
         self.window.emit_all(self.inputs[0].layout(), segment.rows.changes(), Some(part), output).await
@@ -136,7 +135,8 @@ impl<'a> LongGroup<'a> {
             let within = rows.rows(layout).within(shown);
             (0..rows.len()).map(move |row| within.contains(&row))
         });
-        let part = Part { shown: shown.collect(), outside: self.outside(&segment.range).await?.into() };
+        let part =
+            Part { shown: shown.collect(), segments: Vec::new(), outside: vec![self.outside(&segment.range).await?] };
         self.window
             .emit_difference(layout, segment.rows.partitions(), segment.rows.changes(), &changes, Some(part), output)
             .await

@@ -5,9 +5,15 @@
 //! and the input can then be cut only between them. But most functions have a bounded
 //! [`Reach`](seamline_core::plan::Reach). The input can then be cut anywhere, and a long group is never held whole
 //! ([`long`]). Unbounded counts and sums have a second input, with each group's totals.
+//!
+//! An update first thins its groups to the rows within twice the reach of a change, and treats what is left as if
+//! it were all. The rows within reach of a change then still have their whole frames. The others may get wrong results, but the
+//! same ones before and after, so they emit nothing. For a running count or sum it keeps all rows after a change too; the
+//! total before those is the group's less their own.
 
 mod groups;
 mod long;
+mod reach;
 mod segment;
 mod totals;
 
@@ -19,12 +25,16 @@ use seamline_store::{Key, Located, Sorted, Trace};
 pub(crate) use self::groups::Window;
 use self::long::LongGroup;
 use self::segment::Segment;
+use self::totals::Totals;
 pub(crate) use self::totals::measures;
 use super::Region;
+use crate::Tuning;
 use crate::output::Output;
 
 /// About how many rows of a whole group can be computed in the time that one segment takes.
 const SEGMENT_ROWS: usize = 512;
+/// The same, for finding the totals before a group's last rows.
+const TOTALS_ROWS: usize = 16;
 
 impl Window {
     /// Emits the output for all the `rows` in a `range`, whose ends may lie within groups.
@@ -81,7 +91,22 @@ impl Window {
         Ok(())
     }
 
-    /// The same for some of the changes, given where the `groups` of just their keys lie.
+    /// Just those rows of some `groups` that their `changes` need, if they can be told and found in one lookup.
+    async fn thinned(&self, groups: &Located, changes: &Sorted, tuning: &Tuning) -> Result<Option<Located>> {
+        let Some(reach) = self.reach.as_ref().filter(|reach| reach.carries.iter().all(|it| !it.to_end)) else {
+            return Ok(None);
+        };
+        let totals_rows = if reach.carries.is_empty() { 0 } else { TOTALS_ROWS.min(tuning.batch_rows / 8) };
+        let rows_per_change = (reach.rows as usize).saturating_mul(4).saturating_add(3 + totals_rows);
+        if groups.rows() <= changes.len().saturating_mul(rows_per_change) {
+            return Ok(None);
+        }
+        groups
+            .around(changes, tuning.lookup_bytes(), |walk, way| reach::take_context(reach, &self.order, walk, way))
+            .await
+    }
+
+    /// [`Self::update`] for some of the changes, given where the `groups` of just their keys lie.
     async fn update_located(
         &self,
         before: &[Trace],
@@ -94,6 +119,11 @@ impl Window {
         let (keys, mut starts) = (changes.keys(layout), changes.rows_by_key(layout).firsts());
         starts.push(changes.len() as u32);
         let changes_of = |keys: &Range<usize>| changes.slice(starts[keys.start] as usize..starts[keys.end] as usize);
+        let (thinned, mut whole) = (self.thinned(groups, changes, &host.tuning).await?, None);
+        if let Some(reach) = self.reach.as_ref().filter(|reach| thinned.is_some() && !reach.carries.is_empty()) {
+            whole = Some(Totals::of_groups(host, reach, before, &keys, groups).await?);
+        }
+        let groups = thinned.as_ref().unwrap_or(groups);
         let places = keys.rows(&layout.of_key());
         let (weights, sizes, mut next) = (groups.weights(), groups.bytes_by_key(usize::MAX), 0);
         for key in 0..=keys.len() {
@@ -106,7 +136,8 @@ impl Window {
             };
             if (is_long || key == keys.len()) && next < key {
                 let (short, located) = (next..key, groups.slice(next..key));
-                self.update_groups(&keys.slice(short.clone()), &located, &changes_of(&short), output).await?;
+                let whole = whole.as_ref().map(|whole| &whole[short.clone()]);
+                self.update_groups(&keys.slice(short.clone()), &located, whole, &changes_of(&short), output).await?;
             }
             if is_long {
                 let own = key..key + 1;

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use parking_lot::Mutex;
 use seamline_core::plan::{Reach, Total};
 use seamline_core::{Changes, Extent, Result, terms};
-use seamline_store::{Cut, Key, Trace};
+use seamline_store::{Cut, Key, Located, Sorted, Trace};
 
 use crate::Host;
 use crate::output::Measure;
@@ -79,8 +79,35 @@ impl Totals {
         Self::of_sums(reach, rows.net_rows(), &sums)
     }
 
+    /// Those of each of some `ranges` of such rows.
+    pub fn of_each(reach: &Reach, rows: &Changes, ranges: impl Iterator<Item = Range<usize>>) -> Vec<Self> {
+        let sums = Vec::from_iter(measures(reach).into_iter().map(|measure| measure.of(rows)));
+        let totals = ranges.map(|range| {
+            let sums = Vec::from_iter(sums.iter().map(|sums| sums.slice(range.start, range.len())));
+            Self::of_sums(reach, rows.weights[range].iter().copied().fold(0, i64::wrapping_add), &sums)
+        });
+        totals.collect()
+    }
+
+    /// Those of the whole `groups` with these `keys`, given all of a window's `inputs`.
+    pub async fn of_groups(
+        host: &Host,
+        reach: &Reach,
+        inputs: &[Trace],
+        keys: &Sorted,
+        groups: &Located,
+    ) -> Result<Vec<Self>> {
+        let mut sums = Vec::new();
+        if let Some(totals) = inputs.get(1) {
+            sums = totals.locate(&host.store, keys).await?.sums().await?.split_off(totals.layout().first_sum());
+        }
+        let of_key =
+            |(key, rows)| Self::of_sums(reach, rows, &Vec::from_iter(sums.iter().map(|sums| sums.slice(key, 1))));
+        Ok(groups.weights().into_iter().enumerate().map(of_key).collect())
+    }
+
     /// Those of a number of `rows`, and of a column for each of the [`measures`].
-    pub fn of_sums(reach: &Reach, rows: i64, sums: &[ArrayRef]) -> Self {
+    fn of_sums(reach: &Reach, rows: i64, sums: &[ArrayRef]) -> Self {
         let mut totals = Self::default();
         if reach.carries.iter().any(|carry| carry.total == Total::Rows) {
             totals.add_term((Total::Rows, 0), rows.into());

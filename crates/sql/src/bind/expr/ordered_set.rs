@@ -1,9 +1,10 @@
 //! `percentile_cont`, `percentile_disc` and `mode`, which take their values from `WITHIN GROUP (ORDER BY ...)`.
 //!
-//! Each is an expression over a [`Fold::Pick`] or two. Like `string_agg`, a pick is computed by a window over its whole
-//! group, which hands the result to one of the group's rows.
+//! Each is an expression over a [`Fold::Pick`] or two. A view has the engine keep each group's values in order. In a read,
+//! a pick is computed like `string_agg`, by a window over its whole group, which hands the result to one of the group's rows.
 
 use datafusion::sql::sqlparser::ast::OrderByExpr;
+use seamline_core::plan::Pick;
 use seamline_core::{Result, SqlState};
 
 use super::aggregate::ARGUMENTS;
@@ -15,7 +16,7 @@ use super::signature::undefined;
 use crate::bind::Binder;
 use crate::error::unsupported;
 use crate::rel::{Aggregate, Sort};
-use crate::scalar::{Fold, Function, Math, Pick, Scalar};
+use crate::scalar::{Fold, Function, Math, Scalar};
 use crate::value::Type;
 
 pub fn is_ordered_set(name: &str) -> bool {
@@ -102,7 +103,16 @@ impl Binder<'_> {
     }
 
     fn pick(&mut self, pick: Pick, Sorted { value, order }: &Sorted) -> Scalar {
-        let ordered = |aggregate| self.aggregate_column(Aggregate { order: vec![order.clone()], ..aggregate });
+        // A view needn't store keys beside values that sort as those do. But equal values that look different always ascend,
+        // and count together for the mode.
+        let is_own_order = self.in_view
+            && value.ty.is_ordered()
+            && value.ty != Type::Char
+            && (!order.descending && pick != Pick::Mode || value.clone().key() == *value);
+        let ordered = |aggregate: Aggregate| {
+            let key = if is_own_order { &aggregate.arguments[0] } else { &order.key }.clone();
+            self.aggregate_column(Aggregate { order: vec![Sort { key, ..*order }], ..aggregate })
+        };
         Aggregate::extreme(Fold::Pick(pick), value.clone(), ordered)
     }
 

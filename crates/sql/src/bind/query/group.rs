@@ -460,8 +460,8 @@ impl Binder<'_> {
         bounded(Rel::Union(columns.collect(), inputs))
     }
 
-    /// No aggregate of a view depends on an order, and those of a read can have only one. So where that isn't enough, a
-    /// window gives one row of each group the whole result.
+    /// A view has no aggregate that joins strings in order, and a read has none that picks, and only one order. So where
+    /// that isn't enough, a window gives one row of each group the whole result.
     pub(in crate::bind) fn group_once(
         &mut self,
         rel: Rel,
@@ -483,6 +483,7 @@ impl Binder<'_> {
         }
         let mut ordered =
             Vec::from_iter(aggregates.iter_mut().map(|it| &mut it.1).filter(|it| it.function.is_ordered()));
+        ordered.retain(|call| !(self.in_view && matches!(call.function, Fold::Pick(_))));
         let is_plain = |call: &Aggregate| call.function == Fold::Concatenate && !call.distinct;
         if !self.in_view && ordered.iter().all(|call| is_plain(call) && call.order == ordered[0].order) {
             ordered.clear();
