@@ -56,7 +56,7 @@ pub use storage::catalogs::Catalogs;
 pub use storage::prefetcher::{AskOwner, Fetched, Prefetcher};
 pub use storage::store::Store;
 pub use task::{joined, retry};
-pub use trace::Trace;
 pub use trace::history::{ChangelogSegment, History, Milestone};
 pub use trace::manifest::{ArrangementId, Manifest};
+pub use trace::{Trace, WeakTrace};
 pub use watch::Symptom;

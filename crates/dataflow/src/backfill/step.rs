@@ -240,6 +240,7 @@ impl Step {
         catching_up: &Mutex<Vec<Partition>>,
     ) -> Result<Stepped> {
         let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
+        output.rows_ahead = self.max_rows;
         let (mut reached, mut rows_left, mut upkeep_pairs) = (Vec::new(), self.max_rows, 0);
         let mut rows_read = 0;
         // A page of changes is whole partitions, as a partition has only one epoch.

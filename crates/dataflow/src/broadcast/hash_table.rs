@@ -16,6 +16,8 @@ use super::integer_index::{IntegerIndex, NO_MATCH};
 /// no larger than the processor's cache, or than a hash table.
 const DENSE_SLOTS: u64 = 1 << 18;
 const DENSE_SLOTS_PER_ROW: u64 = 16;
+/// About the most that any other index takes for a row, beside a copy of its key.
+const INDEX_BYTES_PER_ROW: usize = 48;
 
 pub(crate) struct HashTable {
     pub rows: Changes,
@@ -27,6 +29,8 @@ pub(crate) struct HashTable {
     pub is_unique: bool,
     /// The size of its widest row, in bytes.
     pub widest: usize,
+    /// About the memory that it takes.
+    pub bytes: usize,
     key: Vec<usize>,
     /// For each column of the key, once it has been asked for.
     filters: Vec<OnceLock<Option<RuntimeFilter>>>,
@@ -105,7 +109,12 @@ impl HashTable {
         }
         let is_unique = nexts.is_empty() && rows.weights.iter().all(|&weight| weight == 1);
         let (widest, filters) = (rows.row_bytes().into_iter().max().unwrap_or(0), key.iter().map(|_| OnceLock::new()));
-        Self { widest, rows, firsts, nexts, is_unique, key: key.to_vec(), filters: filters.collect() }
+        let index_bytes = match &firsts {
+            Index::Dense { slots, .. } => size_of_val(&slots[..]),
+            Index::Integers(_) | Index::Bytes(..) => keys.bytes() + INDEX_BYTES_PER_ROW * keys.len(),
+        };
+        let bytes = rows.bytes() + index_bytes + size_of_val(&nexts[..]);
+        Self { widest, bytes, rows, firsts, nexts, is_unique, key: key.to_vec(), filters: filters.collect() }
     }
 
     /// A filter that passes all values of the column at this `place` in the key, if that is of integers.

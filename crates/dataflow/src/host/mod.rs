@@ -146,6 +146,11 @@ impl Tuning {
         4 * self.batch_bytes
     }
 
+    /// The most bytes in one hash table of a broadcast join, in all those that are cached unused, or in what a shared rescan finds.
+    pub(crate) fn broadcast_bytes(&self) -> usize {
+        (self.output_bytes / 16) as usize
+    }
+
     /// About the most bytes that an ordinary step of a backfill takes: a page, its copies on the way, and its output.
     pub(crate) fn step_bytes(&self) -> usize {
         8 * self.batch_bytes

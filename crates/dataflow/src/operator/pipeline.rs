@@ -33,13 +33,6 @@ use crate::host::meter::Meter;
 use crate::output::{Output, ProbeId, ProbeInputs};
 use crate::scalar::Scalar;
 
-/// Looking a key up in runs costs about as much as putting this many rows in a hash table.
-const LOOKUP_ROWS: usize = 4;
-/// A step scans about this many pages at least, all against the same hash tables.
-const PAGES_PER_STEP: usize = 8;
-/// One hash table, or the rows that a shared rescan finds, may take this fraction of the memory for output.
-const MEMORY_FRACTION: u64 = 16;
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Pipeline {
     /// The columns of the first input that its sinks read.
@@ -62,15 +55,6 @@ pub(crate) struct Probed {
     pub is_test_of_existence: bool,
 }
 
-/// How to probe `trace` for about this many `rows`.
-fn build_side(host: &Host, trace: &Trace, rows: usize) -> BuildSide {
-    let fits = trace.unpacked_bytes() <= host.tuning.output_bytes / MEMORY_FRACTION;
-    match fits && trace.stored_rows() <= rows.saturating_mul(LOOKUP_ROWS) as u64 {
-        true => host.broadcasts.load(trace),
-        false => BuildSide::Stored(trace.clone()),
-    }
-}
-
 /// Runs a `search` for the rows that reach some changed keys. In an epoch, its time counts as that of a rescan.
 async fn timed<T>(host: &Host, search: impl Future<Output = T>) -> T {
     let Some(rescans) = &host.broadcasts.rescans else { return search.await };
@@ -87,13 +71,14 @@ impl Pipeline {
     }
 
     pub(super) async fn scan(&self, inputs: &[Trace], page: &Page, output: &mut Output<'_>) -> Result<()> {
-        let probed = self.probed(output.host, inputs[1..].iter(), page.rows().saturating_mul(PAGES_PER_STEP));
+        let rows = std::mem::take(&mut output.rows_ahead).min(inputs[0].stored_rows() as usize).max(page.rows());
+        let probed = self.probed(output.host, inputs[1..].iter(), rows);
         output.keep_loaded(&probed);
         if let Some(narrowed) = self.narrow(&output.host.store, page, &probed).await? {
             return output.emit_probing(&narrowed.changes(Some(&self.columns)), &probed).await;
         }
         // A lookup in runs costs less for each key if it has many.
-        let has_lookups = probed.build_sides.values().any(|side| matches!(side, BuildSide::Stored(_)));
+        let has_lookups = probed.build_sides.values().any(|side| !matches!(side, BuildSide::Hashed(_)));
         let max_rows = if has_lookups { usize::MAX } else { output.host.tuning.vector_rows() };
         emit_page(page, &self.columns, max_rows, &probed, output).await
     }
@@ -104,11 +89,11 @@ impl Pipeline {
         let Some(ids) = self.semi_joins.iter().copied().collect::<Option<BTreeSet<_>>>() else { return Ok(None) };
         let (mut keys, mut tables) = (Vec::new(), Vec::new());
         for probe in self.probes.iter().filter(|probe| ids.contains(&probe.id)) {
-            let (Some(key), Some(table)) = (&probe.key, probed.build_sides[&probe.id].whole_table(store).await?) else {
+            let (Some(key), BuildSide::Hashed(side)) = (&probe.key, &probed.build_sides[&probe.id]) else {
                 return Ok(None);
             };
             keys.push(key);
-            tables.push(table);
+            tables.push(side.table(store).await?);
         }
         let narrow_by = |value: &Scalar| {
             let &Expr::Column(column) = value.expr() else { return None };
@@ -151,7 +136,7 @@ impl Pipeline {
             let keys = Arc::new(HashTable::new(keys.clone(), &Vec::from_iter(0..keys.columns.len())));
             let changes = old[index].blank().with(&right_changes[index]);
             let difference = Difference { pipeline: self, old, new: &new, index, changes, keys };
-            let max_bytes = (host.tuning.output_bytes / MEMORY_FRACTION) as usize;
+            let max_bytes = host.tuning.broadcast_bytes();
             if let Some((shared, rescan)) = shared.as_ref().zip(rescan(index))
                 && let Some(found) = timed(host, shared.rows(&rescan, max_bytes)).await?
             {
@@ -168,8 +153,9 @@ impl Pipeline {
 
     /// The probes' inputs, given a trace for each, and about how many `rows` will be probed.
     fn probed<'a>(&self, host: &Host, traces: impl Iterator<Item = &'a Trace>, rows: usize) -> ProbeInputs {
-        let build_sides =
-            self.probes.iter().zip(traces).map(|(probe, trace)| (probe.id, build_side(host, trace, rows)));
+        let choose =
+            |trace| BuildSide::choose(&host.broadcasts.cache, trace, rows as u64, host.tuning.broadcast_bytes());
+        let build_sides = self.probes.iter().zip(traces).map(|(probe, trace)| (probe.id, choose(trace)));
         ProbeInputs { build_sides: build_sides.collect(), only: None }
     }
 }

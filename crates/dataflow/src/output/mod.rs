@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 
 use self::buffer::Buffer;
 pub(crate) use self::probe::{Probe, ProbeId, ProbeInputs};
-use crate::broadcast::BuildSide;
+use crate::broadcast::{Access, BuildSide};
 use crate::exchange::Piece;
 use crate::host::budget::FAN_OUT;
 use crate::host::meter::Meter;
@@ -103,6 +103,8 @@ pub(crate) enum Measure {
 pub(crate) struct Output<'a> {
     pub host: &'a Host,
     pub meter: &'a Meter,
+    /// The most rows that its operator is about to scan, over all pages, until that has counted them towards its hash tables.
+    pub rows_ahead: usize,
     sinks: &'a [Sink],
     errors_target: &'a Target,
     ownership: &'a Ownership,
@@ -116,7 +118,7 @@ pub(crate) struct Output<'a> {
     pieces: Vec<Piece>,
     /// Why what has been emitted is not all, if it isn't.
     refusal: Option<Error>,
-    /// The hash tables that were last probed, which are thus kept for the next batch and for other tasks.
+    /// The hash tables that were last probed, which the cache thus keeps for the next batch.
     loaded: [Vec<BuildSide>; 2],
 }
 
@@ -147,6 +149,7 @@ impl<'a> Output<'a> {
         Self {
             host,
             meter,
+            rows_ahead: 0,
             sinks,
             errors_target,
             ownership,
@@ -218,8 +221,15 @@ impl<'a> Output<'a> {
                         }
                     }
                     probe.key.iter().for_each(|&key| changes.columns[key] = decode(&changes.columns[key]));
-                    let table =
-                        probe.table_for(&changes, &probed.build_sides[&probe.id], self.host, self.meter).await?;
+                    let (side, keys) = (&probed.build_sides[&probe.id], changes.project(&probe.key));
+                    let table = match side.access(&self.host.store, &keys).await? {
+                        Access::Table(table) => Some(table),
+                        Access::Runs(trace) => probe.look_up(&changes, trace, self.host, self.meter).await?,
+                        Access::Mixed(marked) => {
+                            let parts = [!&marked, marked].map(|rows| changes.filter(&rows.into()));
+                            return self.run_parts(sinks, place, parts.into_iter(), probed).await;
+                        }
+                    };
                     let Some(table) = table else {
                         return self.run_parts(sinks, place, slices(changes, len.div_ceil(4)), probed).await;
                     };

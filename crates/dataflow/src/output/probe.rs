@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, BooleanArray, NullArray, UInt32Array, new_null_arra
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result, dictionary};
-use seamline_store::{ArrangementId, Sorted};
+use seamline_store::{ArrangementId, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -55,15 +55,14 @@ fn gather(columns: &[ArrayRef], rows: &UInt32Array, first: usize, is_read: &dyn 
 }
 
 impl Probe {
-    /// A hash table that has all matches of `left`, at least; or none, if `left` has several keys and their matches are too large.
-    pub(super) async fn table_for(
+    /// A hash table of the matches of `left` in `trace`; or none, if `left` has several keys and their matches are too large.
+    pub(super) async fn look_up(
         &self,
         left: &Changes,
-        side: &BuildSide,
+        trace: &Trace,
         host: &Host,
         meter: &Meter,
     ) -> Result<Option<Arc<HashTable>>> {
-        let BuildSide::Stored(trace) = side else { return side.whole_table(&host.store).await };
         let keys = Changes { weights: vec![1; left.len()].into(), ..left.project(&self.key) };
         let (keys, max_bytes) = (Sorted::new(&trace.layout().of_key(), &keys, 1), host.tuning.lookup_bytes());
         let located = trace.locate_within(&host.store, &keys, max_bytes).await?;

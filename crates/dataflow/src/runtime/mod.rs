@@ -181,6 +181,8 @@ impl Dataflow {
         self.advance_bulk_shuffles(barrier).await?;
         if barrier.commit {
             self.keep_histories(barrier);
+            self.host.broadcasts.cache.tick();
+            self.host.broadcasts.cache.trim(self.host.tuning.broadcast_bytes());
         }
 
         self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));

@@ -4,7 +4,7 @@
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement};
-use seamline_core::plan::{JoinKind, Plan};
+use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_model::{Planner, SHAPES, Shape};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -37,6 +37,45 @@ fn left_joins() {
 #[test]
 fn mark_joins() {
     for_seeds(40, |seed| random_history(seed, &[Shape::Join(JoinKind::Mark)], 1));
+}
+
+/// The small side is large beside its changes, so that the hash table of its large runs outlives them.
+#[test]
+fn broadcast_joins_whose_small_side_changes_little() {
+    for_seeds(12, |seed| async move {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let [large, small] = [60, 150].map(|rows| {
+            let table = cluster.create_table(2, &[0]);
+            cluster.put(table, (0..rows).map(|key| (vec![Some(key), Some(key % 12)], false)).collect());
+            table
+        });
+        for kind in [JoinKind::Inner, JoinKind::Left, JoinKind::Mark] {
+            let [left, right] = [large, small].map(|relation| Box::new(Plan::Scan { relation, columns: vec![0, 1] }));
+            let (on, strategy) = (vec![(1, 0)], JoinStrategy::Broadcast);
+            cluster.create_view(
+                Plan::Join { left, right, kind, on, condition: None, strategy },
+                None,
+                Placement::Owner,
+            );
+        }
+        cluster.finish_backfills().await;
+        for _ in 0..25 {
+            for (table, keys, count) in [(large, 60, 10), (small, 12, 1)] {
+                let row = |_| {
+                    let row =
+                        vec![Some(rng.random_range(0..keys)), Some(rng.random_range(0..13)).filter(|&it| it < 12)];
+                    (row, rng.random_ratio(1, 3))
+                };
+                cluster.put(table, (0..count).map(row).collect());
+            }
+            if rng.random_ratio(1, 10) {
+                cluster.epoch().await;
+                cluster.restart(rng.random_range(1..4)).await;
+            }
+            cluster.commit().await;
+        }
+    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ pub mod run;
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use seamline_core::{Extent, ObjectName};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,24 @@ pub struct Trace {
     /// A lookup in its first runs that has been done ahead, for several readers.
     #[serde(skip)]
     pub(crate) prelocated: Option<Arc<Prelocated>>,
+}
+
+/// Names a [`Trace`] without keeping its runs, as the key of a cache.
+pub struct WeakTrace {
+    layout: Arc<Layout>,
+    runs: Vec<Weak<Run>>,
+}
+
+impl WeakTrace {
+    /// Whether it names a trace that [is the same](Trace::is_same) as this one.
+    pub fn names(&self, trace: &Trace) -> bool {
+        self.runs.iter().map(Weak::as_ptr).eq(trace.runs.iter().map(Arc::as_ptr)) && self.layout == trace.layout
+    }
+
+    /// Whether one of its runs is gone, so that it will never name a trace again.
+    pub fn is_dangling(&self) -> bool {
+        self.runs.iter().any(|run| run.strong_count() == 0)
+    }
 }
 
 /// Where the rows of some keys lie, in the first runs of a trace: see [`Trace::prelocate`].
@@ -45,6 +63,11 @@ impl fmt::Debug for Prelocated {
 impl Trace {
     pub(crate) fn new(layout: Arc<Layout>, runs: Vec<Arc<Run>>) -> Self {
         Self { layout, runs, prelocated: None }
+    }
+
+    /// One without runs.
+    pub fn empty(layout: Arc<Layout>) -> Self {
+        Self::new(layout, Vec::new())
     }
 
     /// The shape of its rows.
@@ -125,7 +148,7 @@ impl Trace {
 
     /// A trace of the same layout, without runs.
     pub fn blank(&self) -> Self {
-        Self::new(self.layout.clone(), Vec::new())
+        Self::empty(self.layout.clone())
     }
 
     /// Whether it has no runs. It may also hold nothing because its runs cancel.
@@ -136,6 +159,23 @@ impl Trace {
     /// Whether the two have the very same runs, and so the same rows. Two with the same rows may still differ in that.
     pub fn is_same(&self, other: &Self) -> bool {
         self.layout == other.layout && self.runs.iter().map(Arc::as_ptr).eq(other.runs.iter().map(Arc::as_ptr))
+    }
+
+    /// Its name.
+    pub fn downgrade(&self) -> WeakTrace {
+        WeakTrace { layout: self.layout.clone(), runs: self.runs.iter().map(Arc::downgrade).collect() }
+    }
+
+    /// Two traces that add up to it. The second has its smallest runs, with `max_rows` at most, and never the largest.
+    pub fn split_off_smallest(&self, max_rows: u64) -> [Self; 2] {
+        let (mut small, mut rows) = (self.runs.clone(), 0);
+        small.sort_by_key(|run| run.size.rows);
+        let fits = |run: &&Arc<Run>| {
+            rows += run.size.rows;
+            rows <= max_rows
+        };
+        let count = small.iter().take(small.len().saturating_sub(1)).take_while(fits).count();
+        [small.split_off(count), small].map(|runs| Self::new(self.layout.clone(), runs))
     }
 
     /// Its one block, if that is all of it and is in memory.
