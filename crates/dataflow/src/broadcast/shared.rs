@@ -14,7 +14,7 @@ use seamline_core::{Changes, Result};
 use seamline_store::{Cut, Key, Trace};
 use tokio::sync::{OnceCell, mpsc};
 
-use super::{HashTable, Rescan};
+use super::{HashTable, Rescan, RescanWork, timed};
 use crate::scalar::Scalar;
 
 /// The passes of one round, as one of its flows sees them.
@@ -22,8 +22,8 @@ pub(crate) struct SharedRescans {
     round: Arc<Round>,
     /// Held until this flow has said what it needs.
     undecided: Mutex<Option<mpsc::Sender<()>>>,
-    /// The processor time that this flow has spent on finding rows, in passes or by itself.
-    pub time: Mutex<Duration>,
+    /// This flow's own rescans, and its even share of each pass.
+    pub spent: Mutex<RescanWork>,
 }
 
 struct Round {
@@ -36,9 +36,12 @@ struct Pass {
     trace: Trace,
     range: Range<Key>,
     requests: Mutex<Vec<Request>>,
-    /// For each request, the matching rows, unless they were too many to keep.
-    found: OnceCell<Vec<Option<Vec<Changes>>>>,
+    /// What it found, and the processor time that it took.
+    found: OnceCell<(Found, Duration)>,
 }
+
+/// For each request, the matching rows, unless they were too many to keep.
+type Found = Vec<Option<Vec<Changes>>>;
 
 /// What all flows ask of one key.
 #[derive(Clone)]
@@ -60,12 +63,16 @@ impl SharedRescans {
     pub fn new() -> Self {
         let (undecided, decided) = mpsc::channel(1);
         let round = Arc::new(Round { passes: Mutex::default(), decided: decided.into() });
-        Self { round, undecided: Mutex::new(Some(undecided)), time: Mutex::default() }
+        Self { round, undecided: Mutex::new(Some(undecided)), spent: Mutex::default() }
     }
 
     /// The same passes, for one more flow, which they also wait for.
     pub fn for_flow(&self) -> Self {
-        Self { round: self.round.clone(), undecided: Mutex::new(self.undecided.lock().clone()), time: Mutex::default() }
+        Self {
+            round: self.round.clone(),
+            undecided: Mutex::new(self.undecided.lock().clone()),
+            spent: Mutex::default(),
+        }
     }
 
     /// Asks for the `columns` of the rows in `range` that `rescan` would find for these `values` of its key; unless this flow
@@ -100,16 +107,26 @@ impl SharedRescans {
 impl Share {
     /// The rows with the values that were asked for, among others; or `None` if they weren't kept, as they were too many or
     /// nobody shares the pass. All that it keeps take `max_bytes` at most. The first flow to call this runs the pass, and if
-    /// that task is dropped, the next takes over.
-    pub async fn rows(&self, rescan: &Rescan<'_>, max_bytes: usize) -> Result<Option<&[Changes]>> {
+    /// that task is dropped, the next takes over. The rows come with this flow's share of the time, by that `clock`.
+    pub async fn rows(
+        &self,
+        rescan: &Rescan<'_>,
+        max_bytes: usize,
+        clock: fn() -> Duration,
+    ) -> Result<(Option<&[Changes]>, Duration)> {
         self.round.decided.lock().await.recv().await;
-        let found = self.pass.found.get_or_try_init(|| self.pass.run(rescan, max_bytes)).await?;
-        Ok(found[self.request].as_deref())
+        let run = || async {
+            let (found, time) = timed(clock, self.pass.run(rescan, max_bytes)).await;
+            found.map(|found| (found, time))
+        };
+        let (found, time) = self.pass.found.get_or_try_init(run).await?;
+        let shares: usize = self.pass.requests.lock().iter().map(|request| request.values.len()).sum();
+        Ok((found[self.request].as_deref(), *time / shares as u32))
     }
 }
 
 impl Pass {
-    async fn run(&self, rescan: &Rescan<'_>, max_bytes: usize) -> Result<Vec<Option<Vec<Changes>>>> {
+    async fn run(&self, rescan: &Rescan<'_>, max_bytes: usize) -> Result<Found> {
         let requests = self.requests.lock().clone();
         let is_shared = requests.len() > 1 || requests[0].values.len() > 1;
         let table = |it: &Request| HashTable::new(Changes::concat(&it.values), &Vec::from_iter(0..it.key.len()));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Host;
+use crate::broadcast::RescanWork;
 use crate::host::meter::Meter;
 
 /// How far back "lately" reaches: time spent this long ago counts for a third.
@@ -37,6 +38,8 @@ pub(crate) struct FlowWork {
     pub backfill: Work,
     /// In epochs.
     pub maintenance: Work,
+    /// Its share of the rescans in epochs, whichever flows ran them.
+    pub rescans: RescanWork,
 }
 
 impl std::ops::AddAssign for FlowWork {
@@ -44,6 +47,7 @@ impl std::ops::AddAssign for FlowWork {
         for (sum, it) in [(&mut self.backfill, other.backfill), (&mut self.maintenance, other.maintenance)] {
             *sum = Work { rows: sum.rows + it.rows, time: sum.time + it.time, bytes: sum.bytes + it.bytes };
         }
+        self.rescans += other.rescans;
     }
 }
 
