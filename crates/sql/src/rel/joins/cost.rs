@@ -34,6 +34,8 @@ const TEXT_BYTES_PER_ROW: f64 = 40.0;
 const PROBED_ROW: f64 = 0.05;
 /// The cost of one row of the scans that changes to a broadcast input will cause.
 const RESCANNED_ROW: f64 = 0.01;
+/// What fetching that row adds, once for all the joins of a scan. Only a plan in which the scan has none saves it.
+const REFETCHED_ROW: f64 = 0.04;
 /// The cost of a row that a join reads, looks up or emits in the order of its key.
 const MERGED_ROW: f64 = 0.2;
 /// The cost of adding a row to its group, and what each text column of the group's key adds to that.
@@ -320,6 +322,8 @@ impl<'a> CostModel<'a> {
         let is_fit =
             (MIN_SCAN_ROWS..=most * statistics.threads()).contains(&scan.rows) && broadcast.rows <= MAX_BROADCAST_ROWS;
         let rescan = if is_key_scanned { RESCANNED_ROW } else { GROUPED_ROW } * scan.rows;
+        let is_first = !matches!(probed.join, Some((_, JoinMethod::Broadcast)));
+        let rescan = rescan + if is_first { REFETCHED_ROW * scan.rows } else { 0.0 };
         let cost = stored + BROADCAST_ROW * broadcast.rows * statistics.workers() + PROBED_ROW * rows + rescan;
         (broadcasts == Broadcasts::Always || broadcasts == Broadcasts::ByCost && is_fit).then_some(cost)
     }
