@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::{Changes, Result};
+use seamline_core::{Changes, Result, batches};
 use seamline_store::{Cut, Key, Trace};
 use tokio::sync::{OnceCell, mpsc};
 
@@ -149,6 +149,12 @@ impl Pass {
             }
             tokio::task::yield_now().await;
         }
-        Ok(found)
+        // Every flow that shares the pass filters each batch, and most pages give just a row or two.
+        let page_bytes = rescan.page_rows.saturating_mul(self.trace.row_bytes());
+        let coalesce = |parts: Vec<Changes>| {
+            let groups = batches::cut(parts.iter().map(Changes::bytes), page_bytes);
+            Vec::from_iter(groups.map(|group| Changes::concat(&parts[group])))
+        };
+        Ok(found.into_iter().map(|parts| parts.map(coalesce)).collect())
     }
 }
