@@ -15,6 +15,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [hot-keys](hot-keys.md) | scanning one partition on many threads, and salting a hot key |
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
+| [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
 | [join-rewrites](join-rewrites.md) | grouping before joins, runtime filters, shared rescans; TPC-DS and TPC-H beside DuckDB |
 | [idioms](idioms.md) | parts of lists, windows over whole partitions, `HOP` and filtered distinct counts, rewritten to cheaper plans |
 | [stage-latency](stage-latency.md) | why a stage with no rows took 30 ms, and now takes 5 |
