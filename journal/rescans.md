@@ -37,10 +37,19 @@ So neither always wins, and only the running view knows how often its small side
   took 7.0 and 6.0 s to backfill, against 11.0 and 14.4. A partitioned join takes 3, so that plan is still the wrong one. TPC-H's q5, q8, q9, q14 and q19 are unchanged within the noise.
 - **Buying** was not timed by itself. It moves a view from the first column above to the second.
 
+These three together, in one exact run each of `seamline bench --workers 2 --threads 2 --memory 8GiB --rate 25000 --standing 90 --scenario steady`, side by side:
+
+| ms a second | the nine small joins, before | after | both workers, before | after |
+| --- | --: | --: | --: | --: |
+| 5M rows | 41 | 37 | 471 | 448 |
+| 50M rows | 179 | 123 | 712 | 644 |
+
+At 50M, two of the nine were still broadcast when the measurement ended, after 26 s.
+
 ## Wrong guesses
 
 - **Building hash tables was not most of a view's cost.** With the cache, 30 views over 2M rows took 97, 118 and 117 ms for a commit of 22,500 inserts and ten changed keys. Without it they took 97, 82 and 103.
-  A profile had 43% of the epochs' time in allocating. A shared pass kept one batch for each page, of a row or two, and every view filtered each. It now coalesces them.
+  A profile had 43% of the epochs' time in allocating. A shared pass kept one batch for each page, of a row or two, and every view filtered each. It now coalesces them, which has not been timed.
 
 ## Left for later
 
