@@ -49,7 +49,8 @@ At 50M, two of the nine were still broadcast when the measurement ended, after 2
 ## Wrong guesses
 
 - **Building hash tables was not most of a view's cost.** With the cache, 30 views over 2M rows took 97, 118 and 117 ms for a commit of 22,500 inserts and ten changed keys. Without it they took 97, 82 and 103.
-  A profile had 43% of the epochs' time in allocating. A shared pass kept one batch for each page, of a row or two, and every view filtered each. It now coalesces them, which has not been timed.
+  A profile had 43% of the epochs' time in allocating. A shared pass kept one batch for each page, of a row or two, and every view filtered each. It now coalesces them.
+  That showed no gain either, in debug builds: the scans of ten views took 46 and 54 ms a commit, against 42 and 61. What allocates so much is still unknown.
 
 ## Left for later
 
