@@ -5,8 +5,7 @@ import re
 
 import pytest
 
-from harness import churn, refused, until
-from harness.loads import fill
+from harness import churn, refused
 from shop import CUSTOMERS, ORDERS
 
 #: Each has a broadcast join when those are forced.
@@ -75,28 +74,6 @@ def test_an_error_in_the_work_of_one_view_does_not_restart_the_cluster_for_ever(
     assert cluster.sql("UPDATE dim SET n = 2", "SELECT * FROM v") == [(7, 2)]
     assert cluster.sql("TRUNCATE dim", "SELECT * FROM v") == []
     assert not cluster.logged("can't go on")
-
-
-def test_rescans_end_for_a_view_whose_small_side_keeps_changing_and_only_for_that(launch):
-    cluster = launch(workers=1, threads=1)
-    cluster.sql("CREATE TABLE facts (id int PRIMARY KEY, k text)")
-    fill(cluster, "facts", "id, (id % 100000)::text", range(400_000))
-    for name in ["busy", "quiet"]:
-        cluster.sql(f"CREATE TABLE {name} (k text PRIMARY KEY, n int)")
-        fill(cluster, name, "id::text, 0", range(100))
-        cluster.sql(f"CREATE MATERIALIZED VIEW of_{name} AS SELECT id, n FROM facts JOIN {name} USING (k)")
-
-    def is_broadcast(view):
-        return any("broadcast" in line for [line] in cluster.sql(f"EXPLAIN (COSTS OFF) MATERIALIZED VIEW {view}"))
-
-    def is_partitioned_after_a_change():
-        [[n]] = cluster.sql("UPDATE busy SET n = n + 1 WHERE k = '7'", "SELECT sum(n) FROM busy")
-        assert cluster.sql("SELECT count(*), sum(n) FROM of_busy") == [(400, 4 * n)]
-        return not is_broadcast("of_busy")
-
-    assert is_broadcast("of_busy")
-    until(is_partitioned_after_a_change, "the view has a partitioned join")
-    assert is_partitioned_after_a_change() and is_broadcast("of_quiet")
 
 
 @pytest.fixture

@@ -16,8 +16,8 @@ pub(crate) use self::build_side::{Access, BuildSide};
 use self::cache::Cache;
 pub(crate) use self::hash_table::HashTable;
 pub(crate) use self::integer_index::NO_MATCH;
-pub(crate) use self::rescan::{Rescan, RescanWork, timed};
-pub(crate) use self::shared::{Share, SharedRescans};
+pub(crate) use self::rescan::Rescan;
+pub(crate) use self::shared::SharedRescans;
 
 /// With more than one row in this many to keep, it is quicker to unpack all and then filter them.
 pub(crate) const SPARSE: usize = 5;

@@ -1,53 +1,23 @@
 //! Finding the rows of a large arrangement that have some join keys, without an index on those keys.
 //!
 //! A *rescan* unpacks just the key's columns, tests them against a bitmap or a hash table, and unpacks the other columns only
-//! for the rows that match. It costs a few nanoseconds for each row, however few match. So the views that need one of the
+//! for the rows that match. It costs a nanosecond or two for each row, however few match. So the views that need one of the
 //! same arrangement in the same epoch [share](super::shared) it.
 
-use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{BooleanBufferBuilder, NullArray};
 use arrow::buffer::BooleanBuffer;
 use seamline_core::expr::{Compiler, Expr};
 use seamline_core::{Changes, Result};
 use seamline_store::{Cut, Key, Page, Store, Trace};
-use serde::{Deserialize, Serialize};
 
 use super::{HashTable, SPARSE};
 use crate::scalar::Scalar;
 
 /// A computed key may be far wider than its row, so it is evaluated for this many rows at a time.
 const WIDENING_ROWS: usize = 256;
-
-/// What some rescans have taken, and found.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct RescanWork {
-    /// Processor time.
-    pub time: Duration,
-    /// The rows that had a changed key.
-    pub matches: u64,
-}
-
-impl std::ops::AddAssign for RescanWork {
-    fn add_assign(&mut self, other: Self) {
-        *self = Self { time: self.time + other.time, matches: self.matches + other.matches };
-    }
-}
-
-/// The outcome of a `search`, and the time that it took by the `clock` of the threads that ran it.
-pub(crate) async fn timed<T>(clock: fn() -> Duration, search: impl Future<Output = T>) -> (T, Duration) {
-    let (mut search, mut time) = (pin!(search), Duration::ZERO);
-    poll_fn(|context| {
-        let (began, poll) = (clock(), search.as_mut().poll(context));
-        time += clock().saturating_sub(began);
-        poll.map(|outcome| (outcome, time))
-    })
-    .await
-}
 
 /// A search of `trace` for the rows whose `key` is among some values.
 pub(crate) struct Rescan<'a> {

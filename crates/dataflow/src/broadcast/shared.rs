@@ -10,11 +10,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::{Changes, Result, batches};
+use seamline_core::{Changes, Result};
 use seamline_store::{Cut, Key, Trace};
 use tokio::sync::{OnceCell, mpsc};
 
-use super::{HashTable, Rescan, RescanWork, timed};
+use super::{HashTable, Rescan};
 use crate::scalar::Scalar;
 
 /// The passes of one round, as one of its flows sees them.
@@ -22,8 +22,8 @@ pub(crate) struct SharedRescans {
     round: Arc<Round>,
     /// Held until this flow has said what it needs.
     undecided: Mutex<Option<mpsc::Sender<()>>>,
-    /// This flow's own rescans, and its even share of each pass.
-    pub spent: Mutex<RescanWork>,
+    /// The processor time that this flow has spent on finding rows, in passes or by itself.
+    pub time: Mutex<Duration>,
 }
 
 struct Round {
@@ -36,12 +36,9 @@ struct Pass {
     trace: Trace,
     range: Range<Key>,
     requests: Mutex<Vec<Request>>,
-    /// What it found, and the processor time that it took.
-    found: OnceCell<(Found, Duration)>,
+    /// For each request, the matching rows, unless they were too many to keep.
+    found: OnceCell<Vec<Option<Vec<Changes>>>>,
 }
-
-/// For each request, the matching rows, unless they were too many to keep.
-type Found = Vec<Option<Vec<Changes>>>;
 
 /// What all flows ask of one key.
 #[derive(Clone)]
@@ -63,16 +60,12 @@ impl SharedRescans {
     pub fn new() -> Self {
         let (undecided, decided) = mpsc::channel(1);
         let round = Arc::new(Round { passes: Mutex::default(), decided: decided.into() });
-        Self { round, undecided: Mutex::new(Some(undecided)), spent: Mutex::default() }
+        Self { round, undecided: Mutex::new(Some(undecided)), time: Mutex::default() }
     }
 
     /// The same passes, for one more flow, which they also wait for.
     pub fn for_flow(&self) -> Self {
-        Self {
-            round: self.round.clone(),
-            undecided: Mutex::new(self.undecided.lock().clone()),
-            spent: Mutex::default(),
-        }
+        Self { round: self.round.clone(), undecided: Mutex::new(self.undecided.lock().clone()), time: Mutex::default() }
     }
 
     /// Asks for the `columns` of the rows in `range` that `rescan` would find for these `values` of its key; unless this flow
@@ -107,26 +100,16 @@ impl SharedRescans {
 impl Share {
     /// The rows with the values that were asked for, among others; or `None` if they weren't kept, as they were too many or
     /// nobody shares the pass. All that it keeps take `max_bytes` at most. The first flow to call this runs the pass, and if
-    /// that task is dropped, the next takes over. The rows come with this flow's share of the time, by that `clock`.
-    pub async fn rows(
-        &self,
-        rescan: &Rescan<'_>,
-        max_bytes: usize,
-        clock: fn() -> Duration,
-    ) -> Result<(Option<&[Changes]>, Duration)> {
+    /// that task is dropped, the next takes over.
+    pub async fn rows(&self, rescan: &Rescan<'_>, max_bytes: usize) -> Result<Option<&[Changes]>> {
         self.round.decided.lock().await.recv().await;
-        let run = || async {
-            let (found, time) = timed(clock, self.pass.run(rescan, max_bytes)).await;
-            found.map(|found| (found, time))
-        };
-        let (found, time) = self.pass.found.get_or_try_init(run).await?;
-        let shares: usize = self.pass.requests.lock().iter().map(|request| request.values.len()).sum();
-        Ok((found[self.request].as_deref(), *time / shares as u32))
+        let found = self.pass.found.get_or_try_init(|| self.pass.run(rescan, max_bytes)).await?;
+        Ok(found[self.request].as_deref())
     }
 }
 
 impl Pass {
-    async fn run(&self, rescan: &Rescan<'_>, max_bytes: usize) -> Result<Found> {
+    async fn run(&self, rescan: &Rescan<'_>, max_bytes: usize) -> Result<Vec<Option<Vec<Changes>>>> {
         let requests = self.requests.lock().clone();
         let is_shared = requests.len() > 1 || requests[0].values.len() > 1;
         let table = |it: &Request| HashTable::new(Changes::concat(&it.values), &Vec::from_iter(0..it.key.len()));
@@ -149,12 +132,6 @@ impl Pass {
             }
             tokio::task::yield_now().await;
         }
-        // Every flow that shares the pass filters each batch, and most pages give just a row or two.
-        let page_bytes = rescan.page_rows.saturating_mul(self.trace.row_bytes());
-        let coalesce = |parts: Vec<Changes>| {
-            let groups = batches::cut(parts.iter().map(Changes::bytes), page_bytes);
-            Vec::from_iter(groups.map(|group| Changes::concat(&parts[group])))
-        };
-        Ok(found.into_iter().map(|parts| parts.map(coalesce)).collect())
+        Ok(found)
     }
 }

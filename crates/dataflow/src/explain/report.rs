@@ -15,7 +15,7 @@ pub(super) struct Report {
 
 impl Report {
     pub fn of_flow(&self, flow: FlowNumber) -> String {
-        let FlowWork { backfill, maintenance, .. } = self.profile.flows.get(&flow).copied().unwrap_or_default();
+        let FlowWork { backfill, maintenance } = self.profile.flows.get(&flow).copied().unwrap_or_default();
         let measured = |Work { rows, time, bytes }| format!("rows={rows} cpu={time:.1?} output={}", ByteSize(bytes));
         match self.ready {
             Some(_) => format!("  (rows={} cpu={:.1?})", backfill.rows, backfill.time),

@@ -32,6 +32,7 @@ use tokio::time::Instant;
 use crate::host::holdings::Holdings;
 use crate::host::meter::{Cost, Meter};
 use crate::host::panics::contain;
+use crate::host::rescan_times::RescanTimes;
 use crate::{Host, Spending};
 
 /// Ordinary views take a microsecond or two for each change.
@@ -68,6 +69,7 @@ pub(crate) struct EpochBudget {
     surplus: AtomicU64,
     max_surplus: u64,
     pub holdings: Holdings,
+    pub rescan_times: Mutex<RescanTimes>,
 }
 
 /// What an epoch's flows have before them.
@@ -128,6 +130,7 @@ impl EpochBudget {
             surplus: AtomicU64::new(0),
             max_surplus: host.tuning.output_bytes / 4,
             holdings: Holdings::default(),
+            rescan_times: Mutex::default(),
         }
     }
 
@@ -259,6 +262,7 @@ mod tests {
             surplus: AtomicU64::new(0),
             max_surplus: 0,
             holdings: Holdings::default(),
+            rescan_times: Mutex::default(),
         }
     }
 

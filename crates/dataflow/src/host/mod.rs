@@ -6,6 +6,7 @@ pub mod meter;
 pub mod pages;
 pub mod panics;
 pub mod quota;
+pub mod rescan_times;
 pub mod spending;
 
 use std::sync::Arc;
@@ -101,7 +102,7 @@ pub struct Tuning {
     pub timeout: Duration,
     /// How long a flow's scans may wait for the bucket in an epoch.
     pub max_scan_wait: Duration,
-    /// How long a rescan for a broadcast join may be estimated to take, before its view is built again without such joins.
+    /// How long an epoch's rescans for broadcast joins may take, before views are built again without those joins.
     pub max_rescan: Duration,
     /// The most that one epoch's DML statements may change on one worker, as old rows and new.
     pub dml_bytes: usize,

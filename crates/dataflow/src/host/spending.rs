@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Host;
-use crate::broadcast::RescanWork;
 use crate::host::meter::Meter;
 
 /// How far back "lately" reaches: time spent this long ago counts for a third.
@@ -38,8 +37,6 @@ pub(crate) struct FlowWork {
     pub backfill: Work,
     /// In epochs.
     pub maintenance: Work,
-    /// Its share of the rescans in epochs, whichever flows ran them.
-    pub rescans: RescanWork,
 }
 
 impl std::ops::AddAssign for FlowWork {
@@ -47,7 +44,6 @@ impl std::ops::AddAssign for FlowWork {
         for (sum, it) in [(&mut self.backfill, other.backfill), (&mut self.maintenance, other.maintenance)] {
             *sum = Work { rows: sum.rows + it.rows, time: sum.time + it.time, bytes: sum.bytes + it.bytes };
         }
-        self.rescans += other.rescans;
     }
 }
 

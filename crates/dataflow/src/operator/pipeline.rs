@@ -17,7 +17,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::BooleanArray;
 use seamline_core::expr::Expr;
@@ -29,7 +28,8 @@ use serde::{Deserialize, Serialize};
 use super::Update;
 use super::scan::emit_page;
 use crate::Host;
-use crate::broadcast::{BuildSide, HashTable, Rescan, RescanWork, SPARSE, Share, timed};
+use crate::broadcast::{BuildSide, HashTable, Rescan, SPARSE};
+use crate::host::meter::Meter;
 use crate::output::{Output, ProbeId, ProbeInputs};
 use crate::scalar::Scalar;
 
@@ -55,11 +55,13 @@ pub(crate) struct Probed {
     pub is_test_of_existence: bool,
 }
 
-/// Adds to what the flow's rescans have taken, if this is an epoch.
-fn charge(host: &Host, time: Duration, matches: usize) {
-    if let Some(rescans) = &host.broadcasts.rescans {
-        *rescans.spent.lock() += RescanWork { time, matches: matches as u64 };
-    }
+/// Runs a `search` for the rows that reach some changed keys. In an epoch, its time counts as that of a rescan.
+async fn timed<T>(host: &Host, search: impl Future<Output = T>) -> T {
+    let Some(rescans) = &host.broadcasts.rescans else { return search.await };
+    let meter = Meter::default();
+    let found = meter.count(host, search).await;
+    *rescans.time.lock() += meter.read().time;
+    found
 }
 
 impl Pipeline {
@@ -134,10 +136,12 @@ impl Pipeline {
             let keys = Arc::new(HashTable::new(keys.clone(), &Vec::from_iter(0..keys.columns.len())));
             let changes = old[index].blank().with(&right_changes[index]);
             let difference = Difference { pipeline: self, old, new: &new, index, changes, keys };
+            let max_bytes = host.tuning.broadcast_bytes();
             if let Some((shared, rescan)) = shared.as_ref().zip(rescan(index))
-                && let Some(found) = difference.find_in_pass(shared, &rescan, host).await?
+                && let Some(found) = timed(host, shared.rows(&rescan, max_bytes)).await?
             {
-                difference.emit_all(found, output).await?;
+                let own = found.iter().map(|rows| rescan.matching(rows, &self.columns, &difference.keys));
+                difference.emit_all(own.collect(), output).await?;
                 continue;
             }
             for range in ranges.clone() {
@@ -187,14 +191,6 @@ struct Difference<'a> {
 }
 
 impl Difference<'_> {
-    /// Its rows among those that a shared pass finds, if that keeps them.
-    async fn find_in_pass(&self, share: &Share, rescan: &Rescan<'_>, host: &Host) -> Result<Option<Vec<Changes>>> {
-        let (found, time) = share.rows(rescan, host.tuning.broadcast_bytes(), host.processor_time).await?;
-        charge(host, time, 0);
-        let own = |rows| rescan.matching(rows, &self.pipeline.columns, &self.keys);
-        Ok(found.map(|found| found.iter().map(own).collect()))
-    }
-
     /// Emits its part for a range of the first input.
     async fn emit_range(
         &self,
@@ -207,12 +203,7 @@ impl Difference<'_> {
         let (columns, mut found) = (&self.pipeline.columns, Vec::new());
         while !range.is_empty() {
             found.extend(match &rescan {
-                Some(rescan) => {
-                    let (rows, time) =
-                        timed(output.host.processor_time, rescan.next(&mut range, &self.keys, columns)).await;
-                    charge(output.host, time, 0);
-                    rows?
-                }
+                Some(rescan) => timed(output.host, rescan.next(&mut range, &self.keys, columns)).await?,
                 None => {
                     let page = left.page(&output.host.store, &range, page_rows, Cut::Anywhere).await?;
                     range.start = page.end.clone();
@@ -242,10 +233,7 @@ impl Difference<'_> {
                 let only = Some((probe.id, self.keys.clone()));
                 let probed = ProbeInputs { only, ..self.pipeline.probed(host, traces, rows.len()) };
                 output.keep_loaded(&probed);
-                let (emitted, time) = timed(host.processor_time, output.emit_probing(&rows, &probed)).await;
-                emitted?;
-                // Without a key to search by, these are all rows, and the transforms do the searching.
-                if probe.key.is_some() { charge(host, Duration::ZERO, rows.len()) } else { charge(host, time, 0) }
+                output.emit_probing(&rows, &probed).await?;
             }
             tokio::task::yield_now().await;
         }

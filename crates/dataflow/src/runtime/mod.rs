@@ -13,7 +13,6 @@ mod deferral;
 mod definitions;
 mod evolve;
 mod maintenance;
-mod outgrown;
 mod pacing;
 mod rebuild;
 mod round;
@@ -46,10 +45,10 @@ use crate::exchange::{BulkShuffleStatus, Exchange};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
 use crate::host::quota::{Demand, Quota};
+use crate::host::rescan_times::SlowRescans;
 use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::deferral::{Deferrals, Gains};
 use crate::runtime::maintenance::Traffic;
-use crate::runtime::outgrown::RescanCosts;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
@@ -94,7 +93,7 @@ pub struct Dataflow {
     rest: Rest,
     reservations: Reservations,
     pacing: Pacing,
-    rescan_costs: RescanCosts,
+    slow_rescans: SlowRescans,
     gains: Gains,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
@@ -131,7 +130,7 @@ impl Dataflow {
             rest: Rest::default(),
             reservations: Reservations::default(),
             pacing: Pacing::new(&host, workers.len()),
-            rescan_costs: RescanCosts::default(),
+            slow_rescans: SlowRescans::default(),
             gains: Gains::new(),
             stages: Stages::default(),
             views: BTreeMap::new(),
@@ -352,6 +351,8 @@ impl Dataflow {
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
         let (appends, stopped) = rounds.run(delta, carried, &mut deferrals).await?;
         let moves = deferrals.moves;
+        let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);
+        self.slow_rescans.observe(&budget.rescan_times.lock(), max_rescan);
         let view_times = budget.view_times();
         let whole = view_times.iter().filter(|(view, _)| !stopped.contains_key(view));
         whole.for_each(|(&view, &time)| host.spending.set_usual(view, time));

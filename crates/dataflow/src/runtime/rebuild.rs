@@ -1,16 +1,25 @@
 //! What a worker measures for the leader to decide whether a view is to be built again, in a
-//! [shadow](seamline_core::catalog::Shadow): the changes that wait for it.
+//! [shadow](seamline_core::catalog::Shadow): the changes that wait for it, and the size of its broadcast joins.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use seamline_core::{BuildProgress, RelationId};
+use seamline_core::expr::Expr;
+use seamline_core::{BuildProgress, Outgrown, RelationId};
 use seamline_store::{State, Trace};
 
 use super::Dataflow;
 use super::view::View;
-use crate::Tuning;
 use crate::backfill::Lags;
-use crate::graph::{ERRORS, rows_of};
+use crate::graph::{ERRORS, Flow, list_index_candidates, rows_of};
+use crate::operator::{Operator, Probed};
+use crate::{Host, Tuning};
+
+/// The nanoseconds that a rescan takes for a row if it only compares stored columns in memory, and at least if it does more.
+const STORED_KEY_NANOS: f64 = 1.5;
+const OTHER_KEY_NANOS: f64 = 25.0;
+/// The share of the memory, as a divisor, that the small side of a broadcast join may take. Its changes are unpacked whole.
+const SMALL_SIDE_SHARE: u64 = 8;
 
 impl Dataflow {
     /// Stops the catching up of each trailing view that waits for its shadow. One whose backlog here has just become large
@@ -27,6 +36,22 @@ impl Dataflow {
                 build.abandon_steps();
             }
         }
+    }
+
+    /// The ready views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
+    /// estimate, as the first rescan of a table that has grown may already be too long.
+    pub(super) fn outgrown(&mut self) -> Vec<Outgrown> {
+        let slow = self.slow_rescans.take();
+        let outgrown = |(&id, view): (&RelationId, &View)| {
+            view.graph.flows.iter().find(|flow| slow.contains(&id) || is_outgrown(&self.host, &self.state, flow))?;
+            let definition =
+                self.catalog.get(id).filter(|it| it.is_ready())?.view().filter(|it| !it.keeps_broadcasts)?;
+            let key = view.graph.layout().key_columns();
+            let mut new = Some(definition.without_broadcasts(key.clone())).filter(|new| new.plan != definition.plan)?;
+            list_index_candidates(&self.catalog, &mut new);
+            Some(Outgrown { view: id, key, index_candidates: new.index_candidates })
+        };
+        self.views.iter().filter_map(outgrown).collect()
     }
 
     /// See [`seamline_core::EpochReport::failing`].
@@ -54,6 +79,35 @@ fn backlog(view: &View, state: &State, lags: &Lags, tuning: &Tuning) -> (u64, u6
 }
 
 /// About how many distinct rows a trace has.
-pub(super) fn live_rows(trace: &Trace) -> u64 {
+fn live_rows(trace: &Trace) -> u64 {
     trace.net_rows().min(trace.stored_rows())
+}
+
+/// Whether a flow's broadcast joins are too large: for the time of a rescan, or for the memory of a small side.
+fn is_outgrown(host: &Host, state: &State, flow: &Flow) -> bool {
+    let Operator::Pipeline(pipeline) = &flow.operator else { return false };
+    let scanned = state.trace(flow.inputs[0]);
+    let is_stored = |probe: &Probed| {
+        probe.key.as_ref().is_some_and(|key| key.iter().all(|value| matches!(value.expr(), Expr::Column(_))))
+    };
+    let nanos_per_row = match () {
+        () if pipeline.probes.iter().all(is_stored) && scanned.bytes_in_bucket() <= host.memory_bytes / 2 => {
+            STORED_KEY_NANOS
+        }
+        () if pipeline.probes.iter().all(|probe| probe.key.is_none() || is_stored(probe)) => OTHER_KEY_NANOS,
+        // A key that is computed may cost anything, up to all that the flow takes for a row.
+        () => {
+            let work = host.spending.of_flows(flow.view()).remove(&flow.number).unwrap_or_default();
+            let samples = [work.backfill, work.maintenance].into_iter();
+            let samples = samples.filter(|work| work.rows >= host.tuning.batch_rows as u64);
+            samples
+                .map(|work| work.time.as_nanos() as f64 / work.rows as f64)
+                .fold(f64::NAN, f64::min)
+                .max(OTHER_KEY_NANOS)
+        }
+    };
+    let rescan = Duration::from_secs_f64(live_rows(&scanned) as f64 * nanos_per_row / 1e9 / host.threads as f64);
+    let small_sides = flow.inputs[1..].iter().map(|&input| state.trace(input));
+    let small_bytes = small_sides.map(|it| live_rows(&it) * it.row_bytes() as u64).max().unwrap_or(0);
+    rescan > host.tuning.max_rescan || small_bytes > host.tuning.output_bytes / SMALL_SIDE_SHARE
 }

@@ -341,8 +341,10 @@ impl Rounds<'_> {
             let outcome = budget.run(&host, flow.view(), &meter, given, Box::pin(work)).await;
             let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();
             let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };
-            let rescans = host.broadcasts.rescans.as_ref().map(|it| *it.spent.lock()).unwrap_or_default();
-            host.spending.add(flow.view(), flow.number, FlowWork { maintenance, rescans, ..FlowWork::default() });
+            host.spending.add(flow.view(), flow.number, FlowWork { maintenance, ..FlowWork::default() });
+            if let Some(rescans) = &host.broadcasts.rescans {
+                budget.rescan_times.lock().add(flow.inputs[0], flow.view(), *rescans.time.lock());
+            }
             outcome
         })
     }
