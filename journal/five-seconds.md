@@ -108,7 +108,7 @@ It was logged only in rounds C and D, where it didn't happen, and no view was st
 Five things changed.
 
 1. **The planner takes a broadcast join only up to 16M scanned rows for each thread,** down from 32M. Beside a live load a rescan takes 5 to 8 ns a row, and not 1.5. This gained the most.
-2. **Broadcast joins are judged by the time that their rescans take** ([since replaced](rescans.md)): 200 ms for all of an epoch's together, twice in a row. By itself this was not enough, as a cluster near its capacity has no room to build the shadows.
+2. **Broadcast joins are judged by the time that their rescans take** (`dataflow/host/rescan_times`): 200 ms for all of an epoch's together, twice in a row. By itself this was not enough, as a cluster near its capacity has no room to build the shadows.
 3. **The background is suspended while it keeps an epoch from a core** (`seamline/node/priority`). In some intakes the epoch's thread waited for up to 1 s, while `SCHED_IDLE` threads ran for 0.4 s. We take it that the kernel had left both workers' epochs on one core.
 4. **Large merges give way to epochs,** until they are behind by what 1 GiB of writes pays for (`store/state/fuel`). The one pair of runs with and without this showed no difference. But with a quarter of that allowance, a run went from 5.7 to 16.6 s once merges competed again.
 5. **A slow machine makes no ordinary view trail.** Views were stopped once they had taken 1.5 s and the wall clock showed 3 s, and their tables then counted as overwhelmed. A quota aims at those very 1.5 s, so a merge on the same core was enough.

@@ -26,7 +26,7 @@ So neither always wins, and only the running view knows how often its small side
 | --- | --- |
 | always sum first | Lost on `region_daily`, and does nothing for a join without sums. |
 | keep the broadcast, and look changed keys up in a shared index | Not built. By estimate it is the cheapest for many views. But one worker then does all of a hot key's work, for every view, and each join key stores the table again. |
-| **rescan until that has cost a backfill, then build partitioned joins** | Chosen (`dataflow/runtime/outgrown`). It replaces the limit of 200 ms, and a shared pass is now charged evenly. The view pays for a second backfill, once. |
+| **rescan until that has cost a backfill, then build partitioned joins** | Built in `7d50c03b`, and [taken out again](#what-was-kept). It replaced the limit of 200 ms, and charged a shared pass evenly. The view pays for a second backfill, once. |
 
 ## What each change gains
 
@@ -49,9 +49,12 @@ At 50M, two of the nine were still broadcast when the measurement ended, after 2
 ## Wrong guesses
 
 - **Building hash tables was not most of a view's cost.** With the cache, 30 views over 2M rows took 97, 118 and 117 ms for a commit of 22,500 inserts and ten changed keys. Without it they took 97, 82 and 103.
-  A profile had 43% of the epochs' time in allocating. A shared pass kept one batch for each page, of a row or two, and every view filtered each. It now coalesces them.
+  A profile had 43% of the epochs' time in allocating. A shared pass kept one batch for each page, of a row or two, and every view filtered each. `45be60d0` coalesced them.
   That showed no gain either, in debug builds: the scans of ten views took 46 and 54 ms a commit, against 42 and 61. What allocates so much is still unknown.
 
-## Left for later
+## What was kept
+
+The planner's charge and the hash tables. Buying starts many more shadows, each a second backfill, and neither the timed tests nor a long run had tried that.
+It is the next thing to measure on quiet cores. The coalescing went too, as it showed no gain. So the limit of 200 ms stands, and rescans below it go on.
 
 Shadows are still needed for an outgrown join, and can't be built on a full cluster. The estimate for a first rescan remains too.
