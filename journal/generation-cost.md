@@ -37,6 +37,9 @@ The builds ran in turn, but only twice each, and these runs were ended before th
 **The 5 s are still missed.** In the second pair of rolling restarts the host was busier, five workers could barely keep up, and both builds refused the new view.
 The price is a longer restart: 138 s instead of about 85 in the first pair.
 
+Two more rolling restarts ran to their checks, with no old build beside them, and the standing views were exact in both. The build above reached 9.7 s, and refused the new view.
+`4021abb7`, at 246,000 changes a second, which was half of the capacity measured just before, took 167 s and reached 8.9 s. Its new view equalled its query.
+
 ## Not built
 
 - **Waiting for a draining worker to return,** so that nothing moves. SIGTERM doesn't say whether it will, and only a return within half a second fits the promise. Every real drain would pay that wait.
