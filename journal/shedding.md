@@ -15,7 +15,7 @@ One worker with one thread has ten equal views at a load of 70%, and is then sto
 
 | build | half speed for | the oldest view, at most | what happened |
 | --- | --: | --: | --- |
-| views return after one quick epoch (`control: the youngest views trail when the steady load misses the deadline`) | 60 s | 23.2 s | late for 90% of the time, with no view out at the end; not traced |
+| views return after one quick epoch (`5246f5e7`, `control: the youngest views trail when the steady load misses the deadline`) | 60 s | 23.2 s | late for 90% of the time, with no view out at the end; not traced |
 | the same | 30 s | 9.5 s, and rising | five were shed, and two came back at once |
 | **as it is now** | 60 s | **6.7 s** | late for the first 10 s or so, and then at most 4.4 s. The five youngest trailed, and all were back about 18 s after the end |
 | `f5b0a632`, without shedding | 60 s | 25.0 s | no view trailed, and all fell further behind throughout |

@@ -59,7 +59,7 @@ These are the tests of `tests/test_waits.py`.
 | a view just after a bulk load: 10.5 s in a debug build | A rate over the last 2.5 s, and a new sample once it has halved | 7.5 s in a debug build. The leader kept the old figure for 6 s, for the sake of recoveries |
 | | It does so only across a recovery, and rates are taken between the latest data epochs | 0.44 to 0.72 s in five runs, and 0.37 to 0.85 s on a quiet table |
 
-A full cluster also stops every backfill, and after one refusal it refuses every `CREATE`. Removing both rules **lost** (`control: a full cluster no longer stops or refuses every new view`):
+A full cluster also stops every backfill, and after one refusal it refuses every `CREATE`. Removing both rules **lost** (`d64b358b`, `control: a full cluster no longer stops or refuses every new view`):
 a jump to 90% of capacity then made views 7.7 s stale, against 3.5 s. So a view on quiet tables still waits for another table's bulk load.
 
 Of the seven views with large groups under a trickle, six passed in one run with three tests side by side, and none in another, beside compilers. Their groups are still computed whole, so the outcome depends on the machine's speed.
