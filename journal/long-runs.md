@@ -81,3 +81,5 @@ On a machine so crowded that those wait for that long, a view that trails gets a
 ## Seeds that stopped failing
 
 Tagged records and the ring gave every seed another history, and 3740041, 5641122, 5640141 and 5705119 began to pass with their bugs unfixed. The first two are now stories about the leader, which don't depend on a seed.
+
+Later changes brought 5640141 back to the same refusal, so it is an expected failure again. Behind a cache of 2 KiB, its idle worker fetched 78 objects 3,459 times in 50 s.
