@@ -46,3 +46,22 @@ Another model, which had written none of them, reviewed the changes up to `80f40
 | `test_sinks`: columns may be blamed in any order | As strict. Each must still hold the sink, and no order is promised. |
 | `test_decoding`, `test_trailing`, `test_kafka_gaps`, `test_documents`, `scenarios/membership`, `doors/copy` | Stricter. |
 | The simulation's prepared writes | They change the workload of the seeds from 8,000,000 on, by adding to it. None of those had found a bug before, and no check is eased. |
+
+## After `55a57b32`
+
+A third model, which had written none of them, reviewed the changes up to `2954c567`, by reading. It planted no mistakes.
+
+| tests | verdict |
+| --- | --- |
+| The simulation's causes of recoveries (`97b22a54`) | The checker was wrong: it dated a recovery by its entry, which a leader without the bucket can't mirror. The window is now wider by just that outage. A closed one never reopens, no cause is added, and the number of recoveries is bounded as before. As before, the window stays open once its recovery has shown. Seed 396, which called for this, now tells another story, so no named seed covers it. |
+| `formats/24.txt`: `sql/Pick` became `core/Pick` | As strict. The variants have the same names, order and contents, and `docs/formats.md` prescribes this edit. |
+| `test_formats`: two more roots | Stricter. |
+| `test_subscribe`: retention is seen in objects, not in a manifest's size | As strict, and nearer the promise. A delta's size says nothing of retention. Each look adds 60 commits, so a history that stays can't pass. |
+| `test_wide_rows`: a bounded frame | As strict. The frame still has every row, and the refusal is still demanded. |
+| `test_crossings`: `on_error = 'skip'` | As strict. It keeps the table's views checked. |
+| The simulation's audit | Stricter: all bases count as named, and horizons and second homes are checked. It finalizes pending totals with the engine's own code, but still compares them with the model. |
+| The simulation's bucket deletes a batch in one request | No check is eased, but a batch is now deleted whole or not at all. S3 may delete some of its keys, which no seed now does. |
+| `objects_taken_on_trust` | The same mistake. |
+| New shapes in `tools/model` and `fuzz/queries.py`; zones from seed 6,000,000 | No check is eased, but every seed draws other plans. So the 37 seeds that once failed are now ordinary seeds, and prove nothing about their bugs. |
+| `test_large_transactions`: two marks of known issues, removed | Stricter. |
+| Call sites in the tests of the store, placement, credits and scenarios; `Pick` in the in-memory cluster | No assertion is gone. |

@@ -156,3 +156,14 @@ def test_groups_that_change_only_once_are_soon_finalized_in_epochs(launch):
     cluster.sql("INSERT INTO t VALUES (-2)")
     assert finalized_in_epochs(cluster) > before > 0
     assert_same(cluster, query)
+
+
+def test_a_large_change_may_retract_rows_whose_totals_are_still_pending(launch):
+    cluster, query = launch(workers=1), "SELECT k / 2 AS g, count(*) AS n, sum(x), avg(x) FROM t GROUP BY 1"
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY, x int)", "INSERT INTO t SELECT generate_series(0, 199999, 2), 1")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}", "INSERT INTO t SELECT generate_series(-999, 999, 2), 7")
+    cluster.sql("DELETE FROM t WHERE k > 2000 OR k % 3 = 0")
+    assert_same(cluster, query)
+    cluster.sql("CREATE MATERIALIZED VIEW w AS SELECT * FROM v", f"CREATE MATERIALIZED VIEW twin AS {query}")
+    for view in ["v", "w", "twin"]:
+        assert Counter(cluster.sql(f"SELECT * FROM {view}")) == Counter(cluster.sql(query))
