@@ -30,3 +30,6 @@ As for [the cost of a generation](generation-cost.md#measured), with one worker 
 **Both goals, 5 s and 8 s, are missed.** A worker's fixed cost for an epoch doesn't shrink with its share: at a fifth of its speed, epochs took about 2 s while it had 18 of 1,024 partitions.
 Such a worker should be left out altogether, which needs a probe that shows when it has recovered. At half speed, the quotas had already shrunk, and kept epochs small after the move.
 A narrow link between peers makes all workers wait alike, so it isn't seen. Half an hour on a crowded machine was not run; in one overloaded rolling restart a worker that nobody had slowed lost a third of its share.
+
+**A straggler is judged only at commits,** so one that lets no epoch end is never relieved. Seed 6410010 of the simulation has no commit for 60 s, and fails. Its slow worker was still uploading within one epoch.
+Earlier epochs had spent their time on writes, so the likely cause is puts that spill (above 500 bytes, in that seed), one upload of 2.5 s after another. That is not confirmed, and not fixed.
