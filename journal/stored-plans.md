@@ -38,3 +38,9 @@ Every change of leader pays for that comparison, since nothing reliable tells on
 A test can't run two releases in one process, so `semantics::pretend` makes a thread act as a later one: it renumbers arrangements, reverses keys, or revises an operator.
 The simulation's seeds from 8,000,000 on do that at a restart of all nodes, amid backfills, replacements and `ALTER TABLE`. In all other seeds it
 asserts that no leader finds a plan to pin, which shows that linking gives just what lowering does.
+
+## The pause
+
+Two workers of two threads on a folder carried `seamline bench --connect ... --rows 5000000 --rate 25000 --standing 900 --scenario steady`. Three times, all nodes were killed 0.8 s after a commit
+and started again on their folders, with the same release build. From that commit until a reader saw the first new one took 1.36, 1.23 and 1.32 s, and all 900 views were still ready.
+That doesn't include producers' reconnecting or catching up, nor a release that pins plans. The upgrade from `0a942d44`, which builds every view again, was not timed under this load.

@@ -100,6 +100,20 @@ fn a_view_is_built_although_the_cache_is_cramped() {
     simulate(&["5640141", "--quiet"]);
 }
 
+/// A known issue. One of two workers is taken for a straggler.
+#[test]
+#[should_panic(expected = "a recovery without cause")]
+fn a_store_that_is_slow_for_all_costs_no_worker_its_share() {
+    simulate(&["710057", "--quiet"]);
+}
+
+/// A known issue. Stragglers are judged only at commits.
+#[test]
+#[should_panic(expected = "commits have stopped")]
+fn a_straggler_that_lets_no_epoch_end_is_relieved() {
+    simulate(&["6410010", "--quiet"]);
+}
+
 /// Planting them takes minutes, and is left to `mistakes/plant`. This keeps them from going stale meanwhile.
 #[test]
 fn each_mistake_can_still_be_planted() {
