@@ -377,6 +377,33 @@ def test_the_mode_of_a_transaction_is_honoured_or_refused(oracle):
         assert seen(ours) == seen(oracle.postgres)
 
 
+def test_discard_all_must_be_a_transaction_by_itself(oracle):
+    oracle.run("CREATE TABLE t (n int)", "INSERT INTO t VALUES (0)")
+    update, discard = "UPDATE t SET n = n + 1", "DISCARD ALL"
+
+    def as_pipeline(connection, statements):
+        try:
+            with connection.pipeline():
+                for statement in statements:
+                    connection.execute(statement, prepare=False)
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    def as_string(connection, statements):
+        return outcome(connection, "; ".join(statements)).sqlstate
+
+    def seen(connection):
+        connection.prepare_threshold = None
+        for send in as_string, as_pipeline:
+            for statements in [update, discard], [discard, update], ["SELECT 1", discard], [discard, "SELECT 1 / 0"], [discard]:
+                connection.execute("SET statement_timeout = 77777")
+                yield send(connection, statements), outcome(connection, "SELECT * FROM t").rows
+                yield outcome(connection, "SHOW statement_timeout").rows == [("77777ms",)]
+
+    with oracle.cluster.connect() as ours, psycopg.connect(oracle.postgres.info.dsn, autocommit=True) as theirs:
+        assert list(seen(ours)) == list(seen(theirs))
+
+
 def test_rolling_back_to_a_savepoint_closes_the_cursors_declared_since(oracle):
     script = [
         *["DECLARE held CURSOR WITH HOLD FOR SELECT 1", "BEGIN", "SAVEPOINT gone", "DECLARE earlier CURSOR FOR SELECT 2"],

@@ -27,9 +27,11 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let head = &text[..text.floor_char_boundary(MAX_PUBLIC_BYTES)];
     let has_secrets = statements.iter().any(|(_, syntax)| may_have_secrets(syntax));
     let public_bytes = head.find(['\'', '$', '=']).filter(|_| has_secrets).unwrap_or(head.len());
+    let is_alone = statements.len() == 1;
     let parsed = |(tag, syntax)| Parsed {
         text: shared.clone(),
         public_bytes,
+        is_alone,
         tag,
         syntax: Arc::new(syntax),
         characters: Vec::new(),
@@ -60,6 +62,7 @@ pub struct Parsed {
     text: Arc<str>,
     /// The length of [`Self::public_text`].
     public_bytes: usize,
+    is_alone: bool,
     tag: &'static str,
     syntax: Arc<Syntax>,
     /// The indices of the parameters that are declared as `character`, or as an array of it.
@@ -98,6 +101,11 @@ impl Parsed {
     /// The bytes of its text, unless it shares that with the `other`.
     pub fn text_bytes_beside(&self, other: &Self) -> usize {
         if Arc::ptr_eq(&self.text, &other.text) { 0 } else { self.text.len() }
+    }
+
+    /// Whether its text has no other statement.
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
     }
 
     /// Its command tag, without any counts.

@@ -22,12 +22,10 @@ impl Session {
             Control::Show(ref name) => return self.show(name),
             Control::Set { ref name, ref value, local } => self.settings_mut().set(name, value.as_deref(), local)?,
             Control::ResetAll => self.settings_mut().reset_all(),
-            Control::DiscardAll if self.block() != Block::Outside => {
-                return Err(SqlState::ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
-            }
             Control::DiscardAll => {
                 self.settings_mut().reset_all();
                 self.cursors.close(None)?;
+                self.commit();
             }
             Control::Fetch { ref cursor, count, ref timeout } => {
                 interrupt.guard(self.confirm(Role::Reader)).await?;

@@ -264,7 +264,12 @@ impl Session {
     ) -> Result<Response> {
         let tag = parsed.tag();
         self.admit(parsed)?;
+        let follows_others = std::mem::replace(&mut self.transaction().has_statements, true);
         if let Some(control) = parsed.control() {
+            // No rollback could undo it, so it must be a transaction by itself.
+            if *control == Control::DiscardAll && (follows_others || !parsed.is_alone()) {
+                return Err(SqlState::ACTIVE_TRANSACTION.error(format!("{tag} cannot run inside a transaction block")));
+            }
             self.recent = None;
             return self.control(control, tag, interrupt).await;
         }

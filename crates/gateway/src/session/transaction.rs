@@ -36,6 +36,8 @@ pub struct Transaction {
     pub read_only: bool,
     /// One of [`TransactionMode::ISOLATION_LEVELS`].
     pub isolation: &'static str,
+    /// Whether any statement has run in it.
+    pub has_statements: bool,
     /// The statements that took effect, or may have.
     pub applied: usize,
     /// How often it has been run again after a conflict.
@@ -81,6 +83,7 @@ impl Transaction {
             now: None,
             read_only: settings.default_read_only(),
             isolation: settings.default_isolation(),
+            has_statements: false,
             applied: 0,
             restarts: 0,
             attempt_began: Instant::now(),
