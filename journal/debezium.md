@@ -74,3 +74,12 @@ After a restart, only an event that isn't newer than the summary's is in doubt.
 
 Flattened events have no position. A window of Kafka timestamps would spare some false rejects, but a producer can block between the halves for any time. So with several partitions, any deletion and any null row
 are a possible pair. That is the price: such a table needs one declaration, even if no key ever changes.
+
+## Three cases that were still silent
+
+- **Tables that skip rejects** kept no summary, since a doubt would have cost them a row. That took rejecting the row and recording the doubt for one thing. Now they store the row and leave a reject without a key.
+  One with a key would be cleared by the next whole row, but would also make each later update with a placeholder stale, and so lose rows after all. Keeping the old array in place of NULL is the likelier
+  truth, but then the table would equal neither its topic nor upstream when the guess is wrong.
+- **Without schemas, `smallint[]` passes for `int[]`.** It is now doubted as `text[]` is, until its first placeholder.
+- **Flattened events without schemas** may be any producer's. Doubting all would reject an ordinary producer that clears an embedding. So large arrays are noted for every keyed table, and doubted from the first
+  sign of Debezium on. Nulls from before that sign are not doubted afterwards: a snapshot with one large and one NULL array would block its table at the first placeholder.

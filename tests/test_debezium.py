@@ -205,6 +205,20 @@ def test_a_large_array_that_passes_for_text_does_not_turn_null(upstream, start, 
     await_equal(cluster, upstream, "id, n, hosts::text")
 
 
+@pytest.mark.parametrize(
+    "flattened", [{}, FLATTENED | {"transforms.flat.add.fields": "op"}], ids=["events", "flattened"]
+)
+def test_a_large_array_that_passes_for_integers_without_schemas_does_not_turn_null(upstream, start, cluster, flattened):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int, a smallint[])")
+    upstream.sql(f"INSERT INTO t VALUES (1, 0, {large_array('(random() * 3e4)::smallint')})")
+    format = "upsert-json" if flattened else "debezium-json"
+    start("id int PRIMARY KEY, n int, a int[]", WITHOUT_SCHEMAS | flattened, format=format)
+    upstream.sql("UPDATE t SET n = 1")
+    await_error(cluster, "REPLICA IDENTITY FULL")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET id = id")
+    await_equal(cluster, upstream)
+
+
 @pytest.mark.parametrize("partitions", [1, 3])
 def test_a_large_array_survives_a_flattened_change_of_key_without_headers(upstream, start, cluster, partitions):
     columns = "id int PRIMARY KEY, embedding float8[]"

@@ -8,19 +8,20 @@ from harness.kafka import await_offsets
 
 LARGE = [f"10.0.{n // 256}.{n % 256}" for n in range(2000)]
 STRINGS = {"type": "array", "items": TEXT}
-EVENTS = Debezium(a=STRINGS)
+NUMBERS = list(range(2000))
+EVENTS, BARE = Debezium(a=STRINGS), Debezium(schemas=False)
 
 
 class Table:
-    """The table `t (id, a text[])`, and its topic."""
+    """The table `t` of an `id` and an array `a`, and its topic."""
 
-    def __init__(self, cluster, mock, format, **options):
+    def __init__(self, cluster, mock, format, type="text[]", **options):
         self.cluster, self.mock, self.offsets = cluster, mock, {}
         mock.create("t", 4)
-        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a text[]) {mock.source('t', format=format, **options)}")
+        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a {type}) {mock.source('t', format=format, **options)}")
 
-    def send(self, *messages, partition=0):
-        self.mock.send("t", messages, partition)
+    def send(self, *messages, partition=0, headers=None):
+        self.mock.send("t", messages, partition, headers=headers)
         self.offsets[f"t/{partition}"] = self.offsets.get(f"t/{partition}", -1) + len(messages)
         await_offsets(self.cluster, self.offsets)
 
@@ -30,6 +31,9 @@ class Table:
 
     def rows(self):
         return patiently(self.cluster.sql, "SELECT * FROM t ORDER BY id")
+
+    def reasons(self):
+        return [reason for (reason,) in self.cluster.sql("SELECT reason FROM t_rejected")]
 
     def check_blocked(self):
         with refused("22000", "REPLICA IDENTITY FULL"):
@@ -79,10 +83,61 @@ def test_a_small_array_of_strings_turns_null_beside_large_values(follow):
     assert table.rows() == [(1, None), (2, LARGE), (3, None)]
 
 
-def test_a_table_that_skips_rejects_loses_no_update_to_a_doubt(follow):
-    table = follow(on_error="skip")
-    table.send(EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).update(id=1, a=None))
+@pytest.mark.parametrize("type, large", [("text[]", LARGE), ("float8[]", NUMBERS)], ids=["text", "floats"])
+def test_a_table_that_skips_rejects_loses_no_update_to_a_doubt(follow, type, large):
+    table = follow(on_error="skip", type=type)
+    table.send(BARE.at(1).insert(id=1, a=large), BARE.at(2).update(id=1, a=None), BARE.at(3).update(id=1, a=None))
     assert table.rows() == [(1, None)]
+    (reason,) = table.reasons()
+    assert "was stored" in reason and "replica_identity = 'full'" in reason and reason.endswith("bigint[]")
+
+
+@pytest.mark.parametrize("deletion_first", [True, False])
+@pytest.mark.parametrize("format", ["debezium-json", "upsert-json"])
+def test_a_table_that_skips_rejects_applies_a_change_of_key_beside_a_reject(follow, format, deletion_first):
+    table = follow(format, on_error="skip")
+    old, deletion, new = flat(1, LARGE), [tombstone(1)], flat(2, None)
+    if format == "debezium-json":
+        old, deletion = EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).delete(id=1, a=None)
+        new = EVENTS.insert(id=2, a=None)
+    table.send(old)
+    for messages, partition in [(deletion, 0), ([new], 1)][:: 1 if deletion_first else -1]:
+        table.send(*messages, partition=partition)
+    assert table.rows() == [(2, None)]
+    (reason,) = table.reasons()
+    assert "REPLICA IDENTITY FULL" in reason
+
+
+def test_without_schemas_a_large_array_of_integers_turns_null_only_if_its_type_is_declared(follow):
+    table = follow(type="int[]")
+    table.send(BARE.at(1).insert(id=1, a=NUMBERS), BARE.at(2).update(id=1, a=None))
+    table.check_blocked()
+    table.cluster.sql("ALTER TABLE t SET (integer_arrays = 'a')")
+    assert table.rows() == [(1, None)]
+
+
+@pytest.mark.parametrize("type", ["float8[]", "int[]"])
+@pytest.mark.parametrize("sign", ["placeholder", "__op", "__deleted", "header", "key", "option"])
+def test_flattened_events_without_schemas_are_doubted_at_any_sign_of_debezium(follow, mock, sign, type):
+    """Only the first message has the sign; or, if it is the placeholder, only the last."""
+    table = follow(
+        "upsert-json", type=f"{type}, note text", **{"replica_identity": "default"} if sign == "option" else {}
+    )
+    key = {"schema": EVENTS.key_schema, "payload": {"id": 1}} if sign == "key" else {"id": 1}
+    fields = {"__op": {"__op": "r"}, "__deleted": {"__deleted": "false"}}.get(sign, {})
+    headers = {"trace": "1"} | ({"__debezium.context.taskId": "0"} if sign == "header" else {})
+    table.send((key, {"id": 1, "a": NUMBERS, "note": "x"} | fields), headers=headers)
+    table.restart()
+    table.send(({"id": 1}, {"id": 1, "a": None, "note": OMITTED if sign == "placeholder" else "y"}))
+    table.check_blocked()
+
+
+def test_another_producers_large_arrays_turn_null_and_change_their_keys(follow):
+    table = follow("upsert-json", type="float8[]")
+    rows = [({"id": id}, {"id": id, "a": a, "__op": 0}) for id, a in [(1, NUMBERS), (1, None), (2, NUMBERS), (3, None)]]
+    table.send(*rows[:3], tombstone(2), rows[3], headers={"trace": "1"})
+    table.send(tombstone(4), partition=1)
+    assert (table.rows(), table.reasons()) == ([(1, None), (3, None)], [])
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])

@@ -376,6 +376,7 @@ def test_an_array_that_cannot_have_been_omitted_may_be_set_to_null(cluster, mock
     follow(
         "id int PRIMARY KEY, floats float8[], ints int[], note text",
         [topic.insert(id=id, **old) for id, old in enumerate(olds)],
+        integer_arrays="ints",
     )
     mock.send("t", [topic.update(id=id, **nulls) for id in range(3)])
     mock.send("t", [topic.event("u", {"id": 3} | olds[3], {"id": 3} | nulls)])

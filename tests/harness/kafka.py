@@ -39,12 +39,12 @@ def await_state(cluster, state):
 class Broker:
     """What a test does with either. `settings` are a client's."""
 
-    def send(self, topic, messages, partition=0, timestamp=0):
+    def send(self, topic, messages, partition=0, timestamp=0, headers=None):
         """Sends values, or pairs of a key and a value. Whatever is not bytes or None goes as JSON. A timestamp of 0 means now."""
         for message in messages:
             parts = message if isinstance(message, tuple) else (None, message)
             key, value = (it if it is None or isinstance(it, bytes) else json.dumps(it) for it in parts)
-            self.producer.produce(topic, value, key, partition=partition, timestamp=timestamp)
+            self.producer.produce(topic, value, key, partition=partition, timestamp=timestamp, headers=headers)
         assert self.producer.flush(PATIENCE_S) == 0
 
     def committed(self, group, topic, partition):

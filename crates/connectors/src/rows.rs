@@ -12,7 +12,7 @@ use seamline_core::write::{Put, Replay};
 use seamline_sql::{Target, Type};
 
 /// A reason quotes the value that it is about, which may be huge.
-const MAX_REASON_BYTES: usize = 500;
+const MAX_REASON_BYTES: usize = 600;
 
 #[derive(Clone)]
 enum Cell {

@@ -99,6 +99,7 @@ impl Decoder {
                 self.origins.resize(self.rows.len(), origin);
             }
             Ok(Effect::Doubt(reason)) => {
+                self.expanded_bytes += expanded_bytes(&self.rows, before);
                 self.origins.resize(self.rows.len(), origin);
                 // Without its key and its value, the reject is neither superseded nor decoded again.
                 self.pass_over(partition, offset, reason);

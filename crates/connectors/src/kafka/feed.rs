@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use rdkafka::Message as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
-use rdkafka::message::{BorrowedMessage, OwnedHeaders, OwnedMessage};
+use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use seamline_core::Error;
 
 use super::brokers::Client;
-use super::message::OLD_KEY_HEADER;
-use super::native::has_header;
+use super::native::mark_of;
 use super::packed::{Packed, Unpacked};
 
 /// Why a consumer can read no further.
@@ -37,7 +36,7 @@ impl Fetched<'_> {
         match self {
             Self::Whole(it) => {
                 let [key, value] = [it.key(), it.payload()].map(|part| part.map(Vec::from));
-                let headers = has_header(&it, OLD_KEY_HEADER).then(OwnedHeaders::new);
+                let headers = mark_of(&it).to_headers();
                 let (time, partition, offset) = (it.timestamp(), it.partition(), it.offset());
                 Fetched::Unpacked(OwnedMessage::new(value, key, String::new(), time, partition, offset, headers))
             }

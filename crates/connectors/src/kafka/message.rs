@@ -1,11 +1,43 @@
 //! A message as it is taken from a partition.
 
-use std::ffi::CStr;
-
 use rdkafka::Timestamp;
+use rdkafka::message::{Header, Headers, OwnedHeaders};
 
-/// The header with which Debezium marks the insertion that is the second half of a change of key.
-pub const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
+const DEBEZIUM_HEADER_PREFIX: &str = "__debezium.";
+const OLD_KEY_HEADER: &str = "__debezium.oldkey";
+
+/// What a message's headers show.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    #[default]
+    None,
+    /// Debezium wrote it.
+    Debezium,
+    /// It is also the insertion that is the second half of a change of key.
+    NewKey,
+}
+
+impl Mark {
+    /// That of a header whose name these bytes begin with.
+    pub fn of_header(name: &[u8]) -> Self {
+        match name.starts_with(DEBEZIUM_HEADER_PREFIX.as_bytes()) {
+            true if name.starts_with(OLD_KEY_HEADER.as_bytes()) => Self::NewKey,
+            true => Self::Debezium,
+            false => Self::None,
+        }
+    }
+
+    /// The headers for a copy of the message.
+    pub fn to_headers(self) -> Option<OwnedHeaders> {
+        let key = if self == Self::NewKey { OLD_KEY_HEADER } else { DEBEZIUM_HEADER_PREFIX };
+        (self != Self::None).then(|| OwnedHeaders::new_with_capacity(1).insert(Header { key, value: None::<&str> }))
+    }
+
+    /// The reverse of [`Self::to_headers`].
+    pub fn from_headers(headers: Option<&OwnedHeaders>) -> Self {
+        headers.map_or(Self::None, |headers| Self::of_header(headers.get(0).key.as_bytes()))
+    }
+}
 
 pub struct Message<'a> {
     pub partition: i32,
@@ -14,8 +46,7 @@ pub struct Message<'a> {
     pub timestamp_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
-    /// Whether it has the [`OLD_KEY_HEADER`].
-    pub has_old_key: bool,
+    pub mark: Mark,
 }
 
 impl<'a> Message<'a> {
@@ -29,7 +60,7 @@ impl<'a> Message<'a> {
             timestamp_ms: fetched.timestamp().to_millis(),
             key,
             value,
-            has_old_key: false,
+            mark: Mark::None,
         }
     }
 }

@@ -13,6 +13,7 @@ use rdkafka::client::Client;
 use rdkafka::error::RDKafkaErrorCode as Code;
 use rdkafka::message::BorrowedMessage;
 
+use super::message::Mark;
 use super::packed::{Codec, stand_in};
 
 /// Ignores the hints of new leaders that brokers add to the answer to a fetch (KIP-951).
@@ -180,13 +181,18 @@ unsafe fn id_in(answer: *mut rd_kafka_event_t) -> Result<u128, Code> {
     }
 }
 
-/// Whether a message has a header of this name. The Rust interface panics if any header's name is not UTF-8.
-pub fn has_header(message: &BorrowedMessage, name: &CStr) -> bool {
-    let (mut headers, mut value, mut size) = (ptr::null_mut(), ptr::null(), 0);
-    // SAFETY: the message owns its headers, and outlives both calls. The second is made only if the first has found any.
+/// What a message's headers show. The Rust interface panics if any header's name is not UTF-8.
+pub fn mark_of(message: &BorrowedMessage) -> Mark {
+    let (mut headers, mut name, mut value, mut size) = (ptr::null_mut(), ptr::null(), ptr::null(), 0);
+    // SAFETY: the message owns its headers, and outlives all calls. A name is read only if it was found, and ends with a zero.
     unsafe {
-        Code::from(rd_kafka_message_headers(message.ptr(), &raw mut headers)) == Code::NoError
-            && Code::from(rd_kafka_header_get_last(headers, name.as_ptr(), &raw mut value, &raw mut size))
-                == Code::NoError
+        if Code::from(rd_kafka_message_headers(message.ptr(), &raw mut headers)) != Code::NoError {
+            return Mark::None;
+        }
+        let mark = |index| {
+            let code = rd_kafka_header_get_all(headers, index, &raw mut name, &raw mut value, &raw mut size);
+            (Code::from(code) == Code::NoError).then(|| Mark::of_header(CStr::from_ptr(name).to_bytes()))
+        };
+        (0..).map_while(mark).max().unwrap_or_default()
     }
 }

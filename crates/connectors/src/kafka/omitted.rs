@@ -101,19 +101,20 @@ impl<'a> Replaced<'a> {
         }
     }
 
-    /// Takes note of a dependent row and the deletion before it, unless the row must be rejected.
+    /// The reason to doubt a dependent row, if one of its null arrays may have been large in the row that it replaces.
+    pub fn doubt(&self, row: usize, dependent: &Dependent) -> Option<Reason> {
+        let old = self.rows[self.keys.row(row - 1).data()].as_ref()?;
+        let NullArrays { columns, unmatched_bytes, .. } = &dependent.null_arrays;
+        let column = columns.iter().find(|&&it| may_be_toasted(old[it], old.iter().copied(), *unmatched_bytes))?;
+        Some(null_array(&self.table.columns[*column].name))
+    }
+
+    /// Takes note of a dependent row and the deletion before it, unless a value that it omits can't be had.
     pub fn replace(&mut self, row: usize, dependent: &Dependent) -> Result<(), Reason> {
-        let (old, name) = (&self.rows[self.keys.row(row - 1).data()], |column: usize| &self.table.columns[column].name);
+        let old = &self.rows[self.keys.row(row - 1).data()];
         let mut new = sizes(&self.types, &self.replay.put.rows, row);
         for &column in &dependent.omitted {
-            new[column] = old.as_ref().ok_or_else(|| omission(name(column)))?[column];
-        }
-        let NullArrays { columns, unmatched_bytes, .. } = &dependent.null_arrays;
-        let is_doubtful = |&&column: &&usize| {
-            old.as_ref().is_some_and(|old| may_be_toasted(old[column], old.iter().copied(), *unmatched_bytes))
-        };
-        if let Some(&column) = columns.iter().find(is_doubtful) {
-            return Err(null_array(name(column)));
+            new[column] = old.as_ref().ok_or_else(|| omission(&self.table.columns[column].name))?[column];
         }
         self.write(row - 1);
         self.rows.insert(self.keys.row(row).data().into(), Some(new));

@@ -11,10 +11,10 @@ use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
 use std::sync::LazyLock;
 
 use flate2::bufread::{GzDecoder, ZlibDecoder};
-use rdkafka::message::{BorrowedMessage, OwnedHeaders, OwnedMessage};
+use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{Message as _, Timestamp};
 
-use super::message::OLD_KEY_HEADER;
+use super::message::Mark;
 use super::share::max_message_bytes;
 
 const MAX_RATIO: usize = 32;
@@ -133,9 +133,8 @@ impl Packed {
                 Timestamp::NotAvailable => time_delta.wrapping_sub(1),
             };
             let ([key, value], time) = ([key, value].map(|part| part.map(Vec::from)), Timestamp::CreateTime(time));
-            // The rest of the body is its headers. Only one matters, and the message has an empty list if it is among them.
-            let name = OLD_KEY_HEADER.to_bytes();
-            let headers = body.windows(name.len()).any(|it| it == name).then(OwnedHeaders::new);
+            // The rest of the body is its headers.
+            let headers = (0..body.len()).map(|at| Mark::of_header(&body[at..])).max().and_then(Mark::to_headers);
             let message = OwnedMessage::new(value, key, String::new(), time, self.partition, offset as i64, headers);
             return Ok(Some(Unpacked::Message(message)));
         }

@@ -12,11 +12,10 @@ use seamline_core::Result;
 use super::brokers::Brokers;
 use super::decode::{Decoded, Decoder};
 use super::feed::{Feed, Fetched, Halt, Polled};
-use super::format::Format;
 use super::history_token::LastReads;
 use super::merge::Merge;
-use super::message::{Message, OLD_KEY_HEADER};
-use super::native::has_header;
+use super::message::{Mark, Message};
+use super::native::mark_of;
 use super::progress::{Ends, Progress};
 use super::share::Share;
 
@@ -137,12 +136,9 @@ impl Reader<'_> {
 
     fn take(&mut self, fetched: &Fetched) -> Result<()> {
         let message = match *fetched {
-            Fetched::Whole(ref message) => {
-                let has_old_key = self.brokers.settings.format != Format::Json && has_header(message, OLD_KEY_HEADER);
-                Message { has_old_key, ..Message::of(message) }
-            }
+            Fetched::Whole(ref message) => Message { mark: mark_of(message), ..Message::of(message) },
             Fetched::Unpacked(ref message) => {
-                Message { has_old_key: message.headers().is_some(), ..Message::of(message) }
+                Message { mark: Mark::from_headers(message.headers()), ..Message::of(message) }
             }
             Fetched::TooLarge { partition, offset, bytes } => {
                 let reason = self.share.reason_to_reject(bytes)?;

@@ -19,7 +19,7 @@ use seamline_core::cluster::Snapshot;
 use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
-use super::format::is_definition_mismatch;
+use super::format::{is_definition_mismatch, stored_in_doubt};
 use super::omitted::{Incomplete, Replaced};
 use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
 use super::stamps::{Arrival, Stamp, Stamps};
@@ -172,13 +172,19 @@ impl<'a> Rejects<'a> {
                 continue;
             };
             let [old, new] = [row, row + 1].map(|row| keys.row(row).data());
-            let verdict = match self.index.contains_key(old) {
-                false => replaced.replace(row + 1, &dependent),
+            let is_stale = self.index.contains_key(old);
+            let doubt = match is_stale {
+                false => replaced.doubt(row + 1, &dependent),
                 // The stored row is out of date, but the event has the true one, in which those arrays are null too.
                 // So the loop goes on with these two as with any other rows.
                 true if dependent.omitted.is_empty() && dependent.null_arrays.has_before => continue,
-                true if dependent.has_separate_deletion => Err(replaced.unknown(&dependent)),
-                true => Err(STALE.into()),
+                true if dependent.has_separate_deletion => Some(replaced.unknown(&dependent)),
+                true => Some(STALE.into()),
+            };
+            let lacks_value = is_stale && !dependent.omitted.is_empty();
+            let verdict = match doubt {
+                Some(reason) if lacks_value || self.followed.is_blocked_by_rejects() => Err(reason),
+                doubt => replaced.replace(row + 1, &dependent).map(|()| doubt),
             };
             let deletes = verdict.is_ok() || dependent.has_separate_deletion;
             is_kept.extend([deletes, verdict.is_ok()]);
@@ -186,7 +192,12 @@ impl<'a> Rejects<'a> {
                 self.followed_through = self.last_rejected_at;
             }
             match verdict {
-                Ok(()) => [old, new].into_iter().for_each(|key| self.supersede(key, changes)),
+                Ok(doubt) => {
+                    [old, new].into_iter().for_each(|key| self.supersede(key, changes));
+                    if let Some(doubt) = doubt {
+                        self.add(without_message(stamps[row + 1], stored_in_doubt(&doubt)), changes);
+                    }
+                }
                 Err(reason) => {
                     if deletes {
                         self.supersede(old, changes);
@@ -251,7 +262,8 @@ impl<'a> Rejects<'a> {
             reject.rejected_at = chrono::Utc::now().timestamp_micros().max(self.last_rejected_at + 1);
         }
         self.remember(&reject);
-        changes.added.insert(reject.place, reject);
+        // A doubt about a row comes after the reject of that row, if it has one, and then says nothing more.
+        changes.added.entry(reject.place).or_insert(reject);
     }
 
     /// Takes a key's rejects out of the index.
@@ -274,9 +286,14 @@ impl<'a> Rejects<'a> {
     }
 }
 
-/// The reject for a message that can't be put in its order any more. It lacks the message, so that no retry applies it.
-fn too_late(Stamp { place, timestamp_ms }: Stamp) -> Reject {
-    Reject { place, timestamp_ms, reason: TOO_LATE.into(), ..Reject::default() }
+/// A reject that lacks its message, so that no retry applies it and no later one clears it.
+fn without_message(Stamp { place, timestamp_ms }: Stamp, reason: String) -> Reject {
+    Reject { place, timestamp_ms, reason, ..Reject::default() }
+}
+
+/// The reject for a message that can't be put in its order any more.
+fn too_late(stamp: Stamp) -> Reject {
+    without_message(stamp, TOO_LATE.into())
 }
 
 /// A reject's row key and its stamp, if the key is known.

@@ -25,7 +25,7 @@ use super::consumer::{Consumer, ConsumerEvent};
 use super::decode::{Decoded, Decoder};
 use super::format::{History, IN_KEY_CHANGE};
 use super::history_token::{LastRead, LastReads};
-use super::message::Message;
+use super::message::{Mark, Message};
 use super::reject::{Reject, RejectsTable};
 use super::rejects::{Rejects, Retried};
 use super::settings::{Settings, partition_of};
@@ -315,7 +315,7 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
     for &Reject { place: (partition, offset), timestamp_ms, ref key, ref message, ref reason, .. } in &rejects {
         // A reject has no headers, and comes without the other half of its change of key.
-        let has_old_key = reason.starts_with(IN_KEY_CHANGE);
+        let mark = if reason.starts_with(IN_KEY_CHANGE) { Mark::NewKey } else { Mark::None };
         decoder.take(Message {
             partition,
             offset,
@@ -323,7 +323,7 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
             timestamp_ms,
             key: key.as_deref(),
             value: message.as_deref(),
-            has_old_key,
+            mark,
         });
     }
     let (mut decoded, times) =

@@ -6,7 +6,7 @@ use serde::de::IgnoredAny;
 
 use super::decode::Decoder;
 use super::format::json;
-use super::message::Message;
+use super::message::{Mark, Message};
 use super::settings::Settings;
 use crate::options::Options;
 use crate::tests::{mutants, table};
@@ -52,7 +52,7 @@ fn a_number_counts_for_the_digits_that_it_stands_for() {
         timestamp_ms: None,
         key: None,
         value: Some(value),
-        has_old_key: false,
+        mark: Mark::None,
     });
     assert!(decoder.bytes() >= 159_000);
 }
@@ -77,7 +77,7 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
                     timestamp_ms: None,
                     key,
                     value: Some(value),
-                    has_old_key: false,
+                    mark: Mark::None,
                 });
             }
             let decoded = decoder.finish().unwrap();
@@ -124,7 +124,7 @@ fn damaged_events_with_schemas_leave_each_dependent_row_behind_a_deletion() {
                 timestamp_ms: None,
                 key,
                 value,
-                has_old_key: offset % 3 == 0,
+                mark: if offset % 3 == 0 { Mark::NewKey } else { Mark::None },
             });
         }
         let decoded = decoder.finish().unwrap();

@@ -1,7 +1,8 @@
 //! What a table has learnt about its arrays, to judge a null that the message alone can't explain. See journal/debezium.md.
 //!
 //! Debezium sends null for an omitted array unless its type has a placeholder, and `inet[]` or an array of enums looks just like
-//! `text[]`. A change of key is a deletion and an insertion, and without its header looks just like any other two.
+//! `text[]`, as without schemas `smallint[]` looks like `int[]`.
+//! A change of key is a deletion and an insertion, and without its header looks just like any other two.
 //!
 //! > Once a column has had a large array and no placeholder, a null in it counts as NULL only if it can't be that array.
 
@@ -46,6 +47,8 @@ pub struct ArrayHistory {
     partitions: BTreeSet<i32>,
     /// Whether the last message was a deletion or a tombstone.
     pub follows_deletion: bool,
+    /// Whether anything has shown that Debezium writes the topic. Until then, all nulls are NULL.
+    pub is_from_debezium: bool,
 }
 
 impl ArrayHistory {
@@ -57,6 +60,7 @@ impl ArrayHistory {
         self.halves.insertion = self.halves.insertion.max(other.halves.insertion);
         other.partitions.iter().for_each(|&partition| self.record_partition(partition));
         self.follows_deletion |= other.follows_deletion;
+        self.is_from_debezium |= other.is_from_debezium;
     }
 
     /// Forgets the large arrays of all but these columns, as options have removed the doubt about the others.

@@ -72,7 +72,7 @@ pub struct Schema {
     text: Option<String>,
     /// By column; or none, if there is no schema.
     pub fields: Vec<Field>,
-    /// Whether it is named as Debezium names a row, which shows that the messages are flattened events.
+    /// Whether it is named as Debezium names a row or a key, which shows that the messages are flattened events.
     pub is_flattened: bool,
 }
 
@@ -83,7 +83,7 @@ impl Schema {
             let fields = text.map(|text| parse(text, is_event, columns)).transpose();
             let fields = fields.map_err(|reason| format!("in its schema: {reason}"))?.unwrap_or_default();
             let [name] = json::pick(text.unwrap_or("{}"), ["name"])?;
-            let is_flattened = name.is_some_and(|name| name.ends_with(".Value\""));
+            let is_flattened = name.is_some_and(|name| name.ends_with(".Value\"") || name.ends_with(".Key\""));
             *self = Self { text: text.map(String::from), fields, is_flattened };
         }
         Ok(())

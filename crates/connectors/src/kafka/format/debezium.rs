@@ -7,7 +7,9 @@ use super::columns::Columns;
 use super::history::History;
 use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
-use super::upsert::{NullArrays, check_whole, moved_null_array, null_array, omission, stored_null_array, upsert};
+use super::upsert::{
+    NullArrays, check_whole, moved_null_array, null_array, omission, stored_in_doubt, stored_null_array, upsert,
+};
 use crate::rows::{Rows, shortened};
 
 /// How many insertions and deletions are remembered, in case the other half of a change of key follows in another partition.
@@ -45,7 +47,7 @@ pub struct Event<'a, R> {
 pub enum Effect {
     /// It has added rows, or none. The arrays are those of the last.
     Rows(NullArrays),
-    /// It has added a deletion, and shows that a row which was written earlier may be wrong.
+    /// It has added rows, and shows that one of them, or one which was written earlier, may be wrong.
     Doubt(Reason),
     Truncation,
 }
@@ -83,6 +85,8 @@ pub struct Events {
     pub history: History,
     /// Whether they come from all of the topic's partitions.
     has_all_partitions: bool,
+    /// Whether the table is read beside its rejects.
+    skips_rejects: bool,
     /// The batch's last event, if that is a deletion.
     last_deletion: Option<Deletion>,
     /// The latest insertions and deletions that have null arrays.
@@ -92,9 +96,9 @@ pub struct Events {
 }
 
 impl Events {
-    pub fn new(history: History, has_all_partitions: bool) -> Self {
+    pub fn new(history: History, has_all_partitions: bool, skips_rejects: bool) -> Self {
         let forgotten = history.arrays.halves;
-        Self { history, has_all_partitions, last_deletion: None, halves: BTreeMap::new(), forgotten }
+        Self { history, has_all_partitions, skips_rejects, last_deletion: None, halves: BTreeMap::new(), forgotten }
     }
 
     pub fn awaits_new_key(&self) -> bool {
@@ -130,19 +134,10 @@ impl Events {
                         upsert(after, rows, |rows| copy_key(None, after, rows))?;
                         NullArrays::of(after, |column| deletion.logged.contains(&column))
                     }
-                    _ => {
-                        insert(after, event.has_old_key, rows)?;
-                        let key = Vec::from_iter(key_of(rows, rows.len() - 1).into_iter().flatten()).join(", ");
-                        if let Some((column, Half::Deletion)) =
-                            self.other_half(after, position, Half::Insertion(shortened(&key)))
-                        {
-                            return Err(null_array(column));
-                        }
-                        if position.is_exact() {
-                            self.check_insertion(after, position, self.forgotten)?;
-                        }
-                        NullArrays::default()
-                    }
+                    _ => match self.insert(after, event.has_old_key, position, rows)? {
+                        Some(reason) => return self.doubt_row(reason),
+                        None => NullArrays::default(),
+                    },
                 }
             }
             ("d", Some(before), _) => {
@@ -168,6 +163,32 @@ impl Events {
         Ok(Effect::Rows(null_arrays))
     }
 
+    /// Adds a new row. Returns the reason to doubt it, if it has a null array and may be half of a change of key.
+    fn insert(
+        &mut self,
+        row: &impl Record,
+        has_old_key: bool,
+        at: Position,
+        rows: &mut Rows,
+    ) -> Result<Option<Reason>, Reason> {
+        let doubt = if has_old_key || row.first_omitted().is_some() { check_whole(row)? } else { None };
+        upsert(row, rows, |rows| row.copy_key(rows))?;
+        if doubt.is_some() {
+            return Ok(doubt);
+        }
+        let key = Vec::from_iter(key_of(rows, rows.len() - 1).into_iter().flatten()).join(", ");
+        Ok(match self.other_half(row, at, Half::Insertion(shortened(&key))) {
+            Some((column, Half::Deletion)) => Some(null_array(column)),
+            _ if at.is_exact() => self.doubt_insertion(row, at, self.forgotten),
+            _ => None,
+        })
+    }
+
+    /// Rejects a row whose null array is in doubt, unless the table would then be read without it.
+    pub fn doubt_row(&self, reason: Reason) -> Result<Effect, Reason> {
+        if self.skips_rejects { Ok(Effect::Doubt(stored_in_doubt(&reason))) } else { Err(reason) }
+    }
+
     /// If `row` has a null array, the name of that, and any earlier event at its position that had one. When the halves of a change
     /// of key come apart like this, the old row can't say whether the new one's array was omitted.
     fn other_half<'a>(&mut self, row: &'a impl Record, at: Position, half: Half) -> Option<(&'a str, Half)> {
@@ -186,18 +207,18 @@ impl Events {
         Some((&row.columns().all[column?].name, other))
     }
 
-    /// Fails if a new row's null may stand for a large array of the row that one of the `forgotten` deletions has removed.
-    fn check_insertion(&mut self, row: &impl Record, at: Position, forgotten: LatestHalves) -> Result<(), Reason> {
+    /// The reason to doubt a new row, if its null may stand for a large array of the row that one of the `forgotten` deletions has removed.
+    fn doubt_insertion(&mut self, row: &impl Record, at: Position, forgotten: LatestHalves) -> Option<Reason> {
         let arrays = &mut self.history.arrays;
         let may_be_half =
             (arrays.follows_deletion || arrays.has_several_partitions()) && Some(at) <= forgotten.deletion;
         if let Some(column) = row.with(Presence::NullOrOmitted).find(|&it| may_be_half && arrays.may_be_omitted(it)) {
-            return Err(format!("{IN_KEY_CHANGE}if this is one, {}", null_array(&row.columns().all[column].name)));
+            return Some(format!("{IN_KEY_CHANGE}if this is one, {}", null_array(&row.columns().all[column].name)));
         }
         if has_null_array(row) {
             arrays.halves.record(false, at);
         }
-        Ok(())
+        None
     }
 
     /// The reason to doubt the table, if a deleted row's large array may have turned null in one of the `forgotten` insertions, or
@@ -217,14 +238,15 @@ impl Events {
         may_be_half.then(|| moved_null_array(&columns.all[column].name))
     }
 
-    /// [`Self::check_insertion`] for a flattened event. Without positions, any earlier message may be the other half.
-    pub fn check_flattened(&mut self, row: &impl Record) -> Result<(), Reason> {
-        self.check_insertion(row, Position::default(), self.history.arrays.halves)
+    /// [`Self::doubt_insertion`] for a flattened event. Without positions, any earlier message may be the other half.
+    pub fn doubt_flattened_row(&mut self, row: &impl Record) -> Option<Reason> {
+        self.doubt_insertion(row, Position::default(), self.history.arrays.halves)
     }
 
     /// [`Self::doubt_deletion`] for a tombstone among flattened events.
-    pub fn doubt_flattened(&mut self, columns: &Columns) -> Option<Reason> {
-        self.doubt_deletion(columns, |_| false, Position::default(), self.history.arrays.halves)
+    pub fn doubt_flattened_tombstone(&mut self, columns: &Columns) -> Option<Reason> {
+        let doubt = self.doubt_deletion(columns, |_| false, Position::default(), self.history.arrays.halves);
+        doubt.filter(|_| self.history.arrays.is_from_debezium)
     }
 
     /// A truncation is in only one partition. Earlier events that follow it in others are skipped, but later ones that have come
@@ -311,13 +333,6 @@ pub fn check_key(key: &impl Record) -> Result<(), Reason> {
         return Ok(());
     }
     Err(OTHER_KEY.into())
-}
-
-fn insert(after: &impl Record, has_old_key: bool, rows: &mut Rows) -> Result<(), Reason> {
-    if has_old_key || after.first_omitted().is_some() {
-        check_whole(after)?;
-    }
-    upsert(after, rows, |rows| after.copy_key(rows))
 }
 
 pub fn has_moved<R: Record>(before: &R, after: &R) -> bool {

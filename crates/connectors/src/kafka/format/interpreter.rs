@@ -15,7 +15,7 @@ use super::placeholder::Placeholder;
 use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::{NullArrays, check_whole, upsert};
-use crate::kafka::message::Message;
+use crate::kafka::message::{Mark, Message};
 use crate::rows::Rows;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub enum Format {
 pub struct Interpreter {
     parser: Parser,
     events: Events,
-    /// Whether it keeps an [`ArrayHistory`]. A table that skips rejects doesn't, as a mere doubt would cost it a whole row in silence.
+    /// Whether it keeps an [`ArrayHistory`].
     watches_arrays: bool,
 }
 
@@ -44,23 +44,25 @@ impl Interpreter {
         mut history: History,
         has_all_partitions: bool,
     ) -> seamline_core::Result<Self> {
-        let Declarations { columns, placeholder, replaces_nulls, has_full_identity, truncated_at } =
+        let Declarations { columns, placeholder, replaces_nulls, has_full_identity, is_from_debezium, truncated_at } =
             Declarations::of(&target.relation)?;
         history.record_truncation(truncated_at.unwrap_or_default());
         let watches_arrays = !has_full_identity
-            && target.relation.is_blocked_by_rejects()
+            && !target.key().is_empty()
             && target.types().into_iter().any(|ty| ty.element().is_some());
-        let is_in_doubt = |column: &Declared| watches_arrays && !column.is_text_array && !column.is_ignored;
+        let is_in_doubt = |column: &Declared| watches_arrays && !column.has_placeholder && !column.is_ignored;
         history.arrays.retain(|column| columns.get(column).is_some_and(is_in_doubt));
         let reader = Reader {
             columns: Columns::new(target, columns),
             is_debezium: format == Format::Debezium,
             placeholder: (!target.key().is_empty()).then(|| Placeholder::new(placeholder)),
+            is_from_debezium: is_from_debezium || format == Format::Debezium,
             replaces_nulls,
             has_full_identity,
         };
         let parser = Parser { format, reader, key_schema: Schema::default(), value_schema: Schema::default() };
-        Ok(Self { parser, events: Events::new(history, has_all_partitions), watches_arrays })
+        let events = Events::new(history, has_all_partitions, !target.relation.is_blocked_by_rejects());
+        Ok(Self { parser, events, watches_arrays })
     }
 
     pub fn history(&self) -> &History {
@@ -79,31 +81,34 @@ impl Interpreter {
 
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
     pub fn interpret(&mut self, rows: &mut Rows, message: &Message) -> Result<Effect, Reason> {
+        self.events.history.arrays.is_from_debezium |= self.watches_arrays && message.mark != Mark::None;
         let parsed = self.parser.parse(message.key, message.value, &self.events.history.arrays)?;
         let is_deletion = parsed.new_row().is_none();
         if self.watches_arrays {
+            self.events.history.arrays.is_from_debezium |=
+                matches!(&parsed, Parsed::Row(row) if row.is_from_debezium());
             self.events.history.arrays.record_partition(message.partition);
             parsed.new_row().into_iter().for_each(|row| self.events.history.arrays.record_row(row));
         }
-        let is_new_key =
-            message.has_old_key || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
+        let has_old_key = message.mark == Mark::NewKey;
+        let is_new_key = has_old_key || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
         let effect = match parsed {
-            Parsed::Event(event) => self.events.apply(&Event { has_old_key: message.has_old_key, ..event }, rows),
+            Parsed::Event(event) => self.events.apply(&Event { has_old_key, ..event }, rows),
             Parsed::Tombstone(key) => {
                 key.map_or(Ok(()), |key| self.events.tombstone(&key, rows))?;
                 Ok(Effect::Rows(NullArrays::default()))
             }
             Parsed::Row(ref row @ Row { value: Some(ref value), .. }) => {
-                let checked = match (is_new_key, self.watches_arrays) {
-                    (true, _) => check_whole(value).and_then(|()| self.events.check_flattened(value)),
-                    (false, true) => self.events.check_flattened(value),
-                    (false, false) => Ok(()),
-                };
-                checked.and_then(|()| row.apply(rows)).map(Effect::Rows)
+                (if is_new_key { check_whole(value) } else { Ok(None) }).and_then(|doubt| {
+                    let doubt =
+                        doubt.or_else(|| self.watches_arrays.then(|| self.events.doubt_flattened_row(value))?);
+                    let doubt = doubt.map(|reason| self.events.doubt_row(reason)).transpose()?;
+                    row.apply(rows).map(|null_arrays| doubt.unwrap_or(Effect::Rows(null_arrays)))
+                })
             }
             Parsed::Row(tombstone) => tombstone.apply(rows).map(|null_arrays| {
                 self.events
-                    .doubt_flattened(&self.parser.reader.columns)
+                    .doubt_flattened_tombstone(&self.parser.reader.columns)
                     .map_or(Effect::Rows(null_arrays), Effect::Doubt)
             }),
         };
@@ -170,6 +175,11 @@ enum Key<'a> {
 }
 
 impl Row<'_> {
+    fn is_from_debezium(&self) -> bool {
+        matches!(&self.key, Some(Key::Json(key)) if key.is_from_debezium)
+            || self.value.as_ref().is_some_and(|value| value.is_from_debezium)
+    }
+
     fn apply(&self, rows: &mut Rows) -> Result<NullArrays, Reason> {
         let null_arrays = self.value.as_ref().map(|value| NullArrays::of(value, |_| false)).unwrap_or_default();
         if self.value.as_ref().is_none_or(|value| value.first_omitted().is_some()) || !null_arrays.columns.is_empty() {

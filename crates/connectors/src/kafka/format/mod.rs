@@ -25,4 +25,4 @@ pub use self::history::History;
 pub use self::interpreter::{Format, Interpreter};
 pub use self::options::Declarations;
 pub use self::record::Reason;
-pub use self::upsert::{NullArrays, null_array, omission};
+pub use self::upsert::{NullArrays, null_array, omission, stored_in_doubt};

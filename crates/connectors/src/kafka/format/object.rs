@@ -20,7 +20,10 @@ const ROUTING_FIELD: &str = "__dbz__physicalTableIdentifier";
 /// How one table reads objects.
 pub struct Reader {
     pub columns: Columns,
+    /// Whether the messages are change events.
     pub is_debezium: bool,
+    /// Whether the format or an option shows that Debezium writes the topic.
+    pub is_from_debezium: bool,
     /// None in a table without a key, where no row has an earlier value.
     pub placeholder: Option<Placeholder>,
     /// Whether a field's default may stand for NULL.
@@ -37,7 +40,9 @@ impl Reader {
         arrays: &ArrayHistory,
     ) -> Result<Object<'a>, Reason> {
         let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
+        let mut is_from_debezium = self.is_from_debezium || schema.is_flattened || arrays.is_from_debezium;
         json::members(text, |name, value| {
+            is_from_debezium |= is_added_by_debezium(name, value);
             if !matcher.offer(name, value) && name != ROUTING_FIELD {
                 unmatched_bytes += value.len();
             }
@@ -46,7 +51,12 @@ impl Reader {
         let values = matcher.values.into_iter().enumerate();
         let values =
             values.map(|(column, value)| (self.presence(column, value, schema, arrays), value.unwrap_or_default()));
-        Ok(Object { reader: self, schema, text, values: values.collect(), unmatched_bytes })
+        let mut values = Vec::from_iter(values);
+        is_from_debezium |= values.iter().any(|it| it.0 == Presence::Omitted);
+        if !is_from_debezium {
+            values.iter_mut().filter(|it| it.0 == Presence::NullOrOmitted).for_each(|it| it.0 = Presence::Null);
+        }
+        Ok(Object { reader: self, schema, text, values, unmatched_bytes, is_from_debezium })
     }
 
     fn presence(&self, column: usize, value: Option<&str>, schema: &Schema, arrays: &ArrayHistory) -> Presence {
@@ -69,13 +79,13 @@ impl Reader {
         let field = schema.fields.get(column);
         let has_placeholder = matches!(element, Int | BigInt | Text | Varchar(_) | Uuid | Json | Jsonb)
             || field.is_some_and(|it| matches!(it.logical, Logical::Bytes | Logical::Date));
-        let may_omit =
-            (self.is_debezium || schema.is_flattened) && self.placeholder.is_some() && !self.has_full_identity;
+        let may_omit = self.placeholder.is_some() && !self.has_full_identity;
         if !may_omit || !has_placeholder || field.is_some_and(|it| it.lacks_placeholder) {
             return Some(may_omit);
         }
         let has_plain_elements = field.is_none_or(|it| matches!(it.logical, Logical::Plain | Logical::Unknown));
-        if is_array_of_text(*ty) && has_plain_elements && !declared.is_text_array { None } else { Some(false) }
+        let may_be_other_type = is_array_of_text(*ty) && has_plain_elements || field.is_none() && element != Uuid;
+        if may_be_other_type && !declared.has_placeholder { None } else { Some(false) }
     }
 
     /// A message's key: an object, or the value of the key's only column.
@@ -99,6 +109,8 @@ pub struct Object<'a> {
     /// The text of each column's member.
     values: Vec<(Presence, &'a str)>,
     unmatched_bytes: usize,
+    /// Whether anything shows that Debezium wrote it.
+    pub is_from_debezium: bool,
 }
 
 impl Record for Object<'_> {
@@ -151,6 +163,15 @@ impl Record for Object<'_> {
 
     fn may_lack_placeholder(&self, column: usize) -> bool {
         self.reader.omits_as_null(column, self.schema) != Some(false)
+    }
+}
+
+/// Whether a member is one that Debezium's transforms add to flattened events, or to keys.
+fn is_added_by_debezium(name: &str, value: &str) -> bool {
+    match name {
+        "__op" => matches!(value, r#""c""# | r#""r""# | r#""u""# | r#""d""#),
+        "__deleted" | "__lsn" | "__txId" | "__ts_ms" | "__source_lsn" | "__source_ts_ms" | ROUTING_FIELD => true,
+        _ => false,
     }
 }
 

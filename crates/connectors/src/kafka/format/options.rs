@@ -10,7 +10,7 @@ use super::position::Position;
 use crate::options::{Options, invalid};
 
 /// The names of these options.
-const NAMES: [&str; 10] = [
+const NAMES: [&str; 11] = [
     "time_unit",
     "decimal_mode",
     "binary_mode",
@@ -20,8 +20,11 @@ const NAMES: [&str; 10] = [
     "ignored_columns",
     "replica_identity",
     "text_arrays",
+    "integer_arrays",
     "truncated_at",
 ];
+/// Those that make sense only if Debezium writes the topic.
+const DEBEZIUM_ONLY: [&str; 4] = ["unavailable_value", "replica_identity", "text_arrays", "integer_arrays"];
 
 /// How a string stands for a number.
 #[derive(Clone, Copy)]
@@ -52,13 +55,15 @@ pub struct Declared {
     pub aliases: Vec<String>,
     /// Whether it is NULL, whatever the messages say.
     pub is_ignored: bool,
-    /// Whether it is an array of `text`, `varchar` or `char` upstream too, and so has a placeholder.
-    pub is_text_array: bool,
+    /// Whether it is an array of `text`, `varchar`, `char`, `int` or `bigint` upstream too.
+    pub has_placeholder: bool,
 }
 
 /// What is declared of a table.
 pub struct Declarations {
     pub columns: Vec<Declared>,
+    /// Whether any option shows that Debezium writes the topic.
+    pub is_from_debezium: bool,
     /// Debezium's `unavailable.value.placeholder`.
     pub placeholder: Vec<u8>,
     /// Whether the producer may send a field's default in place of NULL, as Kafka Connect does unless told otherwise.
@@ -89,11 +94,9 @@ impl Declarations {
         if ignored.iter().any(|&column| table.columns[column].not_null) {
             return Err(invalid("the option \"ignored_columns\" names a column that can't be NULL"));
         }
-        let text_arrays = items(table, "text_arrays").map(|name| column_named(table, "text_arrays", name));
-        let text_arrays = text_arrays.collect::<Result<Vec<_>>>()?;
-        if !text_arrays.iter().all(|&column| is_array_of_text(Type::of(&table.columns[column]))) {
-            return Err(invalid("the option \"text_arrays\" names a column that is no array of text"));
-        }
+        let text_arrays = arrays_named(table, "text_arrays", "text", is_array_of_text)?;
+        let is_array_of_integers = |ty: Type| matches!(ty.element(), Some(Type::Int | Type::BigInt));
+        let integer_arrays = arrays_named(table, "integer_arrays", "int or bigint", is_array_of_integers)?;
         let declared = |column| Declared {
             timestamp_unit: units.get(column),
             interval_unit: units.named(Some(column)).last(),
@@ -101,7 +104,7 @@ impl Declarations {
             binary_mode: binaries.get(column),
             aliases: aliases.named(Some(column)).collect(),
             is_ignored: ignored.contains(&column),
-            is_text_array: text_arrays.contains(&column),
+            has_placeholder: text_arrays.contains(&column) || integer_arrays.contains(&column),
         };
         let placeholder = option(table, "unavailable_value").unwrap_or("__debezium_unavailable_value");
         let placeholder = placeholder.strip_prefix("hex:").map_or(Ok(placeholder.into()), hex::decode).ok();
@@ -115,6 +118,7 @@ impl Declarations {
             |text| Position::parse(text).ok_or_else(|| invalid("the option \"truncated_at\" must be ts_ms/lsn"));
         Ok(Self {
             has_full_identity,
+            is_from_debezium: DEBEZIUM_ONLY.iter().any(|name| option(table, name).is_some()),
             truncated_at: option(table, "truncated_at").map(position).transpose()?,
             columns: (0..table.columns.len()).map(declared).collect(),
             placeholder: placeholder
@@ -166,6 +170,15 @@ fn items<'a>(table: &'a Relation, name: &str) -> impl Iterator<Item = &'a str> +
 fn column_named(table: &Relation, option: &str, name: &str) -> Result<usize> {
     let column = table.columns.iter().position(|column| column.name == name);
     column.ok_or_else(|| invalid(format!("the option \"{option}\" names \"{name}\", which is no column of the table")))
+}
+
+/// The columns that an option lists, which must be arrays of these `elements`.
+fn arrays_named(table: &Relation, option: &str, elements: &str, fits: fn(Type) -> bool) -> Result<Vec<usize>> {
+    let columns = items(table, option).map(|name| column_named(table, option, name)).collect::<Result<Vec<_>>>()?;
+    match columns.iter().all(|&column| fits(Type::of(&table.columns[column]))) {
+        true => Ok(columns),
+        false => Err(invalid(format!("the option \"{option}\" names a column that is no array of {elements}"))),
+    }
 }
 
 fn time_unit(name: &str) -> Option<i64> {

@@ -6,7 +6,8 @@ use crate::rows::Rows;
 const NULL_ARRAY: &str = "Debezium also sends null for a large array that an update left alone";
 const SEND_WHOLE: &str =
     "Give the table upstream REPLICA IDENTITY FULL, and update the row there, so that it is sent whole";
-const TEXT_ARRAYS: &str = "If the column is text[] or varchar[] upstream, the option text_arrays can say so instead";
+const DECLARE_TYPE: &str = "If the column is text[] or varchar[] upstream, the option text_arrays can say so instead, \
+    as integer_arrays can for int[] or bigint[]";
 
 /// The arrays of a row that are null, and may only have been omitted.
 #[derive(Default)]
@@ -43,11 +44,19 @@ pub fn upsert(
     Ok(())
 }
 
-/// Fails if a record may have omitted a value. This is for one whose earlier row can't be found, as its key has changed.
-pub fn check_whole(record: &impl Record) -> Result<(), Reason> {
+/// Fails if a record has omitted a value, and returns the reason to doubt it if it may have. This is for one whose earlier row can't
+/// be found, as its key has changed.
+pub fn check_whole(record: &impl Record) -> Result<Option<Reason>, Reason> {
     let name = |column: usize| &*record.columns().all[column].name;
-    let doubt = || record.with(Presence::NullOrOmitted).next().map(name).map(null_array);
-    record.first_omitted().map(name).map(omission).or_else(doubt).map_or(Ok(()), Err)
+    match record.first_omitted() {
+        Some(column) => Err(omission(name(column))),
+        None => Ok(record.with(Presence::NullOrOmitted).next().map(name).map(null_array)),
+    }
+}
+
+/// What a doubt about a null array says in a table that skips rejects, and so stores the row lest it be lost.
+pub fn stored_in_doubt(doubt: &str) -> Reason {
+    format!("the row was stored as it came, so delete this reject once it is right: {doubt}")
 }
 
 /// Why a row is rejected whose value for this column can't be had.
@@ -58,7 +67,7 @@ pub fn omission(column: &str) -> Reason {
 /// Why a row is rejected whose array may not be NULL.
 pub fn null_array(column: &str) -> Reason {
     let declare = set_option("replica_identity = 'full'");
-    format!("{NULL_ARRAY}, so column \"{column}\" may not be NULL. {SEND_WHOLE}. Then {declare}. {TEXT_ARRAYS}")
+    format!("{NULL_ARRAY}, so column \"{column}\" may not be NULL. {SEND_WHOLE}. Then {declare}. {DECLARE_TYPE}")
 }
 
 /// Why a deletion puts a row in doubt that has been written, and whose key is unknown.
@@ -66,7 +75,7 @@ pub fn moved_null_array(column: &str) -> Reason {
     format!(
         "this deletion may be half of a change of key. {NULL_ARRAY}, so column \"{column}\" may not be NULL under the new key. \
          Give the table upstream REPLICA IDENTITY FULL, and update any row there whose key has changed. Then {}, and delete \
-         this reject. {TEXT_ARRAYS}",
+         this reject. {DECLARE_TYPE}",
         set_option("replica_identity = 'full'")
     )
 }
