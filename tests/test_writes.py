@@ -379,7 +379,6 @@ def test_the_mode_of_a_transaction_is_honoured_or_refused(oracle):
 
 def test_discard_all_must_be_a_transaction_by_itself(oracle):
     oracle.run("CREATE TABLE t (n int)", "INSERT INTO t VALUES (0)")
-    update, discard = "UPDATE t SET n = n + 1", "DISCARD ALL"
 
     def as_pipeline(connection, statements):
         try:
@@ -394,13 +393,16 @@ def test_discard_all_must_be_a_transaction_by_itself(oracle):
 
     def seen(connection):
         connection.prepare_threshold = None
+        t = connection.execute("SELECT current_schema() || '.t'").fetchone()[0]
+        update, discard = f"UPDATE {t} SET n = n + 1", "DISCARD ALL"
         for send in as_string, as_pipeline:
             for statements in [update, discard], [discard, update], ["SELECT 1", discard], [discard, "SELECT 1 / 0"], [discard]:
                 connection.execute("SET statement_timeout = 77777")
-                yield send(connection, statements), outcome(connection, "SELECT * FROM t").rows
+                yield send(connection, statements), outcome(connection, f"SELECT * FROM {t}").rows
                 yield outcome(connection, "SHOW statement_timeout").rows == [("77777ms",)]
 
     with oracle.cluster.connect() as ours, psycopg.connect(oracle.postgres.info.dsn, autocommit=True) as theirs:
+        theirs.execute(f"SET search_path = {oracle.postgres.execute('SELECT current_schema()').fetchone()[0]}")
         assert list(seen(ours)) == list(seen(theirs))
 
 
