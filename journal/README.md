@@ -73,6 +73,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [threads](threads.md) | one table and one flow on all of a worker's threads |
 | [many-views](many-views.md) | lookups that views share; an hour with 900 views; the cost of 30 to 3,000 |
 | [pending-totals](pending-totals.md) | views of sums whose rows are computed by reads |
+| [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 

@@ -129,3 +129,10 @@ def test_a_steady_run_reports_what_a_change_costs():
     assert figures["exact"] == "true", bench.stderr
     for name in ["cpu_us_per_change", "written_bytes_per_change", "standing_ready_s"]:
         assert 0 < float(figures[name]) < float("inf")
+
+
+def test_the_views_that_share_little_are_all_exact():
+    own = ["--workers", "1", "--threads", "2", "--memory", "1GiB", "--max-staleness", "unlimited", "--binary", BINARY]
+    load = ["--variant", "diverse", "--rows", "20000", "--rate", "200", "--standing", "30", "--views", "speeding"]
+    bench = seamline("bench", *own, *load, timeout=2 * PATIENCE_S)
+    assert last_line(bench.stdout)["exact"] == "true", bench.stderr

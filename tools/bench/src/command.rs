@@ -86,6 +86,11 @@ pub struct Options {
     // needs no cluster. Turn it on for runs beyond one machine. See journal/scale.md.
     #[arg(long, value_name = "URL")]
     connect: Option<String>,
+    /// Start the cluster from this executable, such as an earlier release [default: this one]
+    // Measures a release under a load that its own benchmark lacks, and by the same clock. Off because a run is usually
+    // of the release at hand. Turn it on to compare two in turn, as journal/fixed-costs.md does.
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["connect", "source"])]
+    binary: Option<PathBuf>,
     /// Leave everything there instead, and log in this file what the load sends. If the file exists, go on from it
     /// without loading; --rows, --seed, --variant, --standing and --producers must be as they were
     // Saves loading the history again; the saving was not measured. Off so that a run leaves nothing behind. Turn it on
@@ -222,7 +227,9 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         let flags = flags.chain(options.up.clone()).collect();
         let place = if cores.is_some() { "on cores of their own" } else { "sharing too few cores with the load" };
         println!("{workers} workers x {threads} threads with {memory} each, {place}");
-        let mut local = Local::start(&Size { workers, threads, memory: memory.into(), flags }, cores).await?;
+        let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        let mut local =
+            Local::start_from(&binary, &Size { workers, threads, memory: memory.into(), flags }, cores).await?;
         let cluster = local.cluster().await?;
         Run::create_tables(&cluster, options.variant).await?;
         let report = local.guard(measure(cluster)).await?;

@@ -3,6 +3,7 @@
 //! It never outlives this process, however that ends. Its nodes aren't restarted, so a crash can't pass unseen.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -50,8 +51,13 @@ struct Listing {
 impl Local {
     /// Returns once it serves SQL. Call it on the main thread: the cluster ends with the thread that started it.
     pub async fn start(size: &Size, cores: Option<Cores>) -> Result<Self> {
+        Self::start_from(&std::env::current_exe()?, size, cores).await
+    }
+
+    /// The same, from any release's executable.
+    pub(crate) async fn start_from(binary: &Path, size: &Size, cores: Option<Cores>) -> Result<Self> {
         let dir = tempfile::Builder::new().prefix("seamline-").tempdir()?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(binary);
         command.args(["up", "--no-restart", "--port", "0", "--memory", &size.memory, "--dir"]).arg(dir.path());
         command
             .args(["--workers", &size.workers.to_string(), "--threads", &size.threads.to_string()])

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::{Row, Slice};
-use crate::workload::{Aggregate, Applied, DAY_SECONDS, Field, NULL, Query, Shape, Stamp, Table, Term, Workload};
+use crate::workload::{
+    Aggregate, Applied, Condition, DAY_SECONDS, Field, HOUR_SECONDS, NULL, Query, Shape, Stamp, Table, Term, Workload,
+};
 
 const DELETED: u32 = u32::MAX;
 const CHUNK_ROWS: u64 = 1 << 18;
@@ -140,8 +142,18 @@ impl Source<'_> {
         for (on, table, contents) in &self.joins {
             row[*table as usize] = contents.get(self.workload.drawn(*on, row[on.table as usize]) as u64)?;
         }
-        let passes = self.query.filter.as_ref().is_none_or(|(field, range)| range.contains(&self.value(*field, row)));
+        let passes = self.query.filter.iter().all(|condition| self.passes(condition, row));
         (passes && self.slice.is_none_or(|slice| slice.contains(self.value(slice.by, row)))).then_some(row)
+    }
+
+    fn passes(&self, condition: &Condition, row: Match) -> bool {
+        match condition {
+            Condition::Between(field, range) => range.contains(&self.value(*field, row)),
+            Condition::In(field, values) => values.contains(&self.value(*field, row)),
+            Condition::NotIn(field, values) => self.known(*field, row).is_some_and(|value| !values.contains(&value)),
+            Condition::IsNull(field) => self.known(*field, row).is_none(),
+            Condition::Any(choices) => choices.iter().any(|choice| self.passes(choice, row)),
+        }
     }
 
     fn terms<const N: usize>(&self, terms: &[Term], row: Match) -> [i64; N] {
@@ -149,17 +161,24 @@ impl Source<'_> {
     }
 
     fn term(&self, term: Term, row: Match) -> i64 {
-        match term {
-            Term::Field(field) => self.value(field, row),
-            Term::Day(field) => match self.value(field, row) {
-                NULL => NULL,
-                seconds => seconds / DAY_SECONDS * DAY_SECONDS,
-            },
-            Term::Difference(left, right) => match (self.value(left, row), self.value(right, row)) {
-                (NULL, _) | (_, NULL) => NULL,
-                (left, right) => left - right,
-            },
-        }
+        let known = |field| self.known(field, row);
+        let value = match term {
+            Term::Field(field) => known(field),
+            Term::Day(field) => known(field).map(|seconds| seconds / DAY_SECONDS * DAY_SECONDS),
+            Term::Hour(field) => known(field).map(|seconds| seconds / HOUR_SECONDS * HOUR_SECONDS),
+            Term::Difference(left, right) => known(left).zip(known(right)).map(|(left, right)| left - right),
+            Term::Bucket(field, width) => known(field).map(|value| value.div_euclid(width)),
+            Term::Remainder(field, divisor) => known(field).map(|value| value % divisor),
+            Term::Multiple(field, factor) => known(field).map(|value| value * factor),
+            Term::Coalesce(field, default) => known(field).or(Some(default)),
+            Term::Case { tested, above, then } => known(tested).filter(|&value| value > above).and(known(then)),
+        };
+        value.unwrap_or(NULL)
+    }
+
+    /// A value, unless it is NULL.
+    fn known(&self, field: Field, row: Match) -> Option<i64> {
+        Some(self.value(field, row)).filter(|&value| value != NULL)
     }
 
     fn value(&self, field: Field, row: Match) -> i64 {

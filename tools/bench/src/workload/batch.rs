@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BooleanArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+    ArrayRef, BooleanArray, Decimal128Array, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray,
+    TimestampMicrosecondArray,
 };
 
 use super::table::{DEGREE, NEW_YEAR};
@@ -45,6 +46,10 @@ fn array(kind: Kind, values: impl Iterator<Item = i64>) -> ArrayRef {
         Kind::BigInt => Arc::new(Int64Array::from_iter(values)),
         Kind::Label(labels) => Arc::new(StringArray::from_iter(values.map(|value| Some(labels[value? as usize])))),
         Kind::Degrees => Arc::new(Float64Array::from_iter(values.map(|value| Some(value? as f64 / DEGREE)))),
+        Kind::Numeric => {
+            let hundredths = Decimal128Array::from_iter(values.map(|value| value.map(i128::from)));
+            Arc::new(hundredths.with_precision_and_scale(12, 2).expect("a valid precision"))
+        }
         Kind::Timestamp => {
             Arc::new(TimestampMicrosecondArray::from_iter(values.map(|value| Some((NEW_YEAR + value?) * 1_000_000))))
         }

@@ -39,7 +39,7 @@ impl Workload {
             Shipments.field(["equipment", "lane_id", "status"][turn % 3]),
         ];
         let totals = vec![Aggregate::Count, Aggregate::Sum(Term::Field(from.field(measure)))];
-        let filter = Some(self.filter([from, Shipments][turn / 4], FIRST_FILTER + turn, false));
+        let filter = vec![self.filter([from, Shipments][turn / 4], FIRST_FILTER + turn, false)];
         let query = Query { from, joins, filter, shape: Shape::Groups(groups.map(key).into(), totals) };
         self.view_of(format!("new_three_way_join_{turn}"), query)
     }

@@ -7,7 +7,9 @@
 
 mod batch;
 mod day;
+mod diverse;
 pub(crate) mod draw;
+mod sql;
 mod standing;
 mod table;
 mod variant;
@@ -19,13 +21,14 @@ pub use table::Table;
 pub(crate) use table::{Field, Kind};
 pub use variant::Variant;
 pub use view::View;
-pub(crate) use view::{Aggregate, Query, Shape, Term};
+pub(crate) use view::{Aggregate, Condition, Query, Shape, Term};
 
 const CARRIERS: u64 = 50_000;
 const SHIPPERS: u64 = 100_000;
 const LANES: u64 = 5_000;
 pub(crate) const PINGS_PER_SHIPMENT: u64 = 5;
-pub(crate) const DAY_SECONDS: i64 = 24 * 60 * 60;
+pub(crate) const HOUR_SECONDS: i64 = 60 * 60;
+pub(crate) const DAY_SECONDS: i64 = 24 * HOUR_SECONDS;
 /// The value that stands for NULL. It sorts last, as NULL does.
 pub(crate) const NULL: i64 = i64::MAX;
 
@@ -156,9 +159,9 @@ impl Workload {
         let history = self.history(field.table);
         match (self.variant, field.column().draw) {
             // A bid never moves to another shipment.
-            (Variant::Nulls, Draw::ShipmentOfBid) if fixed().is_multiple_of(10) => return NULL,
-            (Variant::Nulls, Draw::ShipmentOfBid) => {}
-            (Variant::Nulls, _) if !field.is_key() && fresh().is_multiple_of(10) => return NULL,
+            (Variant::Nulls | Variant::Diverse, Draw::ShipmentOfBid) if fixed().is_multiple_of(10) => return NULL,
+            (Variant::Nulls | Variant::Diverse, Draw::ShipmentOfBid) => {}
+            (Variant::Nulls | Variant::Diverse, _) if !field.is_key() && fresh().is_multiple_of(10) => return NULL,
             (Variant::HotKey, Draw::ShipmentOfBid) if fixed().is_multiple_of(3) => return 0,
             (Variant::HotKey, Draw::Carrier) => return self.carriers.draw_hot(fresh()) as i64,
             (Variant::HotKey, Draw::Lane) => return self.lanes.draw_hot(fresh()) as i64,

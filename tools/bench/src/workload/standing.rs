@@ -3,25 +3,11 @@
 //! Their shapes and the shares of rows that they pass depend only on how many there are, so that runs compare. The
 //! seed decides which rows those are.
 
-use std::ops::RangeInclusive;
-
 use super::draw::{hash, uniform};
 use super::table::Draw;
-use super::{Aggregate, Field, Kind, Query, Shape, Table, Term, View, Workload};
+use super::view::Family;
+use super::{Aggregate, Condition, Field, Kind, Query, Shape, Table, Term, Variant, View, Workload, diverse};
 use Table::{Bids, Carriers, Shipments, Tracking};
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Family {
-    FewGroups,
-    Filter,
-    SmallJoin,
-    Distinct,
-    TopN,
-    ManyGroups,
-    LargeJoin,
-    /// The least id and the greatest amount in each of four groups.
-    Extremes,
-}
 
 /// Under retention, this many of the views are [`Family::Extremes`], and half of them at most.
 const EXTREMES: usize = 12;
@@ -109,7 +95,7 @@ impl Workload {
 
     /// A view with this name and query.
     pub(super) fn view_of(&self, name: String, query: Query) -> View {
-        let sql = self.variant.rewrite(&format!("CREATE MATERIALIZED VIEW {name} AS {}", select(&query)));
+        let sql = self.variant.rewrite(&format!("CREATE MATERIALIZED VIEW {name} AS {}", self.variant.select(&query)));
         View { sql, name, upstream: None, query }
     }
 
@@ -117,6 +103,9 @@ impl Workload {
     pub(super) fn family_query(&self, family: usize, turn: usize, number: usize) -> Query {
         let (family, _, _, tables) = MIX[family];
         let (from, variant) = (tables[turn % tables.len()], turn / tables.len());
+        if self.variant == Variant::Diverse {
+            return diverse::query(family, from, number);
+        }
         let roles = roles(from);
         let measure = from.field(roles.measures[variant % roles.measures.len()]);
         let keys = |table: Table, names: &[&str]| names.iter().map(|name| key(table.field(name))).collect();
@@ -151,11 +140,11 @@ impl Workload {
         };
 
         let joins = Vec::from_iter(join.map(|to| from.foreign_key(to)));
-        Query { from, joins, filter: Some(self.filter(from, number, family == Family::Filter)), shape }
+        Query { from, joins, filter: vec![self.filter(from, number, family == Family::Filter)], shape }
     }
 
     /// The `number`-th range filter on a table. It passes 5% to 50% of the rows, or 0.1% to 1% if it `is_narrow`.
-    pub(super) fn filter(&self, table: Table, number: usize, is_narrow: bool) -> (Field, RangeInclusive<i64>) {
+    pub(super) fn filter(&self, table: Table, number: usize, is_narrow: bool) -> Condition {
         // Steps of the golden ratio spread the shares evenly over their range, and never repeat.
         let step = ((number + 1) as f64 * 0.618_033_988_749_895).fract();
         let share = if is_narrow { 0.001 + 0.009 * step } else { 0.05 + 0.45 * step };
@@ -163,61 +152,13 @@ impl Workload {
         let Draw::Uniform(low, high) = field.column().draw else { unreachable!("filters are on uniform columns") };
         let width = ((high - low) as f64 * share) as i64;
         let start = low + uniform(hash(self.seed, number as u64), (high - low - width) as u64) as i64;
-        (field, start..=start + width)
+        Condition::Between(field, start..=start + width)
     }
 }
 
 /// Timestamps are grouped by their day.
 pub(super) fn key(field: Field) -> Term {
     if matches!(field.kind(), Kind::Timestamp) { Term::Day(field) } else { Term::Field(field) }
-}
-
-fn select(Query { from, joins, filter, shape }: &Query) -> String {
-    let mut source = from.name().to_owned();
-    for &foreign_key in joins {
-        let table = foreign_key.referenced();
-        source += &format!(" JOIN {} ON {} = {}", table.name(), column(table.id()), column(foreign_key));
-    }
-    if let Some((field, range)) = filter {
-        let [low, high] = [range.start(), range.end()].map(|&bound| field.kind().print(bound));
-        source += &format!(" WHERE {} BETWEEN {low} AND {high}", column(*field));
-    }
-    let list = |terms: &[Term]| terms.iter().map(term).collect::<Vec<_>>().join(", ");
-    match shape {
-        Shape::Rows(terms) => format!("SELECT {} FROM {source}", list(terms)),
-        Shape::Groups(keys, aggregates) => {
-            let aggregates = aggregates.iter().map(|aggregate| match aggregate {
-                Aggregate::Count => ", count(*) AS n".to_owned(),
-                Aggregate::Sum(of) => format!(", sum({}) AS total", term(of)),
-                Aggregate::Min(of) => format!(", min({}) AS lowest", term(of)),
-                Aggregate::Max(of) => format!(", max({}) AS highest", term(of)),
-            });
-            format!("SELECT {0}{1} FROM {source} GROUP BY {0}", list(keys), aggregates.collect::<String>())
-        }
-        Shape::TopThree { group, by } => {
-            let (group, id, by) = (group.name(), from.id().name(), by.name());
-            format!(
-                "SELECT {group}, {id}, {by} FROM (SELECT {group}, {id}, {by}, row_number() OVER \
-                 (PARTITION BY {group} ORDER BY {by} DESC, {id}) AS place FROM {source}) ranked WHERE place <= 3"
-            )
-        }
-        Shape::Tally { of, .. } => {
-            let Shape::Groups(pair, _) = &**of else { unreachable!("a standing view's tally is a distinct count") };
-            format!("SELECT {0}, count(DISTINCT {1}) AS n FROM {source} GROUP BY {0}", term(&pair[0]), term(&pair[1]))
-        }
-    }
-}
-
-fn term(term: &Term) -> String {
-    match *term {
-        Term::Field(field) => column(field),
-        Term::Day(field) => format!("date_trunc('day', {})", column(field)),
-        Term::Difference(left, right) => format!("{} - {}", column(left), column(right)),
-    }
-}
-
-fn column(field: Field) -> String {
-    format!("{}.{}", field.table.name(), field.name())
 }
 
 #[cfg(test)]
@@ -237,6 +178,6 @@ mod tests {
     #[test]
     fn no_two_are_the_same() {
         let views = Workload::new(1, 1000).standing_views(900).concat();
-        assert_eq!(views.iter().map(|view| select(&view.query)).collect::<HashSet<_>>().len(), 900);
+        assert_eq!(views.iter().map(|view| Variant::Standard.select(&view.query)).collect::<HashSet<_>>().len(), 900);
     }
 }

@@ -44,6 +44,8 @@ pub(crate) enum Kind {
     BigInt,
     Label(&'static [&'static str]),
     Degrees,
+    /// Hundredths.
+    Numeric,
     Timestamp,
     /// 40 characters that follow from the value.
     Gibberish,
@@ -182,6 +184,7 @@ impl Kind {
             Self::BigInt => "bigint",
             Self::Label(_) | Self::Gibberish | Self::Code => "text",
             Self::Degrees => "double precision",
+            Self::Numeric => "numeric(12, 2)",
             Self::Timestamp => "timestamp",
         }
     }
@@ -193,6 +196,9 @@ impl Kind {
             Self::Code => format!("QM-{value:013}"),
             Self::Int | Self::BigInt => value.to_string(),
             Self::Label(labels) => labels[value as usize].to_owned(),
+            Self::Numeric => {
+                format!("{}{}.{:02}", if value < 0 { "-" } else { "" }, value.abs() / 100, value.abs() % 100)
+            }
             Self::Degrees => (value as f64 / DEGREE).to_string(),
             Self::Timestamp => DateTime::from_timestamp(NEW_YEAR + value, 0).expect("a date").naive_utc().to_string(),
             Self::Gibberish => String::from_utf8(gibberish(value).into()).expect("ASCII"),
@@ -207,6 +213,10 @@ impl Kind {
             Self::Label(labels) => labels.iter().position(|label| *label == text).map(|index| index as i64),
             Self::Timestamp => {
                 Some(NaiveDateTime::parse_from_str(text, "%Y-%m-%d %H:%M:%S").ok()?.and_utc().timestamp() - NEW_YEAR)
+            }
+            Self::Numeric => {
+                let (whole, hundredths) = text.split_once('.').filter(|(_, hundredths)| hundredths.len() == 2)?;
+                [whole, hundredths].concat().parse().ok()
             }
             Self::Degrees | Self::Gibberish => None,
         }

@@ -37,6 +37,9 @@ pub enum Variant {
     Retention,
     /// The same, but new bids are only on shipments that are still there, so that joins keep their size for hours
     Sliding,
+    /// The standing views share few keys, expressions or filters. Carriers and shippers have text ids, amounts are
+    /// numerics, and one value in ten is NULL
+    Diverse,
 }
 
 /// A column that only a variant has.
@@ -63,8 +66,12 @@ impl Variant {
 
     /// What a column's values stand for.
     pub(crate) fn kind(self, field: Field) -> Kind {
-        let has_text_keys = matches!(self, Self::TextKeys | Self::Scattered);
-        if has_text_keys && field.name().ends_with("_id") { Kind::Code } else { field.kind() }
+        match self {
+            Self::TextKeys | Self::Scattered if field.name().ends_with("_id") => Kind::Code,
+            Self::Diverse if matches!(field.name(), "carrier_id" | "shipper_id") => Kind::Code,
+            Self::Diverse if field.name().ends_with("_cents") => Kind::Numeric,
+            _ => field.kind(),
+        }
     }
 
     /// Whether a table gets nothing but inserts.

@@ -16,14 +16,39 @@ pub struct View {
     pub(crate) query: Query,
 }
 
+/// A kind of standing view.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Family {
+    FewGroups,
+    Filter,
+    SmallJoin,
+    Distinct,
+    TopN,
+    ManyGroups,
+    LargeJoin,
+    /// The least id and the greatest amount in each of four groups.
+    Extremes,
+}
+
 /// What a view holds, in terms of the tables.
 #[derive(Clone, Debug)]
 pub(crate) struct Query {
     pub(crate) from: Table,
     /// Inner joins, in order. Each is a foreign key of `from` or of a table joined before it.
     pub(crate) joins: Vec<Field>,
-    pub(crate) filter: Option<(Field, RangeInclusive<i64>)>,
+    /// A row must pass all of these.
+    pub(crate) filter: Vec<Condition>,
     pub(crate) shape: Shape,
+}
+
+/// A test of a row. A NULL passes only `IsNull`.
+#[derive(Clone, Debug)]
+pub(crate) enum Condition {
+    Between(Field, RangeInclusive<i64>),
+    In(Field, Vec<i64>),
+    NotIn(Field, Vec<i64>),
+    IsNull(Field),
+    Any(Vec<Condition>),
 }
 
 /// What becomes of the rows that pass the join and the filter.
@@ -43,7 +68,19 @@ pub(crate) enum Shape {
 pub(crate) enum Term {
     Field(Field),
     Day(Field),
+    Hour(Field),
     Difference(Field, Field),
+    /// The quotient, rounded down.
+    Bucket(Field, i64),
+    Remainder(Field, i64),
+    Multiple(Field, i64),
+    Coalesce(Field, i64),
+    /// NULL unless `tested` is above the bound.
+    Case {
+        tested: Field,
+        above: i64,
+        then: Field,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,12 +118,23 @@ impl Shape {
     /// What the values in each column stand for.
     pub(crate) fn kinds(&self, variant: Variant) -> Vec<Kind> {
         let kind = |term: &Term| match *term {
-            Term::Field(field) | Term::Day(field) | Term::Difference(field, _) => variant.kind(field),
+            Term::Field(field)
+            | Term::Day(field)
+            | Term::Hour(field)
+            | Term::Difference(field, _)
+            | Term::Multiple(field, _)
+            | Term::Coalesce(field, _)
+            | Term::Case { then: field, .. } => variant.kind(field),
+            Term::Bucket(..) | Term::Remainder(..) => Kind::BigInt,
+        };
+        let kind_of_aggregate = |aggregate: &Aggregate| match aggregate {
+            Aggregate::Count => Kind::BigInt,
+            Aggregate::Sum(term) | Aggregate::Min(term) | Aggregate::Max(term) => kind(term),
         };
         match self {
             Self::Rows(terms) => terms.iter().map(kind).collect(),
             Self::Groups(keys, aggregates) => {
-                keys.iter().map(kind).chain(aggregates.iter().map(|_| Kind::BigInt)).collect()
+                keys.iter().map(kind).chain(aggregates.iter().map(kind_of_aggregate)).collect()
             }
             Self::TopThree { group, by } => [*group, by.table.id(), *by].map(|field| variant.kind(field)).into(),
             Self::Tally { of, column, .. } => vec![of.kinds(variant)[*column], Kind::BigInt],
@@ -102,13 +150,14 @@ impl View {
         let [carrier, shipment, bid, ping] = Table::ALL.map(|table| move |name| Term::Field(table.field(name)));
         let view = |name: &str, from: Table, join: Option<Table>, shape| {
             let sql = statements().find(|sql| sql.starts_with(&format!("CREATE MATERIALIZED VIEW {name} AS")));
-            let query = Query { from, joins: Vec::from_iter(join.map(|to| from.foreign_key(to))), filter: None, shape };
+            let query =
+                Query { from, joins: Vec::from_iter(join.map(|to| from.foreign_key(to))), filter: Vec::new(), shape };
             Self { name: name.to_owned(), sql: sql.expect("a view of quarrymint.sql"), upstream: None, query }
         };
 
         let pings = Shape::Rows(["shipment_id", "seq", "carrier_id", "speed_kph"].map(ping).into());
         let mut speeding = view("speeding", Tracking, None, pings);
-        speeding.query.filter = Some((Tracking.field("speed_kph"), 123..=NULL - 1));
+        speeding.query.filter = vec![Condition::Between(Tracking.field("speed_kph"), 123..=NULL - 1)];
         let carrier_bids = Shape::Groups(vec![bid("carrier_id"), bid("state")], vec![Count, Sum(bid("amount_cents"))]);
         let best_bid = Shape::Groups(vec![bid("shipment_id")], vec![Min(bid("amount_cents")), Count]);
         let spread = Term::Difference(Bids.field("amount_cents"), Shipments.field("price_cents"));
@@ -139,7 +188,7 @@ impl View {
             name: "oldest_bids".into(),
             sql: format!("CREATE MATERIALIZED VIEW oldest_bids AS {select}"),
             upstream: None,
-            query: Query { from: Table::Bids, joins: Vec::new(), filter: None, shape },
+            query: Query { from: Table::Bids, joins: Vec::new(), filter: Vec::new(), shape },
         }
     }
 
@@ -152,7 +201,7 @@ impl View {
             name: "region_carriers".into(),
             sql: format!("CREATE MATERIALIZED VIEW region_carriers AS {select}"),
             upstream: None,
-            query: Query { from: Table::Carriers, joins: Vec::new(), filter: None, shape },
+            query: Query { from: Table::Carriers, joins: Vec::new(), filter: Vec::new(), shape },
         }
     }
 
