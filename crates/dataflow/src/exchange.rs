@@ -11,7 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use seamline_core::write::{BulkWrite, Dml, Step, Ticket};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
+use seamline_store::{ArrangementId, Block, Bundle, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::host::quota::Demand;
@@ -173,6 +173,7 @@ pub(crate) struct Share {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Frame {
     pub(crate) pieces: Vec<Piece>,
+    bundles: Vec<Bundle>,
     /// Writes to its partitions of tables, in order. A weight of -1 deletes a key.
     pub(crate) puts: Vec<(RelationId, Changes)>,
     /// How many rows the sender puts into each table in this epoch, in all partitions and passes.
@@ -247,14 +248,27 @@ impl Exchange {
 
     /// Sends rows to their owners. Returns those that belong here, and all workers' statuses added up.
     pub async fn route(&self, pieces: Vec<Piece>, own: RoundStatus) -> Result<(Vec<Piece>, RoundStatus)> {
+        self.route_with_bundles(pieces, Vec::new(), own).await.map(|(pieces, _, all)| (pieces, all))
+    }
+
+    /// The same, where some rows are in bundles.
+    pub async fn route_with_bundles(
+        &self,
+        pieces: Vec<Piece>,
+        bundles: Vec<(WorkerIndex, Bundle)>,
+        own: RoundStatus,
+    ) -> Result<(Vec<Piece>, Vec<Bundle>, RoundStatus)> {
         let tell = |frame| Frame { goes_on: own.goes_on, overruns: own.overruns.clone(), ..frame };
-        let (mut arrived, mut all) = (Vec::new(), RoundStatus::default());
-        for frame in self.peers.exchange(self.deal(pieces).into_iter().map(tell).collect()).await? {
+        let mut frames = Vec::from_iter(self.deal(pieces).into_iter().map(tell));
+        bundles.into_iter().for_each(|(owner, bundle)| frames[owner].bundles.push(bundle));
+        let (mut arrived, mut bundles, mut all) = (Vec::new(), Vec::new(), RoundStatus::default());
+        for frame in self.peers.exchange(frames).await? {
             arrived.extend(frame.pieces);
+            bundles.extend(frame.bundles);
             all.overruns.extend(frame.overruns);
             all.goes_on |= frame.goes_on;
         }
-        Ok((arrived, all))
+        Ok((arrived, bundles, all))
     }
 
     /// Adds up all workers' statuses, in a round of its own.

@@ -14,6 +14,7 @@ pub mod explain;
 mod backfill;
 mod broadcast;
 mod exchange;
+mod fused;
 mod graph;
 mod host;
 mod operator;

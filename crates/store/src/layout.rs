@@ -67,6 +67,11 @@ impl Layout {
         self
     }
 
+    /// Just its ordered columns.
+    pub fn without_sums(&self) -> Self {
+        Self { types: self.types[..self.first_sum()].to_vec(), added: None, ..self.clone() }
+    }
+
     /// The same, where the columns just before `end` have been added, and older blocks have these `missing` values in them.
     pub fn with_added(self, end: usize, missing: &[Constant]) -> Self {
         let mut padding_bytes = vec![0];

@@ -185,6 +185,12 @@ impl EpochBudget {
             .or_else(|it| if it.state == SqlState::REFUSED { Ok(Err(Overrun::Error)) } else { Err(it) })
     }
 
+    /// Notes that a view has taken this much `time` for so many `rows`, in work that it shares with others.
+    pub fn charge(&self, view: RelationId, rows: u64, time: Duration) {
+        self.give(view, rows);
+        self.spend(view, time, Duration::ZERO);
+    }
+
     /// Notes that a flow's surplus has gone from `before` to `now` bytes.
     fn hold(&self, before: u64, now: u64) -> Option<Overrun> {
         let growth = now.wrapping_sub(before);

@@ -96,6 +96,11 @@ impl Spending {
         self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);
     }
 
+    /// Adds processor `time` that belongs to no one flow.
+    pub(crate) fn add_time(&self, view: RelationId, time: Duration) {
+        self.update(view, time, |_| {});
+    }
+
     fn update(&self, view: RelationId, time: Duration, also: impl FnOnce(&mut ViewSpending)) {
         let (now, mut accounts) = (Instant::now(), self.0.lock());
         let new = || ViewSpending { spent: Spent::default(), at: now, flows: BTreeMap::new(), usual: Duration::ZERO };
@@ -109,7 +114,7 @@ impl Spending {
     pub(crate) async fn charge<T>(&self, host: &Host, view: RelationId, work: impl Future<Output = T>) -> T {
         let meter = Meter::default();
         let outcome = meter.count(host, work).await;
-        self.update(view, meter.read().time, |_| {});
+        self.add_time(view, meter.read().time);
         outcome
     }
 

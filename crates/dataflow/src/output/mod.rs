@@ -91,7 +91,7 @@ pub(crate) enum Transform {
 }
 
 /// What a row adds to a sum, times its weight.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Measure {
     /// 1 if this column has a value.
     Count(usize),
@@ -116,6 +116,8 @@ pub(crate) struct Output<'a> {
     /// Whether the rows in hand have met the present transform before, so that its errors are counted already.
     is_repeat: bool,
     pieces: Vec<Piece>,
+    /// The rows that have been through all transforms, if they go here and to no arrangement.
+    collected: Option<Vec<Changes>>,
     /// Why what has been emitted is not all, if it isn't.
     refusal: Option<Error>,
     /// The hash tables that were last probed, which the cache thus keeps for the next batch.
@@ -158,9 +160,20 @@ impl<'a> Output<'a> {
             errors: BTreeMap::new(),
             is_repeat: false,
             pieces: Vec::new(),
+            collected: None,
             refusal: None,
             loaded: Default::default(),
         }
+    }
+
+    /// Has it keep its rows as they come, for [`Self::collected`]. No transform may be able to fail.
+    pub fn collecting(self) -> Self {
+        Self { collected: Some(Vec::new()), ..self }
+    }
+
+    /// Those rows.
+    pub fn collected(self) -> Result<Vec<Changes>> {
+        self.refusal.map_or(Ok(self.collected.unwrap_or_default()), Err)
     }
 
     /// Emits rows of an operator whose sinks have no probes.
@@ -288,7 +301,10 @@ impl<'a> Output<'a> {
 
     /// Hands rows that have been through all transforms to the sinks' buffers.
     async fn deliver(&mut self, sinks: &[usize], changes: Changes) {
-        if sinks.iter().all(|&sink| self.buffers[sink].is_hashing()) {
+        if let Some(collected) = &mut self.collected {
+            collected.push(changes.decoded());
+            return self.meter.hold(collected[collected.len() - 1].bytes() as i64);
+        } else if sinks.iter().all(|&sink| self.buffers[sink].is_hashing()) {
             return sinks.iter().for_each(|&sink| self.buffer(sink, &changes));
         }
         let (changes, max_bytes) = (changes.decoded(), self.host.tuning.batch_bytes);

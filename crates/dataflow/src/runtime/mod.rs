@@ -8,10 +8,12 @@ pub mod scans;
 pub mod witness;
 
 pub(crate) mod bulk_shuffle;
+mod bundles;
 mod checkpoint;
 mod deferral;
 mod definitions;
 mod evolve;
+mod fusion;
 mod maintenance;
 mod pacing;
 mod rebuild;
@@ -48,6 +50,7 @@ use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
 use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::deferral::{Deferrals, Gains};
+use crate::runtime::fusion::Fusions;
 use crate::runtime::maintenance::Traffic;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
@@ -95,6 +98,7 @@ pub struct Dataflow {
     pacing: Pacing,
     slow_rescans: SlowRescans,
     gains: Gains,
+    fusions: Fusions,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
@@ -132,6 +136,7 @@ impl Dataflow {
             pacing: Pacing::new(&host, workers.len()),
             slow_rescans: SlowRescans::default(),
             gains: Gains::new(),
+            fusions: Fusions::default(),
             stages: Stages::default(),
             views: BTreeMap::new(),
             failed: None,
@@ -348,7 +353,7 @@ impl Dataflow {
         }
         let (views, failed) = (&self.views, &mut self.failed);
         let mut deferrals = Deferrals::new((host, state), (&self.catalog, barrier), views, &mut self.gains);
-        let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
+        let rounds = Rounds { host, exchange, state, views, budget, overruns, failed, fusions: &mut self.fusions };
         let (appends, stopped) = rounds.run(delta, carried, &mut deferrals).await?;
         let moves = deferrals.moves;
         let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);

@@ -4,7 +4,7 @@
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
 //! beside their changes. If nothing that a flow reads has changed on any worker, the first round is the last.
 //!
-//! A round's flows run in *waves*, each of as many as the node has free memory for. Most rounds are one wave.
+//! A round's [fused](super::fusion) flows run first. The others run in *waves*, each of as many as the node has free memory for. Most rounds are one wave.
 //!
 //! An unfinished or trailing view does no work here.
 //!
@@ -13,25 +13,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use seamline_core::memory::{self, Reservation};
-use seamline_core::{Overrun, RelationId, Result, SqlState, batches};
-use seamline_store::{ArrangementId, Block, Cut, Key, Sorted, State, Trace, retry};
+use seamline_core::{Overrun, RelationId, Result, SqlState, WorkerIndex, batches};
+use seamline_store::{ArrangementId, Block, Bundle, Cut, Key, Sorted, State, Trace, retry};
 
 use crate::broadcast::SharedRescans;
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus};
+use crate::fused::{Share, Unfit};
 use crate::graph::Flow;
-use crate::host::budget::{Budgeted, EpochBudget, Given};
+use crate::host::budget::{EpochBudget, Given};
 use crate::host::meter::Meter;
 use crate::host::panics::contain;
 use crate::host::run_on;
 use crate::host::spending::{FlowWork, Work};
 use crate::operator::{Operator, Region, Update};
 use crate::output::Output;
+use crate::runtime::bundles::{Unbundled, unbundle};
 use crate::runtime::deferral::{Deferrals, Moves};
+use crate::runtime::fusion::{FusedOutput, FusedRun, Fusions};
 use crate::runtime::shared_lookups::{Handles, SharedLookups};
 use crate::runtime::view::View;
 use crate::{Host, Tuning, shard};
@@ -50,6 +54,9 @@ pub(crate) type Carried = BTreeMap<u32, Vec<Piece>>;
 /// The views whose part of an epoch is discarded. All workers have the same.
 pub(crate) type Stopped = BTreeMap<RelationId, Overrun>;
 
+/// The output of a flow's task, or why it was stopped; and its work, rescans aside.
+type Ran = (Result<Vec<Piece>, Overrun>, Work);
+
 pub(crate) struct Rounds<'a> {
     pub host: &'a Host,
     pub exchange: &'a Exchange,
@@ -60,6 +67,7 @@ pub(crate) struct Rounds<'a> {
     pub overruns: Vec<(RelationId, Overrun)>,
     /// Is given the view whose work has failed in a way that ends the generation.
     pub failed: &'a mut Option<RelationId>,
+    pub(super) fusions: &'a mut Fusions,
 }
 
 impl Rounds<'_> {
@@ -91,12 +99,16 @@ impl Rounds<'_> {
             let moves = &deferrals.moves;
             delta.retain(|id, _| !moves.deferred.contains(id));
             let due = flows.iter().filter(|flow| flow.round == round && !stopped.contains_key(&flow.view()));
-            let mut due = Vec::from_iter(due.copied()).into_iter();
+            let mut due = Vec::from_iter(due.copied().filter(|flow| has_changes(flow, &delta, moves)));
+            let bundles = self.run_fused(round, &mut due, &delta, moves).await;
+            let mut due = due.into_iter();
             while !due.as_slice().is_empty() {
                 let wave = self.next_wave(&mut due, &delta, moves);
                 let mut tasks = FuturesUnordered::from_iter(self.start_all(wave, moves));
-                while let Some((view, outcome)) = tasks.next().await {
-                    let outcome = outcome.inspect_err(|_| *self.failed = Some(view))?;
+                while let Some((flow, outcome)) = tasks.next().await {
+                    let view = flow.view();
+                    let (outcome, Work { rows, time, .. }) = outcome.inspect_err(|_| *self.failed = Some(view))?;
+                    self.fusions.note_run(flow, false, rows as usize, time);
                     for view in self.accept(view, outcome, |id| read.contains(&id), &mut emitted) {
                         emitted.retain(|piece| piece.id.relation != view);
                         appends.retain(|(id, _): &(ArrangementId, _)| id.relation != view);
@@ -105,9 +117,10 @@ impl Rounds<'_> {
                 }
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
-            let goes_on = !carried.is_empty() || !moves.settled.is_empty() || changed.any(|id| read.contains(id));
+            let is_done = carried.is_empty() && moves.settled.is_empty() && bundles.is_empty();
+            let goes_on = !is_done || changed.any(|id| read.contains(id));
             let own = RoundStatus { goes_on, overruns: std::mem::take(&mut self.overruns) };
-            let (pieces, all) = self.exchange.route(emitted, own).await?;
+            let (pieces, bundles, all) = self.exchange.route_with_bundles(emitted, bundles, own).await?;
             if !all.overruns.is_empty() {
                 stopped.extend(all.overruns);
                 self.stop_readers(&flows, &mut stopped);
@@ -116,6 +129,18 @@ impl Rounds<'_> {
             let mut arrived = BTreeMap::<_, Arrived>::new();
             for piece in pieces.into_iter().filter(|piece| !stopped.contains_key(&piece.id.relation)) {
                 arrived.entry(piece.id).or_default().add(piece);
+            }
+            for (id, mut parts) in unbundle(self.host, self.views, bundles).await? {
+                match &mut parts[..] {
+                    _ if stopped.contains_key(&id.relation) => {}
+                    [Unbundled { block, rows: rows @ Some(_) }] if !arrived.contains_key(&id) => {
+                        if read.contains(&id) {
+                            delta.entry(id).or_default().extend(rows.take());
+                        }
+                        appends.push((id, block.clone()));
+                    }
+                    _ => arrived.entry(id).or_default().blocks.extend(parts.into_iter().map(|part| part.block)),
+                }
             }
             appends.extend(self.receive(arrived, |id| read.contains(&id), &mut delta).await?);
             if !all.goes_on {
@@ -128,6 +153,72 @@ impl Rounds<'_> {
         Ok((appends, stopped))
     }
 
+    /// Runs those of the flows that are `due` which can be fused, and takes them off that list. Returns their output.
+    async fn run_fused(
+        &mut self,
+        round: u32,
+        due: &mut Vec<&Arc<Flow>>,
+        delta: &Delta,
+        moves: &Moves,
+    ) -> Vec<(WorkerIndex, Bundle)> {
+        if due.len() < 2 {
+            return Vec::new();
+        }
+        self.fusions.follow(self.views, self.state);
+        let mut left = BTreeSet::from_iter(due.iter().map(|flow| (flow.view(), flow.number)));
+        let (host, ownership) = (self.host, &self.exchange.ownership);
+        let (own, rescans) = (Vec::from_iter(ownership.partitions_of(self.exchange.me)), SharedRescans::new());
+        let start = |fused: Arc<crate::fused::Fused>| {
+            let is_active = |flow: &Arc<Flow>| {
+                let is_kept_out = self.fusions.is_apart(flow) || moves.settled_in(&flow.inputs).next().is_some();
+                left.contains(&(flow.view(), flow.number)) && !is_kept_out && !self.is_stopped(flow)
+            };
+            let active = Arc::<[_]>::from_iter(fused.flows.iter().map(is_active));
+            let update = self.update(fused.flows.iter().zip(&*active).filter(|it| *it.1).nth(1)?.0, delta)?;
+            let run = FusedRun { host: host.clone(), ownership: ownership.clone(), fused, active };
+            let count = shard::count(host, update.rows(), update.rows());
+            let output = FusedRun::fits(host, update.rows(), update.bytes())
+                .then(|| run.clone().start(update, |update| update.split(count, host, &own), &rescans))?;
+            Some(output.map(|output| (run, output)))
+        };
+        let (runs, mut bundles) =
+            (Vec::from_iter(self.fusions.of_round(round).into_iter().filter_map(start)), Vec::new());
+        drop(rescans);
+        for (run, output) in join_all(runs).await {
+            match output {
+                Ok(output) => {
+                    run.members().for_each(|(_, flow)| _ = left.remove(&(flow.view(), flow.number)));
+                    self.charge_fused(&run, &output);
+                    bundles.extend(output.bundled.bundles);
+                }
+                Err(Unfit(members)) => {
+                    members.into_iter().for_each(|it| self.fusions.note_failure(&run.fused.flows[it]))
+                }
+            }
+        }
+        due.retain(|flow| left.contains(&(flow.view(), flow.number)));
+        bundles
+    }
+
+    /// Puts the time and the memory of a fused `run` on its members' accounts.
+    fn charge_fused(&mut self, run: &FusedRun, output: &FusedOutput) {
+        let count = run.members().count() as u32;
+        for (member, flow) in run.members() {
+            let (view, Share { time, bytes }) = (flow.view(), output.bundled.shares[member]);
+            self.fusions.note_run(flow, true, output.rows, time);
+            let (rows, time) = (output.rows as u64, time + output.join_time / count);
+            let maintenance = Work { rows, time, bytes: bytes as u64 };
+            self.host.spending.add(view, flow.number, FlowWork { maintenance, ..FlowWork::default() });
+            self.budget.charge(view, rows, time);
+            self.budget.rescan_times.lock().add(flow.inputs[0], view, output.rescan_time / count);
+            if bytes > 0 {
+                let overdrawn = self.budget.holdings.reserve(view, COPIES * bytes);
+                overdrawn.iter().for_each(|&view| self.budget.holdings.forget(view));
+                self.overruns.extend(overdrawn.into_iter().map(|view| (view, Overrun::Memory)));
+            }
+        }
+    }
+
     /// The updates of as many of the flows that are `due` as half of the free memory holds. Views always have an eighth of it all.
     fn next_wave<'a>(
         &self,
@@ -138,7 +229,7 @@ impl Rounds<'_> {
         let max_bytes = (memory::available() / 2).max(self.host.tuning.output_bytes as usize / 8);
         let (mut wave, mut bytes) = (Vec::new(), 0);
         while bytes < max_bytes
-            && let Some((flow, update)) = due.find_map(|flow| Some((flow, self.update(flow, delta, moves)?)))
+            && let Some((flow, update)) = due.find_map(|flow| Some((flow, self.update(flow, delta)?)))
         {
             let settled_bytes: u64 = moves.settled_in(&flow.inputs).map(|(_, it)| it.unpacked_bytes()).sum();
             bytes += FLOW_BYTES + COPIES * (update.bytes() + settled_bytes as usize);
@@ -238,16 +329,15 @@ impl Rounds<'_> {
         Ok(appends)
     }
 
-    /// A flow's update, if any of its inputs has changed, unless this worker has already stopped its view or some of them.
-    /// It lacks any pending totals that are settled, which its task reads.
-    fn update(&self, flow: &Flow, delta: &Delta, moves: &Moves) -> Option<Update> {
-        let is_stopped = |(view, _): &(RelationId, _)| {
-            flow.view() == *view || flow.inputs.iter().any(|input| input.relation == *view)
-        };
-        if flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty)
-            && moves.settled_in(&flow.inputs).next().is_none()
-            || self.overruns.iter().any(is_stopped)
-        {
+    /// Whether this worker has stopped a flow's view in this round, or one of its inputs.
+    fn is_stopped(&self, flow: &Flow) -> bool {
+        let is_involved = |view| flow.view() == view || flow.inputs.iter().any(|input| input.relation == view);
+        self.overruns.iter().any(|(view, _)| is_involved(*view))
+    }
+
+    /// A flow's update, unless it is stopped. It lacks any pending totals that are settled, which its task reads.
+    fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
+        if self.is_stopped(flow) {
             return None;
         }
         let changes = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();
@@ -255,13 +345,13 @@ impl Rounds<'_> {
         Some(Update { before, changes, region: Region::outside(Vec::new()) })
     }
 
-    /// Starts the tasks of a wave, each with its view. A flow that is large enough to be cut into shards shares no lookups,
+    /// Starts the tasks of a wave, each with its flow. A flow that is large enough to be cut into shards shares no lookups,
     /// as those run on one thread.
     fn start_all<'a>(
         &self,
         updates: Vec<(&'a Arc<Flow>, Update)>,
         moves: &Moves,
-    ) -> Vec<impl Future<Output = (RelationId, Budgeted<Vec<Piece>>)> + use<>> {
+    ) -> Vec<impl Future<Output = (&'a Arc<Flow>, Result<Ran>)> + use<'a>> {
         let own = Vec::from_iter(self.exchange.ownership.partitions_of(self.exchange.me));
         // One change costs a join or a top-N a hundred times what it costs a filter, so flows are weighed by their past.
         let weigh = |(flow, update): (&'a Arc<Flow>, Update)| {
@@ -284,10 +374,9 @@ impl Rounds<'_> {
         // Those that share go first, so that the others keep the threads busy while the shared lookups run.
         tasks.sort_by_key(|(_, _, handles)| handles.is_empty());
         let rescans = SharedRescans::new();
-        let start = |(flow, update, handles): (&Arc<Flow>, _, _)| {
+        let start = |(flow, update, handles): (&'a Arc<Flow>, _, _)| {
             let settled = moves.settled_in(&flow.inputs).map(|(input, it)| (input, it.clone())).collect();
-            let view = flow.view();
-            self.start(flow, update, settled, handles, &rescans).map(move |outcome| (view, outcome))
+            self.start(flow, update, settled, handles, &rescans).map(move |outcome| (flow, outcome))
         };
         tasks.into_iter().map(start).collect()
     }
@@ -300,7 +389,7 @@ impl Rounds<'_> {
         settled: Vec<(usize, Trace)>,
         lookups: Handles,
         rescans: &SharedRescans,
-    ) -> impl Future<Output = Budgeted<Vec<Piece>>> + use<> {
+    ) -> impl Future<Output = Result<Ran>> + use<> {
         // A view that is joining has yet to append the output of its last steps.
         let is_ready = self.views[&flow.view()].build.is_none();
         let winners = flow.operator.winners().filter(|_| is_ready).map(|id| self.state.trace(id));
@@ -342,10 +431,9 @@ impl Rounds<'_> {
             let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();
             let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };
             host.spending.add(flow.view(), flow.number, FlowWork { maintenance, ..FlowWork::default() });
-            if let Some(rescans) = &host.broadcasts.rescans {
-                budget.rescan_times.lock().add(flow.inputs[0], flow.view(), *rescans.time.lock());
-            }
-            outcome
+            let rescan_time = host.broadcasts.rescans.as_ref().map_or(Duration::ZERO, |it| *it.time.lock());
+            budget.rescan_times.lock().add(flow.inputs[0], flow.view(), rescan_time);
+            Ok((outcome?, Work { time: maintenance.time.saturating_sub(rescan_time), ..maintenance }))
         })
     }
 
@@ -371,4 +459,10 @@ impl Rounds<'_> {
         let (parts, blocks): (Vec<_>, _) = try_join_all(Vec::from_iter(tasks)).await?.into_iter().unzip();
         Ok((is_read.then(|| Sorted::merge(layout, &parts)), blocks))
     }
+}
+
+/// Whether any of a flow's inputs has changed.
+fn has_changes(flow: &Flow, delta: &Delta, moves: &Moves) -> bool {
+    !flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty)
+        || moves.settled_in(&flow.inputs).next().is_some()
 }

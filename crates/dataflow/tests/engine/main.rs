@@ -4,6 +4,7 @@ mod backfill;
 mod cluster;
 mod containment;
 mod costs;
+mod fusion;
 mod long_keys;
 mod operators;
 mod sharing;

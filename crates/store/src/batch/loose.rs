@@ -21,7 +21,7 @@ use crate::order::{Column, float_order};
 use crate::{Layout, Sorted};
 
 /// Rows of an arrangement, row by row.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loose(Bytes);
 
 impl Loose {
@@ -50,6 +50,12 @@ impl Loose {
 
     /// The sum of the rows of all `parts`.
     pub fn merge(layout: &Layout, parts: &[Self]) -> Sorted {
+        let (partitions, changes) = Self::concat(layout, parts);
+        Sorted::in_partitions(layout, &partitions, &changes)
+    }
+
+    /// Those rows one after another, and the partition of each.
+    pub(crate) fn concat(layout: &Layout, parts: &[Self]) -> (Vec<Partition>, Changes) {
         let (mut partitions, mut weights) = (Vec::<Partition>::new(), Vec::<i64>::new());
         let mut columns: Vec<_> = layout.types().iter().map(Builder::new).collect();
         for mut rest in parts.iter().map(|part| &part.0[..]) {
@@ -60,7 +66,7 @@ impl Loose {
             }
         }
         let changes = Changes { columns: columns.into_iter().map(Builder::finish).collect(), weights: weights.into() };
-        Sorted::in_partitions(layout, &partitions, &changes)
+        (partitions, changes)
     }
 
     /// Its size.

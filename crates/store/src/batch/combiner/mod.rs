@@ -92,8 +92,7 @@ impl Combiner {
 
     /// Adds some changes, whose strings and sums of terms may be [dictionary-encoded](seamline_core::dictionary).
     pub fn add(&mut self, changes: &Changes) {
-        let (parts, mut firsts) = (self.parts(changes), Vec::new());
-        let groups = self.groups.number(&parts, changes.len(), &mut firsts);
+        let (groups, firsts) = self.number(changes);
         let (ordered, sums) = changes.columns.split_at(self.layout.first_sum());
         let sums = Vec::from_iter(sums.iter().map(dictionary::decode));
         if !firsts.is_empty() {
@@ -140,6 +139,12 @@ impl Combiner {
                 }
             }
         }
+    }
+
+    /// The group of each row, and the rows that start a new group.
+    pub(crate) fn number(&mut self, changes: &Changes) -> (Vec<u32>, Vec<u32>) {
+        let (parts, mut firsts) = (self.parts(changes), Vec::new());
+        (self.groups.number(&parts, changes.len(), &mut firsts), firsts)
     }
 
     /// The sum of all that was added.

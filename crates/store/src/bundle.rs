@@ -1,0 +1,352 @@
+//! Rows for many arrangements that have the same ordered columns, as they travel between workers.
+//!
+//! Views that group one table by one key differ only in which rows they take, and in their sums. So the keys are hashed, sorted
+//! and sent once. Each arrangement then has just the numbers of its groups, with their weights and sums:
+//!
+//! ```text
+//!   keys | for each arrangement: its id, a count | numbers | weights | each sum
+//! ```
+//!
+//! The owner sorts all senders' keys once too. No arrangement's own rows are ever compared, on either side.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, BinaryArray, Decimal128Array, Int64Array};
+use arrow::buffer::{MutableBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type, Int64Type, ToByteSlice};
+use bytes::Bytes;
+use seamline_core::{Changes, Partition, RelationId, terms};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::consolidate::{add_terms, matters};
+use crate::{ArrangementId, Block, Combiner, Layout, Loose, Sorted, order};
+
+/// Fewer keys than this are sent [loose](Loose), and are sorted without being hashed first.
+const FEW_KEYS: usize = 64;
+
+/// The distinct values of some rows' ordered columns, and which of them each row has.
+pub struct Grouping {
+    /// Their weights are 1.
+    keys: Sorted,
+    /// For each row, an index into `keys`.
+    numbers: Vec<u32>,
+    /// Scratch space: for each key, its place among those of the rows in hand.
+    places: Vec<u32>,
+}
+
+/// Some of a [`Grouping`]'s keys, in order, each with its weight and sums.
+struct Totals {
+    numbers: Vec<u32>,
+    /// Its columns are the sums.
+    totals: Changes,
+}
+
+impl Grouping {
+    /// Groups `rows`, which have a `layout` without sums.
+    pub fn new(layout: &Arc<Layout>, rows: &Changes, partition_count: usize) -> Self {
+        let sort = |rows: &Changes| Self::in_partitions(layout, &layout.partitions(rows, partition_count), rows);
+        let Some(mut combiner) = Combiner::new(layout).filter(|_| rows.len() >= FEW_KEYS) else { return sort(rows) };
+        let (mut numbers, firsts) = combiner.number(rows);
+        let distinct = sort(&rows.take(&firsts.into()));
+        numbers.iter_mut().for_each(|number| *number = distinct.numbers[*number as usize]);
+        Self { numbers, ..distinct }
+    }
+
+    fn in_partitions(layout: &Layout, partitions: &[Partition], rows: &Changes) -> Self {
+        let sorting = order::sort(partitions, &rows.columns, layout.key(), layout.rest());
+        let firsts = Vec::from_iter(sorting.groups().map(|same| same[0]));
+        let (count, partitions) = (firsts.len(), firsts.iter().map(|&row| partitions[row as usize]).collect());
+        let keys = Changes { weights: vec![1; count].into(), ..rows.take(&firsts.into()) };
+        Self { keys: Sorted::trusted(partitions, keys), numbers: sorting.numbers(), places: vec![0; count] }
+    }
+
+    /// Adds up some of its `rows`. `weights` has a value for every row; each of `sums` has that too, or one for each of `rows`.
+    fn add_up(&mut self, rows: &[u32], weights: &ScalarBuffer<i64>, sums: &[ArrayRef]) -> Totals {
+        let (numbers, groups) = self.regroup(rows);
+        let rows_of = |len: usize| (len != rows.len()).then_some(rows);
+        let added = ScalarBuffer::from(add(weights, rows_of(weights.len()), &groups, numbers.len()));
+        let sum = |column: &ArrayRef| add_column(column, rows_of(column.len()), &groups, [weights, &added]);
+        Totals { numbers, totals: Changes { columns: sums.iter().map(sum).collect(), weights: added.clone() } }
+    }
+
+    /// The keys that some `rows` have, and for each of those rows the place of its key among them.
+    fn regroup(&mut self, rows: &[u32]) -> (Vec<u32>, Vec<u32>) {
+        let mut groups = Vec::from_iter(rows.iter().map(|&row| self.numbers[row as usize]));
+        let mut is_used = vec![0u64; self.keys.len().div_ceil(64)];
+        groups.iter().for_each(|&number| is_used[number as usize / 64] |= 1 << (number % 64));
+        let mut numbers = Vec::with_capacity(rows.len().min(self.keys.len()));
+        for (first, mut word) in (0..).step_by(64).zip(is_used) {
+            while word != 0 {
+                let number: u32 = first + word.trailing_zeros();
+                self.places[number as usize] = numbers.len() as u32;
+                numbers.push(number);
+                word &= word - 1;
+            }
+        }
+        groups.iter_mut().for_each(|group| *group = self.places[*group as usize]);
+        (numbers, groups)
+    }
+}
+
+/// The total of each of `count` groups, over the `values` at `rows` or else over all.
+fn add<T: ArrowNativeTypeOp>(values: &[T], rows: Option<&[u32]>, groups: &[u32], count: usize) -> Vec<T> {
+    let mut totals = vec![T::ZERO; count];
+    let mut add = |group: u32, value: T| totals[group as usize] = totals[group as usize].add_wrapping(value);
+    match rows {
+        Some(rows) => groups.iter().zip(rows).for_each(|(&group, &row)| add(group, values[row as usize])),
+        None => groups.iter().zip(values).for_each(|(&group, &value)| add(group, value)),
+    }
+    totals
+}
+
+/// The same for a column of sums. A count of a column without NULLs is the `weights`, which have been `added` already.
+fn add_column(
+    column: &ArrayRef,
+    rows: Option<&[u32]>,
+    groups: &[u32],
+    [weights, added]: [&ScalarBuffer<i64>; 2],
+) -> ArrayRef {
+    match column.data_type() {
+        _ if is_alias(column, weights) => Arc::new(Int64Array::new(added.clone(), None)),
+        DataType::Int64 => {
+            Arc::new(Int64Array::from(add(column.as_primitive::<Int64Type>().values(), rows, groups, added.len())))
+        }
+        DataType::Binary => add_terms(groups, added.len(), |at| {
+            terms::decode(column.as_binary::<i32>().value(rows.map_or(at, |rows| rows[at] as usize)))
+        }),
+        decimal => {
+            let sums = add(column.as_primitive::<Decimal128Type>().values(), rows, groups, added.len());
+            Arc::new(Decimal128Array::from(sums).with_data_type(decimal.clone()))
+        }
+    }
+}
+
+fn is_alias(column: &ArrayRef, weights: &ScalarBuffer<i64>) -> bool {
+    column.as_primitive_opt::<Int64Type>().is_some_and(|counts| counts.values().ptr_eq(weights))
+}
+
+/// Makes the [`Bundle`]s of one [`Grouping`]: one for each stretch of its keys that has one owner.
+pub struct Bundler<T> {
+    grouping: Grouping,
+    stretches: Vec<(T, Range<usize>, Vec<u8>)>,
+    /// The size of the average key, once it is unpacked.
+    key_bytes: usize,
+}
+
+impl<T: PartialEq> Bundler<T> {
+    /// One with no arrangement's rows yet.
+    pub fn new(grouping: Grouping, owner: impl Fn(Partition) -> T) -> Self {
+        let stretches = grouping.keys.stretches(owner).into_iter().map(|(owner, keys)| (owner, keys, Vec::new()));
+        let key_bytes = grouping.keys.bytes() / grouping.keys.len().max(1);
+        Self { stretches: stretches.collect(), grouping, key_bytes }
+    }
+
+    /// Adds some of the grouped `rows`, which rise, to an arrangement. `weights` has a value for every grouped row; each of `sums`
+    /// has that too, or one for each of `rows`. Returns about how many bytes that comes to, once it is unpacked.
+    pub fn add(&mut self, id: ArrangementId, rows: &[u32], weights: &ScalarBuffer<i64>, sums: &[ArrayRef]) -> usize {
+        let (Totals { numbers, totals }, mut end) = (self.grouping.add_up(rows, weights, sums), 0);
+        for (_, keys, out) in &mut self.stretches {
+            let start = end;
+            end = order::gallop(start..numbers.len(), |at| (numbers[at] as usize) < keys.end);
+            if start < end {
+                put(out, &[id.relation.0, id.index, (end - start) as u32, 0]);
+                let body = out.len();
+                put(out, &numbers[start..end]);
+                put_totals(out, &totals, start..end);
+                let len = (out.len() - body) as u32;
+                out[body - size_of::<u32>()..body].copy_from_slice(len.to_byte_slice());
+            }
+        }
+        numbers.len() * (self.key_bytes + sums.len() * size_of::<i128>())
+    }
+
+    /// Each bundle with its owner. All bundles with one `name` must have the same layout of keys.
+    pub fn finish(self, name: ArrangementId) -> Vec<(T, Bundle)> {
+        let mut stretches = self.stretches;
+        stretches.retain(|(.., rows)| !rows.is_empty());
+        let few = stretches.iter().map(|(_, keys, _)| keys.clone()).filter(|keys| keys.len() < FEW_KEYS);
+        let mut loose = Loose::split(&self.grouping.keys, few).into_iter();
+        let bundle = |(owner, keys, rows): (T, Range<usize>, Vec<u8>)| {
+            let first_number = keys.start as u32;
+            let keys = match keys.len() {
+                count @ ..FEW_KEYS => Keys::Loose(loose.next().expect("one for each"), count),
+                _ => Keys::Block(Block::pack(&self.grouping.keys.slice(keys))),
+            };
+            (owner, Bundle { name, keys, first_number, rows: rows.into() })
+        };
+        stretches.into_iter().map(bundle).collect()
+    }
+}
+
+fn put<T: ArrowNativeType>(out: &mut Vec<u8>, values: &[T]) {
+    out.extend_from_slice(values.to_byte_slice());
+}
+
+fn put_totals(out: &mut Vec<u8>, totals: &Changes, rows: Range<usize>) {
+    put(out, &totals.weights[rows.clone()]);
+    for column in &totals.columns {
+        let is_alias = is_alias(column, &totals.weights);
+        out.push(is_alias.into());
+        match column.data_type() {
+            _ if is_alias => {}
+            DataType::Int64 => put(out, &column.as_primitive::<Int64Type>().values()[rows.clone()]),
+            DataType::Binary => rows.clone().map(|row| column.as_binary::<i32>().value(row)).for_each(|terms| {
+                put(out, &[terms.len() as u32]);
+                put(out, terms);
+            }),
+            _ => put(out, &column.as_primitive::<Decimal128Type>().values()[rows.clone()]),
+        }
+    }
+}
+
+/// Rows for one worker's partitions of many arrangements.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bundle {
+    /// An arrangement whose ordered columns its keys are. It needn't have rows for that one.
+    pub name: ArrangementId,
+    keys: Keys,
+    /// The number that the first of those goes by.
+    first_number: u32,
+    rows: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Keys {
+    Block(Block),
+    /// With their count.
+    Loose(Loose, usize),
+}
+
+/// One arrangement's rows in one bundle.
+struct Section<'a> {
+    /// What turns its numbers into indexes among the keys of all bundles, by a wrapping addition.
+    offset: u32,
+    count: usize,
+    bytes: &'a [u8],
+}
+
+impl Bundle {
+    /// About what it takes once its keys are unpacked.
+    pub fn bytes(&self) -> usize {
+        self.rows.len()
+            + match &self.keys {
+                Keys::Block(block) => block.unpacked_bytes(),
+                Keys::Loose(loose, _) => loose.bytes(),
+            }
+    }
+
+    /// The sum of each arrangement's rows in some `bundles` of one name.
+    pub fn merge<'a>(
+        bundles: &mut [Self],
+        layout_of: impl Fn(ArrangementId) -> &'a Layout,
+    ) -> impl Iterator<Item = (ArrangementId, Sorted)> {
+        bundles.sort_by_key(|bundle| matches!(bundle.keys, Keys::Block(_)));
+        let layout = layout_of(bundles[0].name).without_sums();
+        let (mut loose, mut unpacked, mut sections) = (Vec::new(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut key_count = 0;
+        for bundle in &*bundles {
+            let (offset, mut rest) = ((key_count as u32).wrapping_sub(bundle.first_number), &bundle.rows[..]);
+            while !rest.is_empty() {
+                let [relation, index, count, len] = [(); 4].map(|()| take_u32(&mut rest));
+                let section = Section { offset, count: count as usize, bytes: take(&mut rest, len as usize) };
+                sections.entry(ArrangementId { relation: RelationId(relation), index }).or_default().push(section);
+            }
+            match &bundle.keys {
+                Keys::Loose(keys, count) => {
+                    loose.push(keys.clone());
+                    key_count += count;
+                }
+                Keys::Block(keys) => {
+                    unpacked.push(Block::merge(&layout, std::slice::from_ref(keys)));
+                    key_count += keys.rows();
+                }
+            }
+        }
+        let (mut partitions, keys) = Loose::concat(&layout, &loose);
+        unpacked.iter().for_each(|keys| partitions.extend(keys.partitions()));
+        let keys = Changes::concat([&keys].into_iter().chain(unpacked.iter().map(Sorted::changes)));
+        let mut grouping = Grouping::in_partitions(&layout, &partitions, &keys);
+        sections.into_iter().map(move |(id, sections)| (id, grouping.merge(layout_of(id), sections)))
+    }
+}
+
+impl Grouping {
+    /// The sum of one arrangement's `sections`, whose keys it has grouped.
+    fn merge(&mut self, layout: &Layout, mut sections: Vec<Section>) -> Sorted {
+        let mut rows = Vec::with_capacity(sections.iter().map(|it| it.count).sum());
+        for Section { offset, count, bytes } in &mut sections {
+            let numbers = take(bytes, *count * size_of::<u32>()).as_chunks().0;
+            rows.extend(numbers.iter().map(|&number| u32::from_le_bytes(number).wrapping_add(*offset)));
+        }
+        let weights = take_values::<i64>(&mut sections, |_| None);
+        let types = &layout.types()[layout.first_sum()..];
+        let sums = Vec::from_iter(types.iter().map(|data_type| take_sums(&mut sections, data_type, &weights)));
+        let Totals { mut numbers, mut totals } = self.add_up(&rows, &weights, &sums);
+        if totals.weights.contains(&0) {
+            let matters = matters(&totals.columns, &totals.weights);
+            (numbers, totals) =
+                (matters.values().set_indices().map(|at| numbers[at]).collect(), totals.filter(&matters));
+        }
+        let partitions = numbers.iter().map(|&number| self.keys.partitions()[number as usize]).collect();
+        let numbers = numbers.into();
+        let key = |column: &ArrayRef| arrow::compute::take(column, &numbers as &arrow::array::UInt32Array, None);
+        let keys = self.keys.changes().columns.iter().map(|column| key(column).expect("keys in range"));
+        Sorted::trusted(partitions, Changes { columns: keys.chain(totals.columns).collect(), weights: totals.weights })
+    }
+}
+
+fn take<'a>(bytes: &mut &'a [u8], len: usize) -> &'a [u8] {
+    bytes.split_off(..len).expect("a whole bundle")
+}
+
+fn take_u32(bytes: &mut &[u8]) -> u32 {
+    u32::from_le_bytes(take(bytes, size_of::<u32>()).try_into().expect("four bytes"))
+}
+
+/// The next column of all `sections`. Given a section's bytes and its rows among all, `elsewhere` may say where its values are instead.
+fn take_values<'a, T: ArrowNativeType>(
+    sections: &mut [Section],
+    elsewhere: impl Fn((&mut &[u8], Range<usize>)) -> Option<&'a [T]>,
+) -> ScalarBuffer<T> {
+    let mut values = MutableBuffer::new(sections.iter().map(|it| it.count * size_of::<T>()).sum());
+    for Section { count, bytes, .. } in sections {
+        let start = values.len() / size_of::<T>();
+        match elsewhere((bytes, start..start + *count)) {
+            Some(found) => values.extend_from_slice(found),
+            None => values.extend_from_slice(take(bytes, *count * size_of::<T>())),
+        }
+    }
+    values.into()
+}
+
+fn take_sums(sections: &mut [Section], data_type: &DataType, weights: &ScalarBuffer<i64>) -> ArrayRef {
+    let is_alias = |bytes: &mut &[u8]| take(bytes, 1) == [1];
+    match data_type {
+        DataType::Int64 if sections.iter().all(|section| section.bytes[0] == 1) => {
+            sections.iter_mut().for_each(|section| _ = is_alias(&mut section.bytes));
+            Arc::new(Int64Array::new(weights.clone(), None))
+        }
+        DataType::Int64 => {
+            let counts = take_values(sections, |(bytes, rows)| is_alias(bytes).then(|| &weights[rows]));
+            Arc::new(Int64Array::new(counts, None))
+        }
+        DataType::Binary => {
+            let (mut lengths, mut values) = (Vec::new(), Vec::new());
+            for Section { count, bytes, .. } in sections {
+                is_alias(bytes);
+                for _ in 0..*count {
+                    let len = take_u32(bytes) as usize;
+                    lengths.push(len);
+                    values.extend_from_slice(take(bytes, len));
+                }
+            }
+            Arc::new(BinaryArray::new(OffsetBuffer::from_lengths(lengths), values.into(), None))
+        }
+        decimal => {
+            sections.iter_mut().for_each(|section| _ = is_alias(&mut section.bytes));
+            Arc::new(Decimal128Array::new(take_values(sections, |_| None), None).with_data_type(decimal.clone()))
+        }
+    }
+}
