@@ -52,6 +52,7 @@ pub use read::matches::Matches;
 pub use read::neighbours::{Direction, StoredRow, Walk};
 pub use read::page::{Cut, Page};
 pub use read::slices::Slices;
+pub use read::small_keys::SmallKeys;
 pub use read::vector::Vector;
 pub use state::{Bulk, RunWriter, RunningEpoch, Sizes, State};
 pub use storage::catalogs::Catalogs;

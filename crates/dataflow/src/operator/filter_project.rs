@@ -112,6 +112,11 @@ impl FilterProject {
         }
     }
 
+    /// Which rows pass.
+    pub fn passing(&self, rows: &Changes, output: &mut Output) -> BooleanBuffer {
+        self.passes(rows, output).map_or_else(|| BooleanBuffer::new_set(rows.len()), |passes| passes.into_parts().0)
+    }
+
     fn passes(&self, rows: &Changes, output: &mut Output) -> Option<BooleanArray> {
         let masks = self.filters.iter().map(|filter| output.test(filter, rows).into_parts().0);
         masks.reduce(|all: BooleanBuffer, mask| &all & &mask).map(BooleanArray::from)

@@ -14,6 +14,7 @@ mod range_join;
 mod reduce;
 mod region;
 mod scan;
+mod small_groups;
 mod top_n;
 mod window;
 
@@ -21,7 +22,7 @@ use std::ops::Range;
 
 use seamline_core::plan::JoinKind;
 use seamline_core::{Partition, Result, batches};
-use seamline_store::{ArrangementId, Cut, Key, Located, Page, Slices, Sorted, Trace};
+use seamline_store::{ArrangementId, Cut, Found, Key, Layout, Located, Page, Slices, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compare::Compare;
@@ -31,6 +32,8 @@ pub(crate) use self::pipeline::{Pipeline, Probed};
 pub(crate) use self::range_join::RangeJoin;
 pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
+pub(crate) use self::small_groups::SharedGroups;
+use self::small_groups::SmallGroups;
 pub(crate) use self::top_n::{TopN, Winners};
 pub(crate) use self::window::{Window, measures as window_measures};
 use crate::output::{Output, ProbeInputs};
@@ -70,7 +73,7 @@ impl Update {
     }
 
     /// The sum of the changes to each input.
-    fn added_up(&self) -> Result<Vec<Sorted>> {
+    pub fn added_up(&self) -> Result<Vec<Sorted>> {
         let merge = |(input, parts): (&Trace, &Vec<Sorted>)| {
             batches::check_size(parts.iter().map(Sorted::bytes).sum(), "the changes to one of its inputs")?;
             Ok(Sorted::merge(input.layout(), parts))
@@ -217,8 +220,21 @@ impl Operator {
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
                 let mut slices = Slices::new(store, before, &keys, output.host.tuning.lookup_bytes());
-                while let Some((some, before)) = slices.next_in_each().await? {
-                    let keys = keys.slice(some);
+                let of_small = self.of_small_groups(before[0].layout()).map(|reduce| {
+                    (reduce, Found::of(before[0].layout(), &region.select(before[0].layout(), &changes[0])).1)
+                });
+                while let Some((some, mut before)) = slices.next_in_each().await? {
+                    let mut keys = keys.slice(some.clone());
+                    if let Some((reduce, rows)) = &of_small
+                        && let (Some(small), left) =
+                            SmallGroups::take(&mut before[0], (&keys, rows.slice(some)), false, output.host)
+                    {
+                        reduce.update_small(&small, output).await;
+                        keys = keys.filter(&left.into());
+                    }
+                    if keys.is_empty() {
+                        continue;
+                    }
                     let partitions = keys.partitions()[0]..keys.partitions()[keys.len() - 1] + 1;
                     let with = |(input, changes): (&Located, &Sorted)| input.with(&keys, &changes.within(&partitions));
                     let after = Vec::from_iter(before.iter().zip(&changes).map(with));
@@ -228,6 +244,12 @@ impl Operator {
             }
         }
         Ok(())
+    }
+
+    /// Itself, if it can work on the small groups of an input with this layout.
+    pub fn of_small_groups(&self, input: &Layout) -> Option<&Reduce> {
+        let Self::Reduce(reduce) = self else { return None };
+        reduce.reads_small_groups(input).then_some(reduce)
     }
 
     /// The arrangement that keeps its output, if it is a top-N that can [prune](Self::prune) by that.

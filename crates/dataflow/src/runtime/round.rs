@@ -387,7 +387,7 @@ impl Rounds<'_> {
         flow: &Arc<Flow>,
         mut update: Update,
         settled: Vec<(usize, Trace)>,
-        lookups: Handles,
+        mut lookups: Handles,
         rescans: &SharedRescans,
     ) -> impl Future<Output = Result<Ran>> + use<> {
         // A view that is joining has yet to append the output of its last steps.
@@ -414,6 +414,7 @@ impl Rounds<'_> {
                         rest.start = page.end;
                     }
                 }
+                let groups = lookups.take_small_groups(&flow, &mut update, &mut output()).await?;
                 if winners.is_some() || !lookups.is_empty() {
                     let prune = || async { flow.operator.prune(&update, winners.as_ref(), &mut output()).await };
                     update.changes = retry(prune).await?;
@@ -422,6 +423,9 @@ impl Rounds<'_> {
                 let run = || async {
                     meter.release_all();
                     let mut output = output();
+                    if let (Some(groups), Operator::Reduce(reduce)) = (&groups, &flow.operator) {
+                        reduce.update_small(&groups.small, &mut output).await;
+                    }
                     flow.operator.update(&update, &mut output).await?;
                     output.finish()
                 };

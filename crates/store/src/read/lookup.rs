@@ -51,6 +51,13 @@ impl Found {
         ends.into_iter().scan(0, |start, end: usize| Some(std::mem::replace(start, end.max(*start))..*start))
     }
 
+    /// The rows of some adjacent keys, which are numbered from 0 again.
+    pub fn slice(&self, keys: Range<usize>) -> Self {
+        let [start, end] = [keys.start, keys.end].map(|bound| self.keys.partition_point(|&key| (key as usize) < bound));
+        let keys = self.keys[start..end].iter().map(|key| key - keys.start as u32).collect();
+        Self { changes: self.changes.slice(start..end), keys }
+    }
+
     /// The rows for which `keep` is true.
     pub fn filter(self, keep: &BooleanArray) -> Self {
         if keep.true_count() == self.keys.len() {

@@ -7,6 +7,7 @@ pub mod neighbours;
 pub mod page;
 pub mod probes;
 pub mod slices;
+pub mod small_keys;
 pub mod vector;
 
 mod backward;
