@@ -1,5 +1,7 @@
 //! What each change to the catalog does to a worker's arrangements and views.
 
+use std::collections::BTreeSet;
+
 use seamline_core::catalog::{Definition, Kind, ViewState};
 use seamline_core::{Epoch, RelationId};
 use seamline_store::ArrangementId;
@@ -7,7 +9,7 @@ use seamline_store::ArrangementId;
 use super::Dataflow;
 use super::view::{Build, View};
 use crate::backfill::RateLimiter;
-use crate::graph::rows_of;
+use crate::graph::{pending_of, rows_of};
 
 impl Dataflow {
     pub(super) fn define(&mut self, definition: &Definition, epoch: Epoch) {
@@ -128,6 +130,14 @@ impl Dataflow {
         assert!(view.build.is_none(), "a view's inputs changed under its backfill");
         view.made_by = self.graphs.get(&self.catalog, id).fingerprint;
         self.lower_again();
+    }
+
+    /// Tells the state which of the views' arrangements no flow reads. Errors aren't among them, as they must cancel soon.
+    pub(super) fn note_unread(&mut self) {
+        let read =
+            BTreeSet::from_iter(self.views.values().flat_map(|view| &view.graph.flows).flat_map(|it| &it.inputs));
+        let results = self.views.keys().flat_map(|&id| [rows_of(id), pending_of(id)]);
+        self.state.set_unread(results.filter(|id| !read.contains(id)).collect());
     }
 
     pub(super) fn create_arrangements(&mut self, relation: RelationId) {

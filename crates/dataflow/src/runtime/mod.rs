@@ -153,6 +153,7 @@ impl Dataflow {
             Some(commit) => dataflow.resume(&commit).await?,
             None => dataflow.seed(RelationId::UNIT, Vec::new()),
         }
+        dataflow.note_unread();
         dataflow.host.spending.retain(|view| dataflow.views.contains_key(&view));
         dataflow.pacing.follow(&dataflow.catalog);
         Ok(dataflow)
@@ -168,6 +169,7 @@ impl Dataflow {
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
         self.detach_readers(barrier);
         if !barrier.definitions.is_empty() {
+            self.note_unread();
             self.pacing.follow(&self.catalog);
         }
 

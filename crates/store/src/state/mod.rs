@@ -74,6 +74,9 @@ impl Default for Sizes {
 /// While commits stall, this many epochs' runs are flushed together, as lookups slow down with each.
 const MAX_EPOCHS_IN_MEMORY: u32 = 16;
 
+/// An arrangement is *busy* until this many flushes in a row have brought it nothing.
+const BUSY_FLUSHES: u8 = 2;
+
 /// The arrangements of one worker in one generation. Dropping it stops its tasks.
 pub struct State {
     shared: Arc<Shared>,
@@ -97,6 +100,8 @@ struct Shared {
     arrangements: Mutex<BTreeMap<ArrangementId, Arc<Arrangement>>>,
     /// The views whose arrangements no epoch reads yet.
     unfinished: Mutex<BTreeSet<RelationId>>,
+    /// The arrangements that epochs only append to.
+    unread: Mutex<Arc<BTreeSet<ArrangementId>>>,
     unflushed_bytes: AtomicU64,
     /// Touched by each flush and each compaction, as either may make a compaction due.
     stored: watch::Sender<()>,
@@ -120,6 +125,8 @@ struct Runs {
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,
     flushing: usize,
+    /// How many more flushes may bring it nothing, before it counts as idle.
+    busy_for: u8,
     /// What [`Arrangement::listed`] last gave.
     listed: Option<[Arc<Trace>; 2]>,
 }
@@ -170,6 +177,7 @@ impl State {
             objects: Objects::new(store, generation, worker, sizes, background.home()),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
+            unread: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
             stored: watch::Sender::new(()),
             are_merges_paused: watch::Sender::new(false),
@@ -359,6 +367,11 @@ impl State {
         *self.shared.unfinished.lock() = views;
     }
 
+    /// Says which arrangements epochs only append to. Those are merged less often.
+    pub fn set_unread(&mut self, arrangements: BTreeSet<ArrangementId>) {
+        *self.shared.unread.lock() = arrangements.into();
+    }
+
     /// The relations whose arrangement of this index has any runs.
     pub fn with_runs_in(&self, index: u32) -> Vec<RelationId> {
         let has_runs = |runs: &Runs| [&runs.stored, &runs.ingested, &runs.memory].iter().any(|it| !it.is_empty());
@@ -445,6 +458,7 @@ impl State {
         let freeze = |arrangement: &Arc<Arrangement>| {
             let runs = &mut *arrangement.runs.lock();
             let fresh = runs.memory[std::mem::replace(&mut runs.flushing, runs.memory.len())..].to_vec();
+            runs.busy_for = if fresh.is_empty() { runs.busy_for.saturating_sub(1) } else { BUSY_FLUSHES };
             (!fresh.is_empty()).then(|| (arrangement.clone(), fresh))
         };
         let runs = arrangements.iter().filter_map(freeze).collect();

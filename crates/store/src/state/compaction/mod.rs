@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use seamline_core::Result;
+use tokio::time::Instant;
 
 use self::merge::Slice;
 use self::policy::Census;
@@ -30,6 +31,8 @@ const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(200);
 const FIRST_PAUSE_FACTOR: u32 = 4;
 /// Each commit adds a run meanwhile, which every lookup has to visit.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// How many pauses come between two looks for dead bytes, which visit every small segment.
+const PAUSES_PER_CENSUS: u32 = 8;
 /// How much of a run is checked for damage at a time.
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -53,8 +56,10 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
         tokio::time::sleep(MAX_PAUSE.min(FIRST_PAUSE_FACTOR * pause())).await;
         stored.mark_changed();
     }
+    let mut census_at = Some(Instant::now());
     while stored.changed().await.is_ok() {
-        let claimed = claim(&shared, lane);
+        let claimed = claim(&shared, lane, census_at.take_if(|at| *at <= Instant::now()).is_some());
+        census_at.get_or_insert_with(|| Instant::now() + PAUSES_PER_CENSUS * MAX_PAUSE.min(pause()));
         let is_idle = claimed.iter().all(Vec::is_empty);
         if is_idle && lane == Lane::Large {
             shared.objects.fuel.clear_arrears();
@@ -85,24 +90,29 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
 
 /// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on: first those that
 /// epochs read, and apart from them those of unfinished views, which are to stay cold in the disk cache.
-fn claim(shared: &Shared, lane: Lane) -> [Vec<(Arc<Arrangement>, Slice)>; 2] {
+fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangement>, Slice)>; 2] {
     let (sizes, unfinished) = (&shared.objects.sizes, shared.unfinished.lock().clone());
     let is_ours =
         |id: &ArrangementId| lane == Lane::Small || unfinished.contains(&id.relation) == (lane == Lane::Unfinished);
+    let unread = shared.unread.lock().clone();
     let arrangements = shared.arrangements.lock();
     let ours = Vec::from_iter(
         arrangements
             .iter()
             .filter(|(id, _)| is_ours(id))
-            .map(|(id, it)| (it.clone(), unfinished.contains(&id.relation))),
+            .map(|(id, it)| (it.clone(), unfinished.contains(&id.relation), !unread.contains(id))),
     );
     drop(arrangements);
 
-    let (is_small, mut census, mut waiting) = (lane == Lane::Small, Census::default(), Vec::new());
-    ours.iter().filter(|_| is_small).for_each(|(arrangement, _)| census.count(&arrangement.runs.lock(), sizes));
-    for (arrangement, is_unfinished) in &ours {
+    let (is_small, mut waiting) = (lane == Lane::Small, Vec::new());
+    let census = (is_small && counts_bytes).then(|| {
+        let mut census = Census::default();
+        ours.iter().for_each(|(arrangement, ..)| census.count(&arrangement.runs.lock(), sizes));
+        census
+    });
+    for (arrangement, is_unfinished, is_read) in &ours {
         let runs = &mut *arrangement.runs.lock();
-        policy::begin_merges(runs, is_small, &census, sizes);
+        policy::begin_merges(runs, is_small, *is_read, census.as_ref(), sizes);
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
         waiting.extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id(), *is_unfinished)));
     }

@@ -1,11 +1,13 @@
 //! Which merges are due. The policy is size-tiered, over [layers](crate::trace::run::Layer).
 //!
 //! 1. **Tiers.** Each tier's layers are four times the size of the last one's, and four of a tier are merged: a row is
-//!    rewritten once for each tier. Among large layers, where a merge costs most, it is eight. Layers count where they
+//!    rewritten once for each tier. It is eight among large layers, where a merge costs most, and in an arrangement that no epoch
+//!    reads, where it gains least. Layers count where they
 //!    overlap: those that came with another worker's partitions lie beside a worker's own, and add nothing to a lookup.
 //! 2. **Dead rows.** Tiers alone would leave deleted rows in the largest layer for ever. So all layers are merged once
 //!    enough of their rows are retractions.
-//! 3. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten.
+//! 3. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten; unless
+//!    its arrangement is busy and it is in the lowest tier, which will be merged within a few commits anyway.
 //!
 //! It looks at runs, and at the segments of small ones only, so its cost doesn't follow the size of the state.
 
@@ -55,9 +57,17 @@ impl Census {
 }
 
 /// Begins the small merges that are due in an arrangement, or else the large ones.
-pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, census: &Census, sizes: &Sizes) {
+/// Without a `census`, it leaves dead bytes alone.
+pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, is_read: bool, census: Option<&Census>, sizes: &Sizes) {
     let all_rows: u64 = runs.stored.iter().map(|run| run.size.rows).sum();
     if !is_small && all_rows < sizes.small_merge_rows {
+        return;
+    }
+    let tier = |size: &Size| {
+        let fan_in = if is_read && size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
+        (fan_in, size.rows.max(FIRST_TIER_ROWS).ilog2() / fan_in.ilog2())
+    };
+    if census.is_none() && !may_be_due(&runs.stored, tier) {
         return;
     }
     let is_free = |layer: &Layer| !runs.damaged.contains(layer) && runs.merges.iter().all(|it| !it.involves(*layer));
@@ -66,16 +76,30 @@ pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, census: &Census, siz
         *free.entry(run.layer()).or_default() += run.size;
     }
     let alone = runs.stored.iter().filter(|run| run.layer.is_none() && run.size.rows < sizes.small_merge_rows);
-    let stranded = Vec::from_iter(alone.filter(|run| census.is_stranded(run)).map(|run| vec![run.layer()]));
+    let growing = runs.stored.iter().filter(|_| runs.busy_for > 0).map(|run| tier(&run.size)).min();
+    let stranded = alone.filter(|run| census.is_some_and(|it| it.is_stranded(run)) && Some(tier(&run.size)) > growing);
+    let stranded = Vec::from_iter(stranded.map(|run| vec![run.layer()]));
 
     let whole = has_many_dead_rows(&free, all_rows, sizes).then(|| free.keys().copied().collect());
-    for inputs in whole.into_iter().chain(full_tiers(&free, &runs.stored)).chain(stranded) {
+    for inputs in whole.into_iter().chain(full_tiers(&free, &runs.stored, tier)).chain(stranded) {
         let rows: Option<u64> = inputs.iter().map(|layer| Some(free.get(layer)?.rows)).sum();
         if rows.is_some_and(|rows| (rows < sizes.small_merge_rows) == is_small) {
             inputs.iter().for_each(|layer| _ = free.remove(layer));
             runs.merges.push(Merge { inputs, output: None, is_small, is_claimed: false });
         }
     }
+}
+
+/// Whether a tier may be full, or many rows dead. It is far quicker than finding out.
+fn may_be_due(runs: &[Arc<Run>], tier: impl Fn(&Size) -> (u64, u32)) -> bool {
+    let (mut counts, size) = ([0; u64::BITS as usize], runs.iter().map(|run| run.size).sum::<Size>());
+    let mut fills_tier = |run: &Run| {
+        let (fan_in, number) = tier(&run.size);
+        counts[number as usize] += 1;
+        counts[number as usize] >= fan_in
+    };
+    runs.iter().any(|run| run.layer.is_some() || fills_tier(run))
+        || runs.len() > 1 && size.retractions * 2 * LARGE_ROWS_PER_RETRACTION >= size.rows
 }
 
 /// Whether it pays to merge all `free` layers. They must be nearly all rows, or the retractions might cancel nothing.
@@ -85,12 +109,15 @@ fn has_many_dead_rows(free: &BTreeMap<Layer, Size>, all_rows: u64, sizes: &Sizes
     free.len() > 1 && retractions * limit >= rows && (all_rows - rows) * 2 * limit <= rows
 }
 
-/// The tiers that have their fan-in, the smallest first.
-fn full_tiers(layers: &BTreeMap<Layer, Size>, runs: &[Arc<Run>]) -> Vec<Vec<Layer>> {
+/// The tiers that have their fan-in, the smallest first. A `tier` is named by that and by its number.
+fn full_tiers(
+    layers: &BTreeMap<Layer, Size>,
+    runs: &[Arc<Run>],
+    tier: impl Fn(&Size) -> (u64, u32),
+) -> Vec<Vec<Layer>> {
     let mut tiers = BTreeMap::<_, Vec<_>>::new();
     for (layer, size) in layers.iter().filter(|_| layers.len() as u64 >= SMALL_FAN_IN) {
-        let fan_in = if size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
-        tiers.entry((fan_in, size.rows.max(FIRST_TIER_ROWS).ilog(fan_in))).or_default().push(*layer);
+        tiers.entry(tier(size)).or_default().push(*layer);
     }
     let full = tiers.into_iter().filter(|((fan_in, _), tier)| match tier.len() as u64 / fan_in {
         0 => false,
