@@ -4,6 +4,9 @@
 //! [quota](super::quota) can lower. All of a worker's rescans share one limit. Beyond that, the views with a real share of the time
 //! are *costly*. Those that rescan one arrangement do so in one pass, and have equal shares of it: for many views, that pass is
 //! cheaper than a partitioned join for each.
+//!
+//! Below that limit, rescanning is renting and a partitioned join is buying, as in the ski rental problem. A view buys once its
+//! rescans have cost as much as that would, beyond its upkeep. So it never loses more than about one backfill to them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +16,13 @@ use seamline_store::ArrangementId;
 
 /// A view whose share is less than one part in this many of the limit is not costly.
 const BLAMELESS: u32 = 8;
+
+/// What a partitioned join takes to store a row of its large side in a backfill, and for each change to that side.
+const BUILD_PER_ROW: Duration = Duration::from_nanos(100);
+const UPKEEP_PER_CHANGE: Duration = Duration::from_nanos(200);
+/// What the stages of a shadow take however few its rows are, and a partitioned join's flows and runs in each epoch.
+const FIXED_BUILD: Duration = Duration::from_millis(500);
+const FIXED_UPKEEP: Duration = Duration::from_millis(1);
 
 /// For each arrangement that one epoch has rescanned: the time that it took, and for which views.
 #[derive(Default)]
@@ -45,6 +55,8 @@ pub(crate) struct SlowRescans {
     /// Those that were costly in the last such epoch.
     suspected: BTreeSet<RelationId>,
     confirmed: BTreeSet<RelationId>,
+    /// The time that each view would have saved with partitioned joins.
+    lost: BTreeMap<RelationId, Duration>,
 }
 
 impl SlowRescans {
@@ -54,6 +66,20 @@ impl SlowRescans {
             let costly = times.costly(limit);
             self.confirmed.extend(costly.intersection(&self.suspected));
             self.suspected = costly;
+        }
+    }
+
+    /// Adds up what the rescans of an epoch with so many `changes` have lost each view, given the `rows` of each arrangement.
+    pub fn charge_rent(&mut self, times: &RescanTimes, changes: u64, rows: impl Fn(ArrangementId) -> u64) {
+        let upkeep = FIXED_UPKEEP + UPKEEP_PER_CHANGE.mul_f64(changes as f64);
+        for (&scanned, (time, views)) in &times.0 {
+            let price = FIXED_BUILD + BUILD_PER_ROW.mul_f64(rows(scanned) as f64);
+            for &view in views {
+                match (self.lost.remove(&view).unwrap_or_default() + *time / views.len() as u32).checked_sub(upkeep) {
+                    Some(lost) if lost > price => _ = self.confirmed.insert(view),
+                    lost => self.lost.extend(lost.map(|lost| (view, lost))),
+                }
+            }
         }
     }
 
@@ -90,6 +116,20 @@ mod tests {
         let (fitting, slow) = (&[(70, 2), (70, 1), (5, 1)], &[(90, 2), (90, 1), (5, 1)]);
         assert_eq!(found(&[fitting, fitting]), [0; 0]);
         assert_eq!(found(&[slow, &[], slow, fitting]), [0, 1, 100]);
+    }
+
+    #[test]
+    fn a_view_buys_once_its_share_of_the_rescans_has_cost_a_backfill() {
+        let epochs_until_found = |views: u32| {
+            let (mut slow, mut times) = (SlowRescans::default(), RescanTimes::default());
+            let scanned = ArrangementId { relation: RelationId(0), index: 0 };
+            (0..views).for_each(|view| times.add(scanned, RelationId(view), Duration::from_millis(33) / views));
+            (1..10_000).find(|_| {
+                slow.charge_rent(&times, 10_000, |_| 10_000_000);
+                !slow.take().is_empty()
+            })
+        };
+        assert_eq!([1, 30].map(epochs_until_found), [Some(51), None]);
     }
 
     #[test]

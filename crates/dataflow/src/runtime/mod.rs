@@ -360,6 +360,7 @@ impl Dataflow {
         let moves = deferrals.moves;
         let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);
         self.slow_rescans.observe(&budget.rescan_times.lock(), max_rescan);
+        self.slow_rescans.charge_rent(&budget.rescan_times.lock(), row_count, |id| state.trace(id).stored_rows());
         let view_times = budget.view_times();
         let whole = view_times.iter().filter(|(view, _)| !stopped.contains_key(view));
         whole.for_each(|(&view, &time)| host.spending.set_usual(view, time));
