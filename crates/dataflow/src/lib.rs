@@ -13,6 +13,7 @@ pub mod explain;
 
 mod backfill;
 mod broadcast;
+mod cutoffs;
 mod exchange;
 mod fused;
 mod graph;

@@ -36,6 +36,7 @@ pub(crate) use self::small_groups::SharedGroups;
 use self::small_groups::SmallGroups;
 pub(crate) use self::top_n::{TopN, Winners};
 pub(crate) use self::window::{Window, measures as window_measures};
+use crate::cutoffs::GroupOrder;
 use crate::output::{Output, ProbeInputs};
 use crate::{Host, shard};
 
@@ -258,7 +259,7 @@ impl Operator {
     }
 
     /// The changes of an update, without those that can't affect the output of an operator with [filters and
-    /// projections](Self::filter_projects): those that fail its filters, and those that rank below a top-N's `winners`,
+    /// projections](Self::filter_projects): those that fail its filters, and those that rank below a top-N's cut-offs or `winners`,
     /// which must be as old as its inputs.
     pub async fn prune(
         &self,
@@ -272,8 +273,13 @@ impl Operator {
             .zip(update.added_up()?)
             .map(|(filter_project, changes)| filter_project.select(changes, output));
         let mut changes = Vec::from_iter(seen);
+        if let (Self::TopN(top_n), Some(cutoffs)) = (self, output.cutoffs)
+            && let Some(by) = top_n.order.first()
+        {
+            changes[0] = cutoffs.prune(&changes[0], GroupOrder { key: update.before[0].layout().key(), by });
+        }
         if let (Self::TopN(top_n), Some(winners)) = (self, winners) {
-            changes[0] = top_n.prune(&update.before[0], &changes[0], winners, output.host).await?;
+            changes[0] = top_n.prune(&update.before[0], &changes[0], winners, output).await?;
         }
         Ok(changes.into_iter().map(|changes| vec![changes]).collect())
     }

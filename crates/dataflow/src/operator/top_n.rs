@@ -14,8 +14,9 @@ use seamline_store::{ArrangementId, Found, Located, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::filter_project::FilterProject;
+use crate::Tuning;
+use crate::cutoffs::GroupOrder;
 use crate::output::Output;
-use crate::{Host, Tuning};
 
 /// The winners are consulted only if the input has this many times their rows. In smaller groups most changes matter.
 const MIN_ROWS_PER_WINNER: u64 = 4;
@@ -67,7 +68,14 @@ impl TopN {
 
     /// Drops the changes of each group that has all its winners, if they all sort strictly after the last of those. Such
     /// rows have `limit` rows ahead of them both before and after, and are ahead of no winner.
-    pub(super) async fn prune(&self, input: &Trace, changes: &Sorted, winners: &Trace, host: &Host) -> Result<Sorted> {
+    pub(super) async fn prune(
+        &self,
+        input: &Trace,
+        changes: &Sorted,
+        winners: &Trace,
+        output: &mut Output<'_>,
+    ) -> Result<Sorted> {
+        let (host, cutoffs) = (output.host, output.cutoffs);
         let worth_it = input.stored_rows() >= MIN_ROWS_PER_WINNER * winners.net_rows();
         let Some(Winners { order, .. }) = self.winners.as_ref().filter(|_| worth_it) else {
             return Ok(changes.clone());
@@ -81,13 +89,19 @@ impl TopN {
         let partitions = found.partitions(&keys);
         let old = Rows::new(&partitions, &found.changes.columns, order);
         let new = Rows::new(changes.partitions(), &changes.changes().columns, &self.order[..order.len()]);
+        let mut lasts = Vec::new();
         let matters = |(winners, mut changes): (Range<usize>, Range<usize>)| {
             let count =
                 found.changes.weights[winners.clone()].iter().fold(0, |sum: u64, &it| sum.saturating_add(it as u64));
             let last = winners.max_by(|&a, &b| old.compare(a, &old, b)).filter(|_| count >= self.limit);
-            last.is_none_or(|last| changes.any(|change| new.compare(change, &old, last).is_le()))
+            let kept = last.filter(|&last| changes.all(|change| new.compare(change, &old, last).is_gt()));
+            lasts.extend(kept);
+            kept.is_none()
         };
         let matters = Vec::from_iter(found.by_key(keys.len()).zip(changed.by_key(keys.len())).map(matters));
+        if let Some(cutoffs) = cutoffs {
+            cutoffs.note(&found.changes, GroupOrder { key: winners.layout().key(), by: &order[0] }, lasts.into_iter());
+        }
         Ok(changes.filter(&changed.keys.iter().map(|&key| matters[key as usize]).collect()))
     }
 
@@ -100,6 +114,10 @@ impl TopN {
         output: &mut Output<'_>,
     ) -> Result<()> {
         let (rows, ranked) = self.rank_groups(keys, input, output).await?;
+        if let (Some(cutoffs), Some(by), 1) = (output.cutoffs, self.order.first(), sign) {
+            let lasts = ranked.iter().filter(|it| *it.ranks.end() as u64 == self.limit).map(|it| it.row as usize);
+            cutoffs.note(&rows, GroupOrder { key: input.layout().key(), by }, lasts);
+        }
         let Tuning { batch_rows, batch_bytes, .. } = output.host.tuning;
         let (indices, mut copies) = (Ranked::rows(&ranked), Ranked::copies(&ranked, sign).peekable());
         for Changes { mut columns, weights } in rows.take_in_batches(indices, batch_rows, batch_bytes) {

@@ -33,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use self::buffer::Buffer;
 pub(crate) use self::probe::{Probe, ProbeId, ProbeInputs};
 use crate::broadcast::{Access, BuildSide};
+use crate::cutoffs::Cutoffs;
 use crate::exchange::Piece;
 use crate::host::budget::FAN_OUT;
 use crate::host::meter::Meter;
@@ -103,6 +104,8 @@ pub(crate) enum Measure {
 pub(crate) struct Output<'a> {
     pub host: &'a Host,
     pub meter: &'a Meter,
+    /// Its flow's, if that is a top-N that is updated by an epoch.
+    pub cutoffs: Option<&'a Cutoffs>,
     /// The most rows that its operator is about to scan, over all pages, until that has counted them towards its hash tables.
     pub rows_ahead: usize,
     sinks: &'a [Sink],
@@ -151,6 +154,7 @@ impl<'a> Output<'a> {
         Self {
             host,
             meter,
+            cutoffs: None,
             rows_ahead: 0,
             sinks,
             errors_target,

@@ -14,6 +14,7 @@ mod deferral;
 mod definitions;
 mod evolve;
 mod fusion;
+mod hot_state;
 mod maintenance;
 mod pacing;
 mod rebuild;
@@ -51,6 +52,7 @@ use crate::host::rescan_times::SlowRescans;
 use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::deferral::{Deferrals, Gains};
 use crate::runtime::fusion::Fusions;
+use crate::runtime::hot_state::HotState;
 use crate::runtime::maintenance::Traffic;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
@@ -99,6 +101,7 @@ pub struct Dataflow {
     slow_rescans: SlowRescans,
     gains: Gains,
     fusions: Fusions,
+    hot_state: HotState,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
@@ -137,6 +140,7 @@ impl Dataflow {
             slow_rescans: SlowRescans::default(),
             gains: Gains::new(),
             fusions: Fusions::default(),
+            hot_state: HotState::default(),
             stages: Stages::default(),
             views: BTreeMap::new(),
             failed: None,
@@ -355,7 +359,9 @@ impl Dataflow {
         }
         let (views, failed) = (&self.views, &mut self.failed);
         let mut deferrals = Deferrals::new((host, state), (&self.catalog, barrier), views, &mut self.gains);
-        let rounds = Rounds { host, exchange, state, views, budget, overruns, failed, fusions: &mut self.fusions };
+        self.hot_state.follow(views, &host.tuning);
+        let (fusions, hot_state) = (&mut self.fusions, &self.hot_state);
+        let rounds = Rounds { host, exchange, state, views, budget, overruns, failed, fusions, hot_state };
         let (appends, stopped) = rounds.run(delta, carried, &mut deferrals).await?;
         let moves = deferrals.moves;
         let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);

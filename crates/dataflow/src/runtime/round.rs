@@ -36,6 +36,7 @@ use crate::output::Output;
 use crate::runtime::bundles::{Unbundled, unbundle};
 use crate::runtime::deferral::{Deferrals, Moves};
 use crate::runtime::fusion::{FusedOutput, FusedRun, Fusions};
+use crate::runtime::hot_state::HotState;
 use crate::runtime::shared_lookups::{Handles, SharedLookups};
 use crate::runtime::view::View;
 use crate::{Host, Tuning, shard};
@@ -67,6 +68,7 @@ pub(crate) struct Rounds<'a> {
     pub overruns: Vec<(RelationId, Overrun)>,
     /// Is given the view whose work has failed in a way that ends the generation.
     pub failed: &'a mut Option<RelationId>,
+    pub(super) hot_state: &'a HotState,
     pub(super) fusions: &'a mut Fusions,
 }
 
@@ -390,6 +392,7 @@ impl Rounds<'_> {
         mut lookups: Handles,
         rescans: &SharedRescans,
     ) -> impl Future<Output = Result<Ran>> + use<> {
+        let cutoffs = self.hot_state.cutoffs(flow);
         // A view that is joining has yet to append the output of its last steps.
         let is_ready = self.views[&flow.view()].build.is_none();
         let winners = flow.operator.winners().filter(|_| is_ready).map(|id| self.state.trace(id));
@@ -403,7 +406,11 @@ impl Rounds<'_> {
                     Given { rows: given.rows + pending.stored_rows(), bytes: given.bytes + pending.unpacked_bytes() };
             }
             let meter = Meter::default();
-            let output = || Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
+            let output = || {
+                let mut output = Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
+                output.cutoffs = cutoffs.as_deref();
+                output
+            };
             let work = async {
                 for (input, pending) in &settled {
                     let mut rest = Key::everything();
@@ -415,7 +422,7 @@ impl Rounds<'_> {
                     }
                 }
                 let groups = lookups.take_small_groups(&flow, &mut update, &mut output()).await?;
-                if winners.is_some() || !lookups.is_empty() {
+                if cutoffs.is_some() || !lookups.is_empty() {
                     let prune = || async { flow.operator.prune(&update, winners.as_ref(), &mut output()).await };
                     update.changes = retry(prune).await?;
                     lookups.look_up(&flow, &mut update).await;

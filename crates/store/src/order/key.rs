@@ -25,7 +25,7 @@ const ESCAPE: u8 = 1;
 const SPARE_BYTES: usize = 16 << 10;
 
 /// A place in the order of an arrangement's rows. Ranges of keys include their start and not their end.
-#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(#[serde(serialize_with = "all_at_once", deserialize_with = "from_bytes")] KeyBytes);
 
 /// Most keys need no allocation. The many that the cache keeps would fragment the allocator's smallest size classes, and
@@ -114,7 +114,7 @@ impl Key {
     }
 
     /// What it takes in memory, in bytes.
-    pub(crate) fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         size_of::<Self>() + if self.0.spilled() { self.0.capacity() } else { 0 }
     }
 

@@ -91,6 +91,11 @@ impl<'a> Rows<'a> {
         self.columns.write_key(self.partitions[row], row, key);
     }
 
+    /// A number that never falls as rows rise in the first column. Rows that differ there may share one.
+    pub fn abbreviated(&self, row: usize) -> i64 {
+        self.columns.0[0].abbreviated(row)
+    }
+
     /// The rows that lie in `range`.
     pub fn within(&self, range: &Range<Key>) -> Range<usize> {
         let start = self.count_below(&range.start);
