@@ -117,10 +117,11 @@ impl HashTable {
         Self { widest, bytes, rows, firsts, nexts, is_unique, key: key.to_vec(), filters: filters.collect() }
     }
 
-    /// A filter that passes all values of the column at this `place` in the key, if that is of integers.
+    /// A filter that passes all values of the column at this `place` in the key, if that is of integers or of strings.
     pub fn filter(&self, place: usize) -> Option<&RuntimeFilter> {
-        let values = || map_integers(&self.rows.columns[self.key[place]], |value| value);
-        self.filters[place].get_or_init(|| Some(RuntimeFilter::new(&values()?))).as_ref()
+        let column = &self.rows.columns[self.key[place]];
+        let of_integers = || Some(RuntimeFilter::new(&map_integers(column, |value| value)?));
+        self.filters[place].get_or_init(|| of_integers().or_else(|| RuntimeFilter::of_strings(column))).as_ref()
     }
 
     /// For each of `keys`, the first row that has it, or [`NO_MATCH`]. A key with a NULL matches nothing.

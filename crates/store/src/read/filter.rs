@@ -4,8 +4,13 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use seamline_core::plan::SortKey;
+
 use crate::Block;
 use crate::block::Pick;
+use crate::order::{Column, Values};
 use crate::wide::wide;
 
 /// The most integers that an exact bitmap spans, unless it has over 64 bits for each member anyway. It takes 256 KiB.
@@ -42,6 +47,14 @@ impl RuntimeFilter {
         filter
     }
 
+    /// The filter that passes some byte strings, by their hashes.
+    pub fn of_strings(strings: &ArrayRef) -> Option<Self> {
+        matches!(strings.data_type(), DataType::Utf8 | DataType::Binary).then(|| {
+            let column = Column::new(std::slice::from_ref(strings), SortKey::ascending(0));
+            Self::new(&column.map_strings(0..strings.len(), |string| hash_of(string.bytes())))
+        })
+    }
+
     #[inline(always)]
     fn bit_of(&self, value: i64) -> usize {
         let product = (value.wrapping_sub(*self.range.start()) as u64).wrapping_mul(self.hash.0);
@@ -49,6 +62,16 @@ impl RuntimeFilter {
         let hash = (product ^ product >> 32).wrapping_mul(self.hash.0) >> self.hash.1;
         hash.min(self.bits.len() as u64 * 64 - 1) as usize
     }
+}
+
+/// A quick hash of a string, from its length and its two ends.
+#[inline(always)]
+fn hash_of(string: &[u8]) -> i64 {
+    let (front, back) = match string.first_chunk().zip(string.last_chunk()) {
+        Some((&front, &back)) => (u64::from_le_bytes(front), u64::from_le_bytes(back)),
+        None => (string.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)), 0),
+    };
+    (front.wrapping_add(string.len() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ back.swap_bytes()) as i64
 }
 
 wide! {
@@ -78,8 +101,8 @@ wide! {
     }
 }
 
-/// The picked rows whose `column` passes any of `filters`, and maybe some where it is NULL. `None` if the column is not of
-/// integers, or as soon as over one row in `selective` has passed.
+/// The picked rows whose `column` passes any of `filters`, and maybe some where it is NULL. `None` if the column is neither of
+/// integers nor of strings, or as soon as over one row in `selective` has passed.
 pub(super) fn narrow<L: Copy>(
     picks: &[Pick<L>],
     column: usize,
@@ -88,15 +111,27 @@ pub(super) fn narrow<L: Copy>(
 ) -> Option<Vec<Pick<L>>> {
     let (mut narrowed, mut tested, mut passed, mut values) = (Vec::new(), 0, 0, [0; BATCH]);
     for Pick { block, ranges } in picks {
-        let (integers, mut kept) = (block.integers(column)?, Vec::new());
-        let (least, most) = integers.bounds();
+        let (packed, mut kept) = (block.column(SortKey::ascending(column)).values, Vec::new());
+        let (mut of_entries, mut bounds) = (None, (i128::MIN, i128::MAX));
+        match packed {
+            Values::Packed(integers) => bounds = integers.bounds(),
+            Values::PackedStrings(strings) => {
+                of_entries = strings.dictionary().map(|(codes, entries)| (codes, Vec::from_iter(entries.map(hash_of))));
+            }
+            _ => return None,
+        }
+        let (least, most) = bounds;
         let overlaps = |it: &&RuntimeFilter| least <= (*it.range.end()).into() && most >= (*it.range.start()).into();
         let may_pass = filters.iter().any(overlaps);
         for (lead, Range { start, end }) in ranges.iter().cloned() {
             tested += (end - start) as usize;
             for first in (start..end).step_by(BATCH).filter(|_| may_pass) {
                 let values = &mut values[..BATCH.min((end - first) as usize)];
-                integers.unpack(first as usize, values, |value| value);
+                match (packed, &of_entries) {
+                    (Values::Packed(integers), _) => integers.unpack(first as usize, values, |value| value),
+                    (_, Some((codes, hashes))) => codes.unpack(first as usize, values, |code| hashes[code as usize]),
+                    _ => (first as usize..).zip(&mut *values).for_each(|(row, to)| *to = hash_of(packed.bytes(row))),
+                }
                 let passes = &mut [0; BATCH / 64][..values.len().div_ceil(64)];
                 filters.iter().for_each(|filter| test(filter, values, passes));
                 for (mut passes, first) in passes.iter().copied().zip((first..).step_by(64)) {
