@@ -14,17 +14,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, BinaryArray, Decimal128Array, Int64Array};
-use arrow::buffer::{MutableBuffer, OffsetBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type, Int64Type, ToByteSlice};
+use arrow::buffer::{OffsetBuffer, ScalarBuffer};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type, ToByteSlice};
 use bytes::Bytes;
 use seamline_core::{Changes, Partition, RelationId, terms};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::consolidate::{add_terms, matters};
+use crate::packed::narrow;
 use crate::{ArrangementId, Block, Combiner, Layout, Loose, Sorted, order};
 
 /// Fewer keys than this are sent [loose](Loose), and are sorted without being hashed first.
 const FEW_KEYS: usize = 64;
+
+/// Stands for a column of counts that equals the weights. No [`narrow`] integers begin with it.
+const ALIAS: u8 = 0;
 
 /// The distinct values of some rows' ordered columns, and which of them each row has.
 pub struct Grouping {
@@ -151,9 +155,9 @@ impl<T: PartialEq> Bundler<T> {
             let start = end;
             end = order::gallop(start..numbers.len(), |at| (numbers[at] as usize) < keys.end);
             if start < end {
-                put(out, &[id.relation.0, id.index, (end - start) as u32, 0]);
+                out.extend_from_slice([id.relation.0, id.index, (end - start) as u32, 0].to_byte_slice());
                 let body = out.len();
-                put(out, &numbers[start..end]);
+                narrow::put(out, &numbers[start..end]);
                 put_totals(out, &totals, start..end);
                 let len = (out.len() - body) as u32;
                 out[body - size_of::<u32>()..body].copy_from_slice(len.to_byte_slice());
@@ -180,23 +184,17 @@ impl<T: PartialEq> Bundler<T> {
     }
 }
 
-fn put<T: ArrowNativeType>(out: &mut Vec<u8>, values: &[T]) {
-    out.extend_from_slice(values.to_byte_slice());
-}
-
 fn put_totals(out: &mut Vec<u8>, totals: &Changes, rows: Range<usize>) {
-    put(out, &totals.weights[rows.clone()]);
+    narrow::put(out, &totals.weights[rows.clone()]);
     for column in &totals.columns {
-        let is_alias = is_alias(column, &totals.weights);
-        out.push(is_alias.into());
         match column.data_type() {
-            _ if is_alias => {}
-            DataType::Int64 => put(out, &column.as_primitive::<Int64Type>().values()[rows.clone()]),
+            _ if is_alias(column, &totals.weights) => out.push(ALIAS),
+            DataType::Int64 => narrow::put(out, &column.as_primitive::<Int64Type>().values()[rows.clone()]),
             DataType::Binary => rows.clone().map(|row| column.as_binary::<i32>().value(row)).for_each(|terms| {
-                put(out, &[terms.len() as u32]);
-                put(out, terms);
+                out.extend((terms.len() as u32).to_le_bytes());
+                out.extend_from_slice(terms);
             }),
-            _ => put(out, &column.as_primitive::<Decimal128Type>().values()[rows.clone()]),
+            _ => narrow::put(out, &column.as_primitive::<Decimal128Type>().values()[rows.clone()]),
         }
     }
 }
@@ -276,11 +274,12 @@ impl Grouping {
     /// The sum of one arrangement's `sections`, whose keys it has grouped.
     fn merge(&mut self, layout: &Layout, mut sections: Vec<Section>) -> Sorted {
         let mut rows = Vec::with_capacity(sections.iter().map(|it| it.count).sum());
+        let mut weights = Vec::with_capacity(rows.capacity());
         for Section { offset, count, bytes } in &mut sections {
-            let numbers = take(bytes, *count * size_of::<u32>()).as_chunks().0;
-            rows.extend(numbers.iter().map(|&number| u32::from_le_bytes(number).wrapping_add(*offset)));
+            narrow::take(bytes, *count, &mut rows, |number| (number as u32).wrapping_add(*offset));
+            narrow::take(bytes, *count, &mut weights, |weight| weight as i64);
         }
-        let weights = take_values::<i64>(&mut sections, |_| None);
+        let weights = ScalarBuffer::from(weights);
         let types = &layout.types()[layout.first_sum()..];
         let sums = Vec::from_iter(types.iter().map(|data_type| take_sums(&mut sections, data_type, &weights)));
         let Totals { mut numbers, mut totals } = self.add_up(&rows, &weights, &sums);
@@ -305,37 +304,29 @@ fn take_u32(bytes: &mut &[u8]) -> u32 {
     u32::from_le_bytes(take(bytes, size_of::<u32>()).try_into().expect("four bytes"))
 }
 
-/// The next column of all `sections`. Given a section's bytes and its rows among all, `elsewhere` may say where its values are instead.
-fn take_values<'a, T: ArrowNativeType>(
-    sections: &mut [Section],
-    elsewhere: impl Fn((&mut &[u8], Range<usize>)) -> Option<&'a [T]>,
-) -> ScalarBuffer<T> {
-    let mut values = MutableBuffer::new(sections.iter().map(|it| it.count * size_of::<T>()).sum());
-    for Section { count, bytes, .. } in sections {
-        let start = values.len() / size_of::<T>();
-        match elsewhere((bytes, start..start + *count)) {
-            Some(found) => values.extend_from_slice(found),
-            None => values.extend_from_slice(take(bytes, *count * size_of::<T>())),
-        }
-    }
-    values.into()
-}
-
+/// The next column of all `sections`, which is one of sums.
 fn take_sums(sections: &mut [Section], data_type: &DataType, weights: &ScalarBuffer<i64>) -> ArrayRef {
-    let is_alias = |bytes: &mut &[u8]| take(bytes, 1) == [1];
     match data_type {
-        DataType::Int64 if sections.iter().all(|section| section.bytes[0] == 1) => {
-            sections.iter_mut().for_each(|section| _ = is_alias(&mut section.bytes));
+        DataType::Int64 if sections.iter().all(|section| section.bytes[0] == ALIAS) => {
+            sections.iter_mut().for_each(|section| _ = take(&mut section.bytes, 1));
             Arc::new(Int64Array::new(weights.clone(), None))
         }
         DataType::Int64 => {
-            let counts = take_values(sections, |(bytes, rows)| is_alias(bytes).then(|| &weights[rows]));
-            Arc::new(Int64Array::new(counts, None))
+            let mut counts = Vec::with_capacity(weights.len());
+            for Section { count, bytes, .. } in sections {
+                match bytes.strip_prefix(&[ALIAS]) {
+                    Some(rest) => {
+                        *bytes = rest;
+                        counts.extend(&weights[counts.len()..][..*count]);
+                    }
+                    None => narrow::take(bytes, *count, &mut counts, |count| count as i64),
+                }
+            }
+            Arc::new(Int64Array::from(counts))
         }
         DataType::Binary => {
             let (mut lengths, mut values) = (Vec::new(), Vec::new());
             for Section { count, bytes, .. } in sections {
-                is_alias(bytes);
                 for _ in 0..*count {
                     let len = take_u32(bytes) as usize;
                     lengths.push(len);
@@ -345,8 +336,9 @@ fn take_sums(sections: &mut [Section], data_type: &DataType, weights: &ScalarBuf
             Arc::new(BinaryArray::new(OffsetBuffer::from_lengths(lengths), values.into(), None))
         }
         decimal => {
-            sections.iter_mut().for_each(|section| _ = is_alias(&mut section.bytes));
-            Arc::new(Decimal128Array::new(take_values(sections, |_| None), None).with_data_type(decimal.clone()))
+            let mut sums = Vec::with_capacity(weights.len());
+            sections.iter_mut().for_each(|it| narrow::take(&mut it.bytes, it.count, &mut sums, |sum| sum));
+            Arc::new(Decimal128Array::from(sums).with_data_type(decimal.clone()))
         }
     }
 }

@@ -3,6 +3,7 @@
 mod dictionary;
 mod grid;
 mod integers;
+pub(crate) mod narrow;
 mod places;
 mod strings;
 
