@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import os
 import subprocess
 from pathlib import Path
 
@@ -118,7 +117,7 @@ def test_many_lookups_may_miss_the_disk_cache_at_once(launch):
                 assert cluster.sql(f"SELECT * FROM found{view}") == [(250 * first, 250 * first * 64)]
 
 
-@pytest.mark.timed  # Where other programs fill the machine, long reads are rightly given the usual priority.
+@pytest.mark.timed
 @pytest.mark.parametrize(
     "query",
     [
@@ -130,22 +129,18 @@ def test_many_lookups_may_miss_the_disk_cache_at_once(launch):
 )
 def test_a_long_read_takes_only_the_time_that_epochs_leave(cluster, query):
     def ticks():
-        """The time that the worker's threads have had on a processor, outside the kernel, by their present policy."""
-        ticks_by_policy = collections.Counter()
+        """The time that the worker's threads have had on a processor, outside the kernel, by whether they run long reads."""
+        ticks_by_kind = collections.Counter()
         for thread in Path(f"/proc/{cluster.workers[0].pid}/task").iterdir():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                fields = (thread / "stat").read_text().rpartition(")")[2].split()
-                ticks_by_policy[int(fields[38])] += int(fields[11])
-        return ticks_by_policy
+                name, _, fields = (thread / "stat").read_text().rpartition(")")
+                ticks_by_kind[name.endswith("long-reads")] += int(fields.split()[11])
+        return ticks_by_kind
 
-    def ticks_at_rest():
-        """Background threads that other programs starve are raised to SCHED_BATCH for 5 s, and must then go back."""
-        return until(lambda: None if os.SCHED_BATCH in (now := ticks()) else now, "no thread is raised")
-
-    before = ticks_at_rest()
+    before = ticks()
     subprocess.run([program("psql"), cluster.workers[0].sql, "-c", query], stdout=subprocess.DEVNULL, check=True)
-    taken = ticks_at_rest() - before
-    assert taken[os.SCHED_IDLE] > taken[os.SCHED_OTHER]
+    taken = ticks() - before
+    assert taken[True] > taken[False]
 
 
 def test_a_read_that_outgrows_its_room_to_spill_fails_by_itself(cluster):

@@ -2,13 +2,14 @@
 
 import os
 import signal
-import subprocess
 import sys
 import time
 
+import pyarrow as pa
 import pytest
-from harness import known_issue, refused, until
+from harness import in_background, refused, until
 from harness.cluster import BINARY, patiently
+from harness.loads import USUAL, hashed, stream_steadily
 from harness.processes import spawn
 from harness.staleness import answers_within
 from shop import ORDERS, WITNESSES
@@ -87,34 +88,26 @@ def test_a_backfill_only_worker_takes_scans_and_can_be_stopped_in_their_midst(cl
     oracle.check()
 
 
-def may_raise_priorities():
-    """Not even root may, in most containers."""
-    attempt = "import os; [os.sched_setscheduler(0, it, os.sched_param(0)) for it in (os.SCHED_IDLE, os.SCHED_BATCH)]"
-    return subprocess.run([sys.executable, "-c", attempt], capture_output=True).returncode == 0
+@pytest.mark.timed
+def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch):
+    """A flood, a backfill and a long read could each fill a core."""
+    cluster, costly = launch(**USUAL | {"workers": 1, "threads": 1}), hashed(20, "(a.id + b.id)::text")
+    load_hot_key(cluster, 10_000)
+    cluster.sql("CREATE TABLE events (n bigint)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW live AS SELECT count(*) FROM events WHERE {hashed(20, 'n::text')} < '1'")
+    batch, query = pa.record_batch({"n": range(5000)}), f"SELECT count(*) FROM hot a, hot b WHERE {costly} < '1'"
+    stream_steadily(cluster, "events", lambda _: batch, 1000)
+    cluster.create_view("v", query)
+    in_background(cluster.sql, query)
 
+    def processor_s():
+        with open(f"/proc/{cluster.workers[0].pid}/stat") as stat:
+            return sum(map(int, stat.read().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
 
-@pytest.mark.skipif(not may_raise_priorities(), reason="raising a thread's priority takes privileges")
-def test_a_backfill_competes_with_other_programs_that_fill_the_machine(launch):
-    cluster = launch(workers=2, threads=1)
-    # The kernel shares a core among sessions first, so the worker has to be in ours.
-    worker = cluster.workers[0]
-    cluster.stop(worker, signal.SIGKILL)
-    cluster.revive(worker)
-    patiently(cluster.sql, "FLUSH")
-    load_hot_key(cluster)
-    threads = [int(thread) for thread in os.listdir(f"/proc/{worker.pid}/task")]
-    background = [thread for thread in threads if os.sched_getscheduler(thread) == os.SCHED_IDLE]
-    hog = spawn([sys.executable, "-c", "while True: pass"], os.devnull)
-    try:
-        for thread in [hog.pid, *background]:
-            os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
-        cluster.create_view("v", "SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
-        until(lambda: os.sched_getscheduler(background[0]) == os.SCHED_BATCH, "the background is raised")
-        cluster.await_ready("v")
-    finally:
-        hog.kill()
-        hog.wait()
-    until(lambda: os.sched_getscheduler(background[0]) == os.SCHED_IDLE, "it is lowered again")
+    time.sleep(2)
+    began, before_s = time.monotonic(), processor_s()
+    time.sleep(8)
+    assert 0.3 < (processor_s() - before_s) / (time.monotonic() - began) < 1.25
 
 
 @pytest.mark.timed
@@ -133,13 +126,8 @@ def test_a_backfill_competes_with_other_programs_without_privileges_too(launch):
 
 
 @pytest.mark.timed
-# LONG_DRILLS shows a known issue here: beside 30 busy programs, a backfill got 0.1 s of a core in a minute. Off because
-# that crowd would slow other tests. Turn it on after a change to threads' priorities. See "Starved steps" in
-# journal/long-runs.md.
-@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it crowds a core: set LONG_DRILLS")
-@known_issue("where other programs keep the epochs waiting for a core too, a backfill gets next to none", strict=False)
 def test_a_backfill_competes_with_so_many_programs_that_epochs_wait_too(launch):
-    """A fair share of the core would be two seconds in the minute, and it gets a tenth of one. Without the updates it passes."""
+    """A fair share of the core would be two seconds in the minute."""
     cluster = launch(workers=2, threads=1)
     cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
     cluster.revive(worker)

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Host;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
-use crate::host::run_anew_if_starved;
+use crate::host::run_on;
 use crate::profile::Profile;
 use crate::sample::SampleRead;
 use crate::selection::{HistoryRead, PageRead, Selected};
@@ -68,12 +68,8 @@ pub async fn serve(host: &Host, request: Request) -> Result<Response> {
         }
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
-            let shared = Arc::new((step, host.in_background()));
-            let attempt = move || {
-                let shared = shared.clone();
-                async move { contain(shared.0.run(&shared.1)).await }
-            };
-            Reply::Stepped(run_anew_if_starved(&host.background, attempt).await?)
+            let lent = host.in_background();
+            Reply::Stepped(run_on(&host.background, async move { contain(step.run(&lent)).await }).await?)
         }
     };
     Ok(Response(reply))
@@ -86,10 +82,7 @@ pub(crate) fn start_step(
     scanner: Option<(Arc<dyn Caller>, Scanner)>,
 ) -> BoxFuture<'static, Result<Stepped>> {
     let lent = host.clone();
-    run_anew_if_starved(&host.background, move || {
-        let (host, step, scanner) = (lent.clone(), step.clone(), scanner.clone());
-        async move { step_at(&host, step, scanner).await }
-    })
+    run_on(&host.background, async move { step_at(&lent, step, scanner).await })
 }
 
 /// Runs a step at `scanner`, if there is one and it answers, and otherwise here.

@@ -102,10 +102,10 @@ impl Rig {
             let host = Host {
                 store: Store::new(bucket.clone(), None).expect("no folder is needed"),
                 compiler: Arc::new(SqlCompiler),
-                foreground: runtime.clone(),
-                storing: runtime.clone(),
+                foreground: (&runtime).into(),
+                storing: (&runtime).into(),
                 background: (&runtime).into(),
-                reading: runtime.clone(),
+                reading: (&runtime).into(),
                 long_reading: (&runtime).into(),
                 threads: 1,
                 memory_bytes: MEMORY_BYTES,

@@ -254,10 +254,10 @@ impl Cluster {
                     store.caching_at_most(SMALL_CACHE_BYTES * if shape.is_evolving { LONG_ROW_GROWTH } else { 1 })
                 },
                 compiler: Arc::new(Ops),
-                foreground: process.foreground().clone(),
-                storing: process.foreground().clone(),
+                foreground: process.foreground().into(),
+                storing: process.foreground().into(),
                 background: process.background().into(),
-                reading: process.foreground().clone(),
+                reading: process.foreground().into(),
                 long_reading: process.background().into(),
                 threads: 1,
                 memory_bytes: shape.memory_bytes,

@@ -38,7 +38,6 @@
 //! the invariant: [`lag`] and [`limiter`] only say when a step is due, and how much it may scan.
 
 pub(crate) mod chunked_catch_up;
-mod fairness;
 mod lag;
 mod limiter;
 mod limits;

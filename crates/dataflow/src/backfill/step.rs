@@ -23,7 +23,6 @@ use seamline_store::{Key, Sorted, State, Store, Trace, retry};
 use serde::{Deserialize, Serialize};
 
 use super::chunked_catch_up::{CaughtUpChunk, ChunkedCatchUp, Cursor, rows_within};
-use super::fairness::share_thread;
 use super::limits::{self, SHRINK};
 use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::exchange::Piece;
@@ -176,7 +175,7 @@ impl Step {
                 _ => limits::is_too_much(&tuning, cost).then_some(None),
             };
             let attempt = self.attempt(host, &meter, page_rows, |cost| limits::is_enough(&tuning, cost), &catching_up);
-            match share_thread(meter.run(host, Box::pin(attempt), objection), || meter.read().time).await {
+            match meter.run(host, Box::pin(attempt), objection).await {
                 // Rows that had to be in one batch were too many.
                 Ok((Err(error), _))
                     if error.state == SqlState::REFUSED && (page_rows > 1 || !catching_up.lock().is_empty()) => {}

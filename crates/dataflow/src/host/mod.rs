@@ -17,8 +17,7 @@ use seamline_core::Result;
 use seamline_core::cancel::Cancel;
 use seamline_core::expr::Compiler;
 use seamline_core::memory::Account;
-use seamline_store::{Pool, Sizes, Store, joined};
-use tokio::runtime::Handle;
+use seamline_store::{Pool, Sizes, Store};
 
 use crate::{Broadcasts, Pages, Spending, TableCosts};
 
@@ -30,16 +29,16 @@ pub struct Host {
     /// Compiles the expressions in plans.
     pub compiler: Arc<dyn Compiler>,
     /// Runs the work that a barrier waits for.
-    pub foreground: Handle,
-    /// Runs flushes and the merges that can't wait. Among an epoch's hundreds of tasks, they would seldom get a turn.
-    pub storing: Handle,
-    /// Runs scans and large merges. Its threads should have a lower priority.
+    pub foreground: Pool,
+    /// Runs flushes and the merges that can't wait.
+    pub storing: Pool,
+    /// Runs scans and large merges.
     pub background: Pool,
     /// Runs the pages of clients' reads, so that no epoch queues behind them.
-    pub reading: Handle,
-    /// Runs those of large or costly reads, so that no backfill does. Its threads should have a lower priority.
+    pub reading: Pool,
+    /// Runs those of large or costly reads, so that no backfill does.
     pub long_reading: Pool,
-    /// How many threads each of these has.
+    /// How many cores these share.
     pub threads: usize,
     /// The memory that the worker may use.
     pub memory_bytes: u64,
@@ -170,27 +169,6 @@ impl Tuning {
     }
 }
 
-/// [`run_on`], for work that can start again. It does if its thread starves, on which even one poll could take a minute.
-pub(crate) fn run_anew_if_starved<T, F>(
-    pool: &Pool,
-    work: impl Fn() -> F + Send + 'static,
-) -> BoxFuture<'static, Result<T>>
-where
-    T: Send + 'static,
-    F: Future<Output = Result<T>> + Send + 'static,
-{
-    let (pool, account, starved) = (pool.clone(), Account::current(), pool.starved());
-    let first = run_on(&pool, work());
-    Box::pin(async move {
-        tokio::select! {
-            biased;
-            outcome = first => return outcome,
-            () = starved => {}
-        }
-        account.call(move || run_on(&pool, work())).await
-    })
-}
-
 /// Starts `work` on `pool` at once, for the current account. Dropping the future stops it, even within an expression.
 pub(crate) fn run_on<T, F>(pool: impl Into<Pool>, work: F) -> BoxFuture<'static, Result<T>>
 where
@@ -202,6 +180,6 @@ where
     let task = pool.into().run(Account::current().run(async { cancel.run(work).await? }));
     Box::pin(async {
         let _guard = guard;
-        joined(task.await)
+        task.await
     })
 }

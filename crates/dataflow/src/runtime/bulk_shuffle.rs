@@ -25,7 +25,7 @@ use crate::backfill::Lags;
 use crate::exchange::{Arrived, BulkShuffleStatus, Exchange, Piece, RoundStatus};
 use crate::graph::Graph;
 use crate::host::budget::EpochBudget;
-use crate::host::{run_anew_if_starved, run_on};
+use crate::host::run_on;
 use crate::runtime::view::View;
 use crate::{Host, shard};
 
@@ -203,11 +203,7 @@ impl Transfer {
             Bulk { layout: self.layout(id).clone(), shards: shard::ranges(sizes, count), blocks }
         });
         let (writer, sums) = (self.writer.clone(), Vec::from_iter(sums));
-        let attempt = move || {
-            let (writer, sums) = (writer.clone(), sums.clone());
-            async move { writer.write(sums).await }
-        };
-        let stored = run_anew_if_starved(&self.host.background, attempt).await?;
+        let stored = run_on(&self.host.background, async move { writer.write(sums).await }).await?;
         Ok(ids.into_iter().zip(stored).collect())
     }
 

@@ -20,7 +20,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
 use seamline_core::{Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState};
-use seamline_store::{Cut, State, Trace};
+use seamline_store::{Class, Cut, State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, ENOUGH_TIME, Lags, RateLimiter, Ticket};
@@ -30,7 +30,7 @@ use crate::host::run_on;
 use crate::host::spending::FlowWork;
 use crate::request::start_step;
 use crate::runtime::split;
-use crate::runtime::view::View;
+use crate::runtime::view::{Build, View};
 use crate::{Caller, Host, Tuning};
 
 type Views = BTreeMap<RelationId, View>;
@@ -173,13 +173,14 @@ impl Scheduler {
     ///
     /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
     fn urgent(&self, views: &Views, unfinished: &[RelationId]) -> impl Iterator<Item = RelationId> {
-        let max_time = URGENT_TIME * self.host.threads as u32;
-        let is_urgent = move |id: &RelationId| {
-            views[id].build.as_ref().is_some_and(|build| build.overrun.is_some() && build.trailing_time < max_time)
-        };
+        let is_urgent = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| self.is_urgent(build));
         let running = self.running.iter().filter(|running| is_urgent(&running.view)).count();
         let has_slot = running < self.max_own_steps() * 3 / 4;
         unfinished.iter().copied().filter(move |id| has_slot && is_urgent(id))
+    }
+
+    fn is_urgent(&self, build: &Build) -> bool {
+        build.overrun.is_some() && build.trailing_time < URGENT_TIME * self.host.threads as u32
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any.
@@ -396,8 +397,9 @@ impl Scheduler {
             ..step
         };
         let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
-        let (host, other) =
-            (self.host.in_background(), scanner.clone().or(other).map(|other| (self.caller.clone(), other)));
+        let other = scanner.clone().or(other).map(|other| (self.caller.clone(), other));
+        let class = if self.is_urgent(build) { Class::CatchUps } else { Class::Backfills };
+        let host = Host { background: self.host.background.for_class(class), ..self.host.in_background() };
         let result = if is_split {
             let helpers = self.others.iter().map(|other| Some((self.caller.clone(), other.clone())));
             let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);

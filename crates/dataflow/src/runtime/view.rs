@@ -231,7 +231,7 @@ impl View {
         });
         let last_steps = stream::iter(Vec::from_iter(steps)).map(|step| {
             let (host, budget) = (host.clone(), budget.clone());
-            run_on(&host.foreground.clone(), async move {
+            run_on(host.foreground.clone(), async move {
                 Ok(step.run_whole(&host, &budget).await?.map(|stepped| (step.flow.round, stepped.pieces)))
             })
         });

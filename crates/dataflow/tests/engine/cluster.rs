@@ -330,10 +330,10 @@ impl Cluster {
         Host {
             store: Store::new(Bucket::new(self.objects.clone()), None).unwrap(),
             compiler: Arc::new(Ops),
-            foreground: Handle::current(),
-            storing: Handle::current(),
+            foreground: (&Handle::current()).into(),
+            storing: (&Handle::current()).into(),
             background: (&Handle::current()).into(),
-            reading: Handle::current(),
+            reading: (&Handle::current()).into(),
             long_reading: (&Handle::current()).into(),
             threads: 2,
             memory_bytes: 1 << 30,

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
 use seamline_core::{Barrier, Catalog, Epoch, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
-use tokio::runtime::Handle;
+use seamline_store::Pool;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -123,9 +123,9 @@ impl WorkerAssignment {
     }
 
     /// Does `work` until the assignment ends. If it fails, so does the generation.
-    fn spawn(self: &Arc<Self>, runtime: &Handle, work: impl Future<Output = Result<()>> + Send + 'static) {
+    fn spawn(self: &Arc<Self>, pool: &Pool, work: impl Future<Output = Result<()>> + Send + 'static) {
         let this = self.clone();
-        runtime.spawn(self.ended.clone().run_until_cancelled_owned(async move {
+        pool.spawn(self.ended.clone().run_until_cancelled_owned(async move {
             let result = AssertUnwindSafe(work).catch_unwind().await;
             if let Err(error) = result.unwrap_or_else(|_| Err(SqlState::INTERNAL.error("the dataflow panicked"))) {
                 tracing::warn!("generation {} can't go on: {error}", this.terms.generation);

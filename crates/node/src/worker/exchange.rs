@@ -10,12 +10,12 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use seamline_core::{Error, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Frame, Peers};
+use seamline_store::Pool;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::WorkerAssignment;
 use super::grid::Grid;
@@ -97,15 +97,13 @@ impl Mesh {
                 continue;
             }
             // A task for each, so that all of the caller's threads encode and decode.
-            swaps.push(AbortOnDropHandle::new(tokio::spawn(async move {
+            swaps.push(Pool::current().run(async move {
                 let mut link = link.lock().await;
                 message.map_or(Ok(()), |message| link.send(&message))?;
                 Ok::<_, Error>(if is_sender { Some((member, link.recv().await?)) } else { None })
-            })));
+            }));
         }
         let from_itself = (self.me, own(to_itself)?);
-        let swaps =
-            swaps.into_iter().map(|swap| async { swap.await.map_err(|error| SqlState::INTERNAL.error(error))? });
         Ok(try_join_all(swaps).await?.into_iter().flatten().chain([from_itself]).collect())
     }
 

@@ -34,6 +34,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::TryFutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use seamline_control::catalog_size;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
@@ -49,7 +50,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
@@ -95,7 +95,7 @@ struct Shared {
     /// Its own SQL sessions, once it has a gateway.
     sessions: OnceLock<Arc<dyn Sessions>>,
     /// From the news of a join or a drain, until the next change of assignment.
-    warming: Mutex<Option<AbortOnDropHandle<()>>>,
+    warming: Mutex<Option<BoxFuture<'static, Result<()>>>>,
     /// Whether its path to the bucket has proved so slow that it fetches others' partitions from their owners.
     follows_owners: AtomicBool,
     /// The partitions that it would get if their owners failed.
@@ -149,7 +149,7 @@ impl Worker {
         });
         shared.environment.runtime.spawn(shared.clone().follow());
         shared.environment.runtime.spawn(shared.clone().listen());
-        shared.host.storing.spawn(shared.host.background.run(shared.clone().keep_second_home()));
+        shared.host.background.spawn(shared.clone().keep_second_home());
         Self(shared)
     }
 

@@ -16,9 +16,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use seamline_control::message::{Start, Ticket, ToLeader, Warmth};
 use seamline_core::{Epoch, Partition, Result, WorkerIndex};
-use seamline_store::{AskOwner, Fetched, Prefetcher};
+use seamline_store::{AskOwner, Class, Fetched, Prefetcher};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
 use crate::network::Sender;
@@ -40,7 +39,7 @@ impl Shared {
     /// Follows the partitions of a handover until the generation changes, and tells the leader whenever it is warm.
     pub(super) fn start_warming(self: &Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
         let warming = (!partitions.is_empty()).then(|| self.clone().warm(leader, ticket, partitions));
-        *self.warming.lock() = warming.map(|it| AbortOnDropHandle::new(self.host.storing.spawn(it)));
+        *self.warming.lock() = warming.map(|it| self.host.storing.for_class(Class::Merges).run(it.map(Ok)));
     }
 
     async fn warm(self: Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {

@@ -138,10 +138,10 @@ impl Rig {
         Host {
             store: Store::new(self.bucket.clone(), None).unwrap(),
             compiler: Arc::new(NoExpressions),
-            foreground: Handle::current(),
-            storing: Handle::current(),
+            foreground: (&Handle::current()).into(),
+            storing: (&Handle::current()).into(),
             background: (&Handle::current()).into(),
-            reading: Handle::current(),
+            reading: (&Handle::current()).into(),
             long_reading: (&Handle::current()).into(),
             threads: 1,
             memory_bytes: 64 << 20,

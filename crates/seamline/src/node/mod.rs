@@ -4,7 +4,6 @@
 //! is an ordinary way to stop.
 
 pub mod coordinator;
-mod priority;
 mod process;
 pub mod worker;
 

@@ -11,11 +11,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use seamline_core::memory;
-use seamline_store::Store;
+use seamline_store::{Class, Executor, Store, Threads};
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
-
-use super::priority::{self, Rank};
 
 /// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
@@ -40,7 +38,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(20);
 /// How many times the process has been seen above its high-water mark.
 static SHORTAGES: AtomicU64 = AtomicU64::new(0);
 
-/// A set of threads with one job.
+/// A tokio runtime with one job. A worker computes on its [`Executor`].
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pool {
     /// Heartbeats, barriers and bytes between nodes, which nothing else may hold up.
@@ -51,52 +49,41 @@ pub enum Pool {
     Clients,
     /// Connectors.
     Sources,
-    /// The joins, groups and sorts of one-off queries.
+    /// The joins, groups and sorts of one-off queries, until they prove long.
     Queries,
-    /// What is left of those that have proved long, at the priority of the background.
-    LongReads,
-    /// The pages of stored rows that queries ask for.
-    Pages,
-    /// Those of large or costly reads, at the priority of the background.
-    LongPages,
-    /// The work that a barrier waits for.
-    Foreground,
-    /// The flushes that a commit waits for, and the merges that keep lookups quick.
-    Storing,
-    /// Scans and large merges, which get only the time that the others leave.
-    Background,
+    /// The timers, requests and files of epochs.
+    EpochIo,
+    /// Those of flushes and merges.
+    StoringIo,
+    /// Those of backfills and reads, which are not to queue ahead of the others.
+    ScanIo,
+}
+
+/// Starts the executor of a worker that computes on this many `cores`.
+pub fn start_executor(cores: usize) -> Result<Executor> {
+    let start = |pool: Pool, readers| pool.start_with(cores.div_ceil(2), Some(readers * (cores + SPARE_READ_THREADS)));
+    let (epochs, storing, scans) =
+        (start(Pool::EpochIo, 1)?, Pool::StoringIo.start(cores.div_ceil(2))?, start(Pool::ScanIo, 3)?);
+    let runtime = move |class| match class {
+        Class::Epochs => epochs.handle().clone(),
+        Class::Flushes | Class::Merges => storing.handle().clone(),
+        Class::Reads | Class::CatchUps | Class::Backfills | Class::LongReads => scans.handle().clone(),
+    };
+    Ok(Executor::start(cores, Threads { stack_bytes: STACK_BYTES, runtime: Box::new(runtime), on_idle: trim_heap })?)
 }
 
 impl Pool {
     /// Starts the pool. It lasts as long as the process, whose end waits for none of its tasks.
     pub fn start(self, threads: usize) -> Result<&'static Runtime> {
-        self.start_with(
-            threads,
-            match self {
-                Self::Background | Self::LongReads | Self::LongPages => Rank::Background,
-                Self::Foreground | Self::Storing => Rank::Urgent,
-                Self::Peers | Self::Coordination | Self::Clients | Self::Sources | Self::Queries | Self::Pages => {
-                    Rank::Usual
-                }
-            },
-        )
+        self.start_with(threads, (self == Self::Coordination).then_some(COORDINATOR_FILE_THREADS))
     }
 
-    /// Starts a pool of the background, whose work moves to threads of the usual priority if it starves.
-    pub fn start_movable(self, threads: usize) -> Result<seamline_store::Pool> {
-        let stand_in = priority::stand_in(move || Ok(self.start_with(threads, Rank::StandIn)?.handle().clone()));
-        Ok(seamline_store::Pool::movable(self.start(threads)?.handle().clone(), stand_in))
-    }
-
-    fn start_with(self, threads: usize, rank: Rank) -> Result<&'static Runtime> {
+    fn start_with(self, threads: usize, max_file_threads: Option<usize>) -> Result<&'static Runtime> {
         let mut builder = Builder::new_multi_thread();
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
-        if matches!(self, Self::Foreground | Self::Background | Self::Pages | Self::LongPages) {
-            builder.max_blocking_threads(threads + SPARE_READ_THREADS);
-        } else if self == Self::Coordination {
-            builder.max_blocking_threads(COORDINATOR_FILE_THREADS);
+        if let Some(count) = max_file_threads {
+            builder.max_blocking_threads(count);
         }
-        builder.on_thread_start(move || priority::enter(rank)).on_thread_stop(priority::leave);
         builder.on_thread_park(trim_heap);
         Ok(Box::leak(Box::new(builder.build()?)))
     }
@@ -108,12 +95,9 @@ impl Pool {
             Self::Clients => "clients",
             Self::Sources => "sources",
             Self::Queries => "queries",
-            Self::LongReads => "long-reads",
-            Self::Pages => "pages",
-            Self::LongPages => "long-pages",
-            Self::Foreground => "foreground",
-            Self::Storing => "storing",
-            Self::Background => "background",
+            Self::EpochIo => "epoch-io",
+            Self::StoringIo => "storing-io",
+            Self::ScanIo => "scan-io",
         }
     }
 }
@@ -211,9 +195,10 @@ pub fn prepare() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if ![Pool::Clients, Pool::Sources, Pool::Queries, Pool::LongReads]
+        if ![Pool::Clients, Pool::Sources, Pool::Queries]
             .map(|it| Some(it.name()))
             .contains(&std::thread::current().name())
+            && Executor::current_class() != Some(Class::LongReads)
             && !seamline_dataflow::is_panic_contained()
         {
             // SAFETY: it only ends the process, and runs nothing that the broken invariant could reach.

@@ -1,6 +1,5 @@
 //! `seamline worker`: the dataflow, with the gateways in front of it. It ends with success only once it has left.
 
-use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -10,11 +9,11 @@ use seamline_dataflow::{Host, Pages, Tuning};
 use seamline_gateway::{Gateway, serve_flight, serve_http, serve_sql};
 use seamline_node::{Environment, Worker};
 use seamline_sql::SqlCompiler;
-use seamline_store::Store;
+use seamline_store::{Class, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::process::{self, Pool};
-use super::{Footing, Identity, priority};
+use super::{Footing, Identity};
 use crate::flags::Resources;
 use crate::ports;
 
@@ -44,11 +43,12 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
-    let long_reads = Pool::LongReads.start_movable(threads + SPARE_QUERY_THREADS)?;
+    let executor = process::start_executor(threads)?;
+    let long_reads = executor.pool(Class::LongReads);
     seamline_sql::move_long_reads(
         move |task| {
-            let running = long_reads.run(task);
-            Box::pin(async { running.await.unwrap_or_else(|stopped| resume_unwind(stopped.into_panic())) })
+            let running = long_reads.run(async { Ok(task.await) });
+            Box::pin(async { running.await.expect("it has no error of its own") })
         },
         process::processor_time,
     );
@@ -60,23 +60,16 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
         .context("can't make a folder for reads to spill to")?;
     seamline_sql::load_pg_catalog();
     let tuning = Tuning::within(resources.memory, threads);
-    // Without partitions there is nothing to give way to, and the owners wait for its scans.
-    let scans = if backfill_only {
-        Pool::Foreground.start(threads)?.handle().into()
-    } else {
-        Pool::Background.start_movable(threads)?
-    };
-    priority::watch(threads, (!backfill_only).then(|| scans.home().clone()))?;
     let vault = Vault::new(&[&environment.secret, &identity.access.password_key()?]).for_store(bucket.clone());
     let store = Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?;
     let host = Host {
         store: process::share_memory(resources.memory, store)?.fetching_at_most(resources.memory / 64),
         compiler: Arc::new(SqlCompiler),
-        foreground: Pool::Foreground.start(threads)?.handle().clone(),
-        storing: Pool::Storing.start(threads)?.handle().clone(),
-        background: scans,
-        reading: Pool::Pages.start(threads)?.handle().clone(),
-        long_reading: Pool::LongPages.start_movable(threads)?,
+        foreground: executor.pool(Class::Epochs),
+        storing: executor.pool(Class::Flushes),
+        background: executor.pool(Class::Backfills),
+        reading: executor.pool(Class::Reads),
+        long_reading: executor.pool(Class::LongReads),
         threads,
         memory_bytes: resources.memory,
         processor_time: process::processor_time,

@@ -13,13 +13,11 @@
 //! is burned only between epochs, unless merges are in *arrears*: they have done less than writes have paid for since they were
 //! last idle, by more than a fixed amount. That delays them by a bounded volume of writes, and leaves the argument above as it is.
 
-use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
-use tokio_util::task::AbortOnDropHandle;
 
 use seamline_core::Result;
 
-use crate::joined;
+use crate::Pool;
 
 const FUEL_PER_BYTE: u64 = 16;
 /// A permit stands for this many bytes.
@@ -34,7 +32,7 @@ pub(super) struct Fuel {
     /// The most permits that are saved up, which bounds a burst.
     capacity: usize,
     priority: watch::Sender<Priority>,
-    background: Handle,
+    background: Pool,
 }
 
 /// What decides whether epochs or merges go first.
@@ -56,7 +54,7 @@ impl Drop for RunningEpoch {
 
 impl Fuel {
     /// None yet. Work without fuel runs on `background`.
-    pub fn new(capacity_bytes: u64, background: Handle) -> Self {
+    pub fn new(capacity_bytes: u64, background: Pool) -> Self {
         let capacity = capacity_bytes.div_ceil(UNIT_BYTES) as usize;
         Self { permits: Semaphore::new(0), capacity, priority: watch::Sender::default(), background }
     }
@@ -86,7 +84,7 @@ impl Fuel {
         work: impl Fn() -> T + Clone + Send + 'static,
     ) -> Result<T> {
         let (permits, when_idle) = (bytes.div_ceil(UNIT_BYTES as usize).min(self.capacity) as u32, work.clone());
-        let when_idle = async { AbortOnDropHandle::new(self.background.spawn(async move { Ok(when_idle()) })).await };
+        let when_idle = async { self.background.run(async move { Ok(when_idle()) }).await };
         self.priority.send_modify(|it| it.arrears = it.arrears.saturating_sub(bytes as u64));
         let max_arrears = MAX_ARREARS * self.capacity as u64 * UNIT_BYTES;
         let fueled = async {
@@ -97,7 +95,7 @@ impl Fuel {
         tokio::select! {
             biased;
             () = fueled => {}
-            done = when_idle => return joined(done),
+            done = when_idle => return done,
         }
         Ok(work())
     }

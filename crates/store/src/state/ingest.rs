@@ -7,12 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use seamline_core::{Epoch, Partition, Result};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::writer::Errand;
 use super::{Shared, State};
 use crate::trace::run::Run;
-use crate::{ArrangementId, Block, Key, Layout, Trace, joined};
+use crate::{ArrangementId, Block, Key, Layout, Pool, Trace};
 
 /// Stores runs that are not yet part of any arrangement. Their objects are spared for as long as their traces live.
 #[derive(Clone)]
@@ -49,11 +48,11 @@ impl RunWriter {
             let (shared, (indices, parts)): (_, (Vec<_>, _)) = (self.0.clone(), shard.into_iter().unzip());
             let writing =
                 async move { shared.objects.write_ranges(&shared.objects.store.cold(), parts, Errand::Ingest).await };
-            (indices, AbortOnDropHandle::new(tokio::spawn(writing)))
+            (indices, Pool::current().run(writing))
         }));
         let mut layers = vec![Vec::<Arc<Run>>::new(); sums.len()];
         for (indices, task) in tasks {
-            for (index, run) in indices.into_iter().zip(joined(task.await)?) {
+            for (index, run) in indices.into_iter().zip(task.await?) {
                 let layer = layers[index].first().map(|first| first.layer());
                 layers[index].extend(run.map(|run| Arc::new(Run { layer, ..run })));
             }

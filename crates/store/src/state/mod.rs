@@ -18,14 +18,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use seamline_core::subscription::Retention;
 use seamline_core::{Epoch, Error, Generation, Partition, RelationId, Result, SqlState, Upload, WorkerIndex};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
 
 use self::backlog::{Backlog, Slot};
 use self::compaction::Lane;
@@ -35,7 +34,7 @@ pub use self::ingest::{Bulk, RunWriter};
 use self::writer::Objects;
 use crate::bucket::seal;
 use crate::trace::run::{Hold, Layer, Merge, Run};
-use crate::{ArrangementId, Block, ChangelogSegment, History, Layout, Manifest, Milestone, Pool, Store, Trace, joined};
+use crate::{ArrangementId, Block, ChangelogSegment, Class, History, Layout, Manifest, Milestone, Pool, Store, Trace};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
@@ -90,7 +89,7 @@ pub struct State {
     ingesting: Vec<Arc<Arrangement>>,
     fresh_bytes: u64,
     fresh_epochs: u32,
-    tasks: JoinSet<Result<()>>,
+    tasks: Mutex<FuturesUnordered<BoxFuture<'static, Result<()>>>>,
     /// Whether it has taken over any manifest.
     has_adopted: bool,
 }
@@ -169,12 +168,12 @@ impl State {
         store: Store,
         (generation, worker): (Generation, WorkerIndex),
         sizes: Sizes,
-        prompt: &Handle,
+        prompt: impl Into<Pool>,
         background: impl Into<Pool>,
     ) -> Self {
-        let background: Pool = background.into();
+        let (prompt, background): (Pool, Pool) = (prompt.into(), background.into());
         let shared = Arc::new(Shared {
-            objects: Objects::new(store, generation, worker, sizes, background.home()),
+            objects: Objects::new(store, generation, worker, sizes, &background),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unread: Mutex::default(),
@@ -183,11 +182,13 @@ impl State {
             are_merges_paused: watch::Sender::new(false),
         });
         let (flushes, queue) = mpsc::unbounded_channel();
-        let mut tasks = JoinSet::new();
-        tasks.spawn_on(flush::run(shared.clone(), queue), prompt);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), prompt);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), prompt);
-        tasks.spawn_on(background.run(compaction::run(shared.clone(), Lane::Unfinished)).map(joined), prompt);
+        let merging = prompt.for_class(Class::Merges);
+        let tasks = Mutex::new(FuturesUnordered::from_iter([
+            prompt.run(flush::run(shared.clone(), queue)),
+            merging.run(compaction::run(shared.clone(), Lane::Small)),
+            merging.run(compaction::run(shared.clone(), Lane::Large)),
+            background.run(compaction::run(shared.clone(), Lane::Unfinished)),
+        ]));
         Self {
             shared,
             backlogs: BTreeMap::new(),
@@ -414,12 +415,12 @@ impl State {
 
     /// Says whether a flush or a compaction has failed for good.
     pub fn check(&mut self) -> Result<()> {
-        self.tasks.try_join_next().map_or(Ok(()), joined)
+        self.tasks.get_mut().next().now_or_never().flatten().unwrap_or(Ok(()))
     }
 
     /// Waits until a flush or a compaction has failed for good. It is safe to cancel.
     pub async fn failure(&mut self) -> Error {
-        let failure = self.tasks.join_next().await.and_then(|task| joined(task).err());
+        let failure = self.tasks.get_mut().next().await.and_then(Result::err);
         failure.unwrap_or_else(|| SqlState::UNAVAILABLE.error("the worker is stopping"))
     }
 

@@ -10,13 +10,11 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
 use super::fuel::Fuel;
@@ -24,7 +22,7 @@ use crate::bucket::seal;
 use crate::format;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Cut, Key, Page, Store, Trace, joined, retry};
+use crate::{Cut, Key, Page, Pool, Store, Trace, joined, retry};
 
 const UPLOADS_AT_ONCE: usize = 4;
 /// Rows that agree in this many bytes of their keys are *alike*, and are kept in one segment if they are few.
@@ -71,7 +69,7 @@ impl Names {
 }
 
 impl Objects {
-    pub fn new(store: Store, generation: Generation, worker: WorkerIndex, sizes: Sizes, background: &Handle) -> Self {
+    pub fn new(store: Store, generation: Generation, worker: WorkerIndex, sizes: Sizes, background: &Pool) -> Self {
         let next = ObjectName { generation, writer: worker as u32, sequence: 0 };
         Self {
             store,
@@ -145,7 +143,7 @@ struct Merging {
     is_last: bool,
     bytes: usize,
     is_vital: bool,
-    task: AbortOnDropHandle<Result<Option<Segment>>>,
+    task: BoxFuture<'static, Result<Option<Segment>>>,
 }
 
 impl Writer<'_> {
@@ -153,7 +151,8 @@ impl Writer<'_> {
     pub async fn write(&mut self, store: &Store, parts: Vec<(Trace, Range<Key>)>) -> Result<Vec<Option<Run>>> {
         self.heats |= store.heats;
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
-        let (threads, block_bytes) = (Handle::current().metrics().num_workers(), self.objects.sizes.packed_block_bytes);
+        let pool = Pool::current();
+        let (threads, block_bytes) = (pool.cores(), self.objects.sizes.packed_block_bytes);
         for (index, (trace, mut range)) in parts.into_iter().enumerate() {
             let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
             let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
@@ -173,7 +172,7 @@ impl Writer<'_> {
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
-                let task = AbortOnDropHandle::new(tokio::spawn(merge));
+                let task = pool.run(merge);
                 merging.push_back(Merging { index, is_last: range.is_empty(), bytes, is_vital, task });
                 // A page of one row may be far larger than a segment should be. Packing it takes several times as much
                 // again, with the places of its first and last rows, so the next is not even read meanwhile.
@@ -185,8 +184,6 @@ impl Writer<'_> {
                 while merging.len() >= most || merging.iter().map(|it| it.bytes).sum::<usize>() > max_bytes {
                     self.append_next(&mut merging, &mut runs).await?;
                 }
-                // Flushes and merges share these threads. A yield after each page would leave this task waiting behind
-                // the merge that it has just spawned, where no other thread can steal it.
                 tokio::task::coop::consume_budget().await;
             }
         }
@@ -214,7 +211,7 @@ impl Writer<'_> {
 
     async fn append_next(&mut self, merging: &mut VecDeque<Merging>, runs: &mut [Run]) -> Result<()> {
         let Merging { index, is_last, is_vital, task, .. } = merging.pop_front().expect("a page being merged");
-        if let Some(merged) = joined(task.await)? {
+        if let Some(merged) = task.await? {
             self.append(merged, &mut runs[index], is_vital);
         }
         // It is as large as a row, and one writer may write thousands of runs.

@@ -63,10 +63,10 @@ impl Audit {
         let host = Host {
             store: Store::new(Bucket::new(objects), None).expect("a store without a folder"),
             compiler: Arc::new(Ops),
-            foreground: runtime.handle().clone(),
-            storing: runtime.handle().clone(),
+            foreground: runtime.handle().into(),
+            storing: runtime.handle().into(),
             background: runtime.handle().into(),
-            reading: runtime.handle().clone(),
+            reading: runtime.handle().into(),
             long_reading: runtime.handle().into(),
             threads: 1,
             memory_bytes: u64::MAX,
