@@ -27,6 +27,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [five-seconds](five-seconds.md) | epochs bounded in time, admission on measured load, and rebuilding what can't catch up |
 | [who-goes-first](who-goes-first.md) | steady rates, trailing views before backfills, and views that waited for nothing |
 | [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
+| [executor](executor.md) | one executor for each worker, in place of thread priorities |
+| [trials](trials.md) | admitting and shedding views by running them |
 | [commit-clock](commit-clock.md) | when commits come, the one controller, and larger epochs for a cluster that is behind |
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
 | [governor](governor.md) | how backfills were first slowed, and views refused |

@@ -98,7 +98,7 @@ def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch):
     batch, query = pa.record_batch({"n": range(5000)}), f"SELECT count(*) FROM hot a, hot b WHERE {costly} < '1'"
     stream_steadily(cluster, "events", lambda _: batch, 1000)
     cluster.create_view("v", query)
-    in_background(cluster.sql, query)
+    in_background(cluster.sql, f"SELECT id FROM generate_series(1, 90000000) AS ids (id) WHERE {hashed(20, 'id::text')} < '0001'")
 
     def processor_s():
         with open(f"/proc/{cluster.workers[0].pid}/stat") as stat:

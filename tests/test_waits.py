@@ -8,7 +8,7 @@ from collections import Counter
 import psycopg
 import pytest
 
-from harness import in_background, known_issue
+from harness import in_background
 from harness.loads import USUAL
 
 pytestmark = pytest.mark.timed
@@ -115,7 +115,6 @@ LARGE_GROUPS = {
 }
 
 
-@known_issue("a group that is computed whole for each change can cost more than an epoch allows", strict=False)
 @pytest.mark.parametrize("shape", ["array_agg", "latest_value", "latest_row_and_count"])
 def test_a_ready_view_answers_reads_under_a_trickle(db, shape):
     """It is built in seconds, and must then keep up with 400 new rows a second."""
@@ -126,7 +125,6 @@ def test_a_ready_view_answers_reads_under_a_trickle(db, shape):
     db.check("v", LARGE_GROUPS[shape])
 
 
-@known_issue("a group that is computed whole for each change can cost more than an epoch allows", strict=False)
 @pytest.mark.parametrize("shape", ["median", "distinct_list", "latest_value", "latest_row_and_count"])
 def test_a_cheap_view_becomes_ready_under_a_trickle(db, shape):
     """On a quiet table it is ready in seconds. Here it must also catch up with 400 new rows a second."""

@@ -10,6 +10,7 @@ mod builds;
 mod catalog;
 mod garbage;
 mod leader;
+mod load;
 #[cfg(test)]
 mod scenarios;
 

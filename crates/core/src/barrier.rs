@@ -1,6 +1,6 @@
 //! A barrier ends an epoch on every worker, and each worker answers it with a report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub struct Barrier {
     pub definitions: Vec<Definition>,
     /// The trailing views that have caught up, and are to be tried in this epoch.
     pub rejoining: Vec<RelationId>,
-    /// The ready views that are to trail from this epoch on, as the cluster is overloaded.
+    /// The ready views that are to trail from this epoch on, as the cluster has no room for them.
     pub shed: Vec<RelationId>,
     /// What the unfinished views may take, from this barrier to the next.
     pub allowance: Allowance,
@@ -44,18 +44,28 @@ pub struct Barrier {
     pub prepared: Option<(WorkerIndex, u64)>,
 }
 
-/// How much of a worker the governor gives to the unfinished views.
+/// What a worker may spend on the views that have no sure place in the epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Allowance {
-    /// The fraction of its threads' time that scans may take; at 1 there is no limit. It is 0 while a commit is stuck,
-    /// and then no step starts at all, as a failure would undo its work.
-    pub share: f64,
+    /// Whether steps start at all. None does while a commit is stuck, as a failure would undo its work.
+    pub starts_steps: bool,
     /// Whether new views take no steps at all, be it to scan or to catch up. Ready views that trail still do, and paused ones catch up.
     pub stops_new_views: bool,
+    /// The views that are on trial in this epoch.
+    pub trial: Trial,
     /// Whether a view that takes too long in an epoch is stopped, and trails. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,
     /// The workers that are there to take scans.
     pub scanners: Vec<Scanner>,
+}
+
+/// Views that an epoch runs after all others, and only as far as it has time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trial {
+    /// The views.
+    pub views: BTreeSet<RelationId>,
+    /// How long the epoch may take before they are stopped.
+    pub deadline: Duration,
 }
 
 /// A worker that owns no partitions and takes no part in barriers. It runs scans for those that do.
@@ -71,7 +81,13 @@ pub struct Scanner {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { share: 1.0, stops_new_views: false, is_enforced: true, scanners: Vec::new() }
+        Self {
+            starts_steps: true,
+            stops_new_views: false,
+            trial: Trial::default(),
+            is_enforced: true,
+            scanners: Vec::new(),
+        }
     }
 }
 
@@ -98,8 +114,10 @@ pub struct EpochReport {
     pub cost: f64,
     /// The part of that for rows within their tables' steady rates.
     pub steady_cost: f64,
-    /// Each view's part of the time that the flows took by the wall clock; nothing, if the epoch was far from its deadline.
+    /// Each view's part of the time that the flows took by the wall clock; nothing, if the epoch was short and no trial.
     pub view_times: Vec<(RelationId, Duration)>,
+    /// How long the last steps of the views that joined took, which no later epoch repeats.
+    pub joining_time: Duration,
     /// What its [steady clock](crate::clock::SteadyClock) says.
     pub time: Option<SystemTime>,
     /// Whether the barrier's [prepared write](Barrier::prepared) was made, if it is this worker's.
@@ -185,8 +203,6 @@ pub struct BuildProgress {
     pub stage_done: bool,
     /// Whether it is further behind the live changes than it means to be.
     pub is_behind: bool,
-    /// The share of this worker's threads that the view would take in the epochs, once that has been measured.
-    pub maintenance: Option<f64>,
     /// Why it was last left out of an epoch, if it is ready.
     pub overrun: Option<Overrun>,
     /// The rows of upstream tables and views that the scans of these partitions have passed on.

@@ -40,7 +40,9 @@ mod id;
 mod identity;
 mod partition;
 
-pub use barrier::{Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, Outgrown, Overrun, Pace, Scanner};
+pub use barrier::{
+    Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, Outgrown, Overrun, Pace, Scanner, Trial,
+};
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{

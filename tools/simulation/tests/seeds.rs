@@ -93,9 +93,7 @@ fn a_seed_repeats_exactly() {
     assert!(first[0] != first[1], "two seeds told the same story");
 }
 
-/// A known issue. Each page of the view's catching up waits for the bucket, as the cache holds too little.
 #[test]
-#[should_panic(expected = "it has not kept up with the live changes")]
 fn a_view_is_built_although_the_cache_is_cramped() {
     simulate(&["5640141", "--quiet"]);
 }

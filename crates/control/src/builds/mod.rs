@@ -3,26 +3,19 @@
 //! Each step follows from the catalog and from one epoch's reports, and workers repeat their reports every epoch. So
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
-pub mod governor;
-pub mod load;
-
-mod admission;
 mod eta;
-mod shedding;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::catalog::{Cause, Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Error, Overrun, RelationId, Result, SqlState, Trailing};
+use seamline_core::{BuildProgress, Catalog, EpochReport, Error, Overrun, RelationId, SqlState, Trailing};
 
-use self::admission::{Admission, Obstacle};
 use self::eta::Eta;
-use self::governor::Stop;
-use self::load::{DataEpoch, Load};
-use self::shedding::Shedding;
 use crate::catalog::{indexes, seeds};
+use crate::load::waits::{self, Obstacle, Wait};
+use crate::load::{DataEpoch, Entrant, Load};
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
@@ -60,11 +53,21 @@ fn must_wait(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) ->
 /// built anew, as a backfill needs none of its old state. Damage may lie in an index, so those that it shares are too.
 /// All that read any of them go back to the queue, where they wait or fail in turn.
 pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Vec<Definition> {
+    fail_or_requeue(catalog, stuck, Vec::new())
+}
+
+/// [`mend`], which also builds the `outdated` views anew.
+fn fail_or_requeue(
+    catalog: &Catalog,
+    stuck: &BTreeMap<RelationId, Error>,
+    outdated: Vec<RelationId>,
+) -> Vec<Definition> {
     let mut states = BTreeMap::new();
     let is_harmed =
         |id, view: &View| matches!(view.state, ViewState::Ready { .. }) && stuck.get(&id).is_some_and(Error::is_damage);
     let harmed = catalog.views().filter(|(id, view)| is_harmed(*id, view));
-    let suspects: BTreeSet<_> = harmed.flat_map(|(_, view)| view.shared()).chain(stuck.keys().copied()).collect();
+    let suspects: BTreeSet<_> =
+        harmed.flat_map(|(_, view)| view.shared()).chain(stuck.keys().copied()).chain(outdated).collect();
     let views = catalog.in_dependency_order().into_iter().filter_map(|(id, relation)| Some((id, relation.view()?)));
     for (id, view) in views.filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
         let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
@@ -78,40 +81,18 @@ pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Ve
     states.into_iter().rev().map(|(id, state)| Definition::SetState(id, state)).collect()
 }
 
-/// Fails with the `refusal`, if there is one and a command's `definitions` create a view that has to be built.
-pub(crate) fn turn_away(refusal: Option<&Error>, definitions: &[Definition]) -> Result<()> {
-    let Some(refusal) = refusal else { return Ok(()) };
-    definitions.iter().try_for_each(|definition| match definition {
-        Definition::Create(_, relation) if relation.view().is_some() => Err(refusal.state.error(format!(
-            "{} \"{}\" is refused: {}",
-            relation.noun(),
-            relation.name,
-            refusal.message
-        ))),
-        _ => Ok(()),
-    })
-}
-
-/// The view, if it is backfilling, and at which stage.
-pub(crate) fn backfilling(catalog: &Catalog, id: RelationId) -> Option<(&View, u32)> {
-    let view = catalog.get(id)?.view()?;
-    if let ViewState::Backfilling { stage } = view.state { Some((view, stage)) } else { None }
-}
-
 /// The cluster's condition when all workers have run an epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct Conditions {
     pub(crate) now: Duration,
     /// The time since the epoch before.
     pub(crate) elapsed: Duration,
-    /// The time since the generation began.
-    pub(crate) generation_age: Duration,
+    /// Whether the epoch was its generation's first.
+    pub(crate) is_first: bool,
     /// The epoch, if it was a data epoch.
     pub(crate) data_epoch: Option<DataEpoch>,
     /// How long the last data epoch took.
     pub(crate) data_epoch_took: Duration,
-    /// Why the governor has stopped the new views, if it has.
-    pub(crate) stop: Option<Stop>,
     /// Whether views have to fit beside the load. They needn't without protection.
     pub(crate) keeps_reserve: bool,
     /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
@@ -126,8 +107,16 @@ pub(crate) struct Steps {
     pub(crate) rejoining: Vec<RelationId>,
     /// See [`seamline_core::Barrier::shed`].
     pub(crate) shed: Vec<RelationId>,
-    /// Whether a view waits only for changes to be measured on.
-    pub(crate) wants_data_epoch: bool,
+}
+
+impl Steps {
+    /// Has a view try the next epoch: by the `definitions` that make it ready, unless it is so already.
+    fn enter(&mut self, view: RelationId, definitions: Option<Vec<Definition>>) {
+        match definitions {
+            Some(definitions) => self.definitions.extend(definitions),
+            None => self.rejoining.push(view),
+        }
+    }
 }
 
 /// What is known of the views that are backfilling or trail.
@@ -136,14 +125,9 @@ pub(crate) struct Builds {
     builds: BTreeMap<RelationId, Build>,
     /// The views that damage has failed since they were last ready.
     retries: BTreeMap<RelationId, Retry>,
-    load: Load,
-    shedding: Shedding,
-    /// Whether a view that was shed has yet to return.
-    is_overloaded: bool,
+    pub(crate) load: Load,
     /// The view without a rate limit whose scan has last moved on, and when.
     last_scan: Option<(RelationId, Duration)>,
-    /// Whether a view has waited for capacity in vain, and the cluster has been full ever since.
-    has_refused: bool,
 }
 
 /// When a view that damage has failed is next built.
@@ -165,7 +149,7 @@ struct Build {
     /// Whether that backfill brings back a view that was readable before. It is never refused for waiting too long.
     is_rebuild: bool,
     eta: Eta,
-    admission: Admission,
+    wait: Wait,
 }
 
 impl Build {
@@ -174,9 +158,10 @@ impl Build {
         let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
         let stage_rows = sum(|part| part.stage_rows.0);
         let has_moved = (stage, stage_rows) != (self.stage, self.stage_rows);
-        if !self.is_new || has_moved || self.admission.obstacle.is_none() {
-            self.admission.made_progress();
+        if !self.is_new || has_moved || self.wait.obstacle.is_none() && view.rate_limit.is_some() {
+            self.wait.restart();
         }
+        self.wait.note_backlog(sum(|part| part.waiting_rows));
         self.rows_scanned = sum(|part| part.rows_scanned);
         self.rows_total = sum(|part| part.rows_total).max(self.rows_scanned);
         (self.stage, self.stage_rows, self.is_new) = (stage, stage_rows, true);
@@ -186,53 +171,25 @@ impl Build {
 }
 
 impl Builds {
-    /// Takes every worker's report of one epoch, which `took` so long, and may have been a `data_epoch`.
-    pub(crate) fn measure_load(&mut self, took: Duration, data_epoch: Option<DataEpoch>, reports: &[EpochReport]) {
-        match data_epoch {
-            Some(data_epoch) => self.load.observe_data_epoch(data_epoch, reports.iter().any(EpochReport::is_congested)),
-            None if reports.iter().any(|report| report.row_count > 0) => self.load.observe_statements(took),
-            None => {}
-        }
-        self.is_overloaded = shedding::is_overloaded(reports);
-        self.has_refused &= self.is_full();
-    }
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.is_overloaded || self.load.is_full()
-    }
-
-    /// What keeps new views out while the cluster is full.
-    fn lack_of_room(&self) -> Obstacle {
-        match self.is_overloaded {
-            true => Obstacle::Overload,
-            false => Obstacle::NoCapacity { load: self.load.average(), maintenance: None },
-        }
-    }
-
-    /// Why a new view is refused at once, if it is. It would only wait as the last one has.
-    pub(crate) fn standing_refusal(&self) -> Option<Error> {
-        self.has_refused.then(|| SqlState::REFUSED.error(self.lack_of_room().explain()))
-    }
-
     /// Takes every worker's report of one epoch, at whose end these views are `trailing`. Moves on the views whose stage
     /// they have all finished, lets in those that have caught up, and fails those that never will.
+    ///
+    /// `begin_trial` is told who wants to enter on trial, and says whether the next epoch will be that.
     pub(crate) fn observe(
         &mut self,
         conditions: Conditions,
         catalog: &Catalog,
         trailing: &BTreeSet<RelationId>,
         reports: &[EpochReport],
+        begin_trial: impl FnOnce(&[Entrant]) -> bool,
     ) -> Steps {
         let mut by_view: BTreeMap<_, Vec<&BuildProgress>> = BTreeMap::new();
         for part in reports.iter().flat_map(|report| &report.builds) {
             by_view.entry(part.view).or_default().push(part);
         }
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
-        let (mut steps, mut stuck) = (Steps::default(), BTreeMap::new());
-        if let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) {
-            steps.shed = self.shedding.observe(data_epoch, reports, catalog, trailing);
-        }
-        let lack_of_room = self.lack_of_room();
+        let mut steps = Steps { shed: self.measure_load(conditions, catalog, trailing, reports), ..Steps::default() };
+        let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (id, parts) in by_view {
             // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
             let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
@@ -243,76 +200,95 @@ impl Builds {
             };
             let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
             let is_last = stage + 1 == parts[0].stages;
-            let stays_out = |upstream| trailing.contains(&upstream) && !steps.rejoining.contains(&upstream);
-            let build = self.builds.entry(id).or_default();
-            let hopeless = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
-            let is_new = !is_ready && !view.has_had_capacity();
-            let (stop, load) = (conditions.stop.filter(|_| is_new), self.load.average());
-            let would_enter = is_last && is_done && is_new && hopeless.is_none() && conditions.keeps_reserve;
-            let was_shed = parts[0].overrun == Some(Overrun::Overload);
-            let maintenance = build.admission.maintenance(conditions.generation_age, &parts);
-            build.admission.obstacle = match stop {
-                _ if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
-                    Some(Obstacle::Upstream)
-                }
-                Some(Stop::Full) => Some(lack_of_room),
-                Some(Stop::Stale) => Some(Obstacle::Stale),
-                None if was_shed => {
-                    let returns = is_done && maintenance.is_some_and(|share| self.shedding.readmit(share));
-                    (!returns).then_some(Obstacle::Overload)
-                }
-                None if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
-                None if !would_enter => None,
-                None => match maintenance {
-                    Some(share) => (!self.load.reserve(share)).then_some(Obstacle::NoCapacity { load, maintenance }),
-                    None => Some(Obstacle::Unmeasured),
-                },
+            let stays_out = |upstream| {
+                trailing.contains(&upstream) && !steps.rejoining.contains(&upstream) || steps.shed.contains(&upstream)
             };
-            steps.wants_data_epoch |= build.admission.obstacle == Some(Obstacle::Unmeasured);
+            let build = self.builds.entry(id).or_default();
+            let hopeless = waits::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
+            let was_shed = parts[0].overrun == Some(Overrun::Overload);
+            let awaits_upstream = is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out);
+            let is_behind = parts.iter().any(|part| part.is_behind);
+            build.wait.obstacle = (awaits_upstream.then_some(Obstacle::Upstream))
+                .or(was_shed.then_some(Obstacle::NoRoom))
+                .or(is_behind.then_some(Obstacle::Behind))
+                .or((!is_ready && self.load.is_full() && view.rate_limit != Some(0)).then_some(Obstacle::NoRoom));
             if !is_ready && build.advance(conditions, view, stage, &parts) && view.rate_limit.is_none() {
                 self.last_scan = Some((id, conditions.now));
             }
-            let competes = |(other, at)| other != id && conditions.now < at + admission::COMPETES_FOR;
-            // A paused view needs no capacity yet, but must keep up with the live changes in the end.
-            let mut elapsed = conditions.elapsed;
-            if stop.is_some() && view.rate_limit == Some(0) {
-                let is_behind = parts.iter().any(|part| part.is_behind);
-                if is_behind { elapsed /= admission::EXCUSED_WAITS_LONGER } else { build.admission.made_progress() }
-            } else if was_shed && !build.is_new
-                || build.is_new
-                    && build.admission.obstacle == Some(Obstacle::Behind)
-                    && self.last_scan.is_some_and(competes)
-            {
-                // Whether it can keep up shows only once the older views or the other backfills leave it the idle time.
-                elapsed /= admission::EXCUSED_WAITS_LONGER;
-            }
-            // A ready view fails with its upstream, if at all, and then comes back with it.
-            let is_excused = is_ready && build.admission.obstacle == Some(Obstacle::Upstream);
             build.is_rebuild |= view.is_being_repaired;
-            let counts = conditions.counts && !is_excused && !build.is_rebuild;
-            let overdue = counts.then(|| build.admission.wait(elapsed, build.is_new)).flatten();
-            self.has_refused |= overdue.is_some() && stop == Some(Stop::Full);
-            if let Some(error) = hopeless.filter(|_| !catalog.superseded().any(|view| view == id)).or(overdue) {
-                build.admission = Admission::default();
-                stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
-            } else if !is_done || build.admission.obstacle.is_some() {
-                continue;
-            } else if is_ready {
-                steps.rejoining.extend(build.admission.attempts(conditions.now).then_some(id));
-            } else if is_last {
-                steps.definitions.extend(indexes::measure(id, view, &parts));
-                steps.definitions.push(Definition::SetState(id, ViewState::Ready { rows_scanned: build.rows_scanned }));
+            let is_new = build.is_new && !build.is_rebuild;
+            let is_excused = if is_new {
+                // Whether it can keep up shows only once the other backfills leave it time.
+                let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;
+                is_behind && (self.last_scan.is_some_and(competes) || build.wait.holds_its_ground())
+                    || self.load.is_full() && (view.rate_limit == Some(0) || !is_behind && !was_shed)
             } else {
+                // It fails with its upstream, if at all, and then comes back with it.
+                build.is_rebuild || awaits_upstream || was_shed || self.load.is_full()
+            };
+            let counts = conditions.counts && (is_ready || build.wait.obstacle.is_some());
+            build.wait.add(if counts { conditions.elapsed } else { Duration::ZERO }, is_new, is_excused);
+            let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
+            if let Some(error) = hopeless.or(build.wait.refusal(is_new)) {
+                build.wait = Wait::default();
+                stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
+            } else if build.wait.has_outlasted_its_backlog() {
+                build.wait = Wait::default();
+                outdated.push(id);
+            } else if !is_done || is_behind || awaits_upstream || is_ready && !build.wait.may_attempt(conditions.now) {
+                continue;
+            } else if !is_last {
                 steps.definitions.push(Definition::SetState(id, ViewState::Backfilling { stage: stage + 1 }));
+            } else {
+                let ready = Definition::SetState(id, ViewState::Ready { rows_scanned: build.rows_scanned });
+                let definitions =
+                    (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, &parts).into_iter().chain([ready])));
+                let needs_room = was_shed || is_new && !view.has_had_capacity();
+                if needs_room && conditions.keeps_reserve && !self.load.is_quiet() {
+                    entering.push((id, Entrant { is_new, is_retry: is_ready }, definitions));
+                } else {
+                    build.wait.attempt(conditions.now, !is_ready);
+                    steps.enter(id, definitions);
+                }
+            }
+        }
+        if begin_trial(&Vec::from_iter(entering.iter().map(|(_, entrant, _)| *entrant))) {
+            for (id, entrant, definitions) in entering {
+                self.builds.entry(id).or_default().wait.attempt(conditions.now, true);
+                self.load.enter(id, entrant);
+                steps.enter(id, definitions);
             }
         }
         steps.definitions.extend(self.retry(conditions.now, catalog));
-        if !stuck.is_empty() {
+        if !stuck.is_empty() || !outdated.is_empty() {
             let mut after = catalog.clone();
             steps.definitions.iter().for_each(|definition| after.apply(definition));
-            steps.definitions.extend(mend(&after, &stuck));
+            steps.definitions.extend(fail_or_requeue(&after, &stuck, outdated));
         }
         steps
+    }
+
+    /// Tells the load of an epoch. Returns the views to shed.
+    fn measure_load(
+        &mut self,
+        conditions: Conditions,
+        catalog: &Catalog,
+        trailing: &BTreeSet<RelationId>,
+        reports: &[EpochReport],
+    ) -> Vec<RelationId> {
+        // Only steady conditions show that there is no room for a view.
+        if conditions.is_first {
+            self.load.cancel_trial();
+            self.builds.values_mut().filter(|build| build.is_new).for_each(|build| build.wait.restart());
+        }
+        let mut shed = reports[0].builds.iter().filter(|part| part.overrun == Some(Overrun::Overload));
+        self.load.is_overloaded = shed.any(|part| !self.is_new(part.view));
+        let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) else { return Vec::new() };
+        // A view that has got through its trial is in no report, and may yet be shed.
+        for view in self.load.trial().views.difference(trailing) {
+            self.builds.entry(*view).and_modify(|it| it.wait.add(conditions.elapsed, it.is_new, !it.is_new));
+        }
+        self.load.observe(data_epoch, reports, catalog, trailing)
     }
 
     /// Queues the views that damage has failed, once their pause is over. An object that was missing may be back.
@@ -346,16 +322,20 @@ impl Builds {
 
     /// Ends the wait of each view that a commit, with this `catalog`, has whole. Only that lets a reader through.
     pub(crate) fn committed(&mut self, catalog: &Catalog, trailing: &Trailing) {
+        // A leader that has not seen a view fail its first trial must not take it for one that was readable.
+        for id in trailing.views().filter(|&id| trailing.cause(id) == Some(Overrun::Overload)) {
+            self.builds.entry(id).or_default().is_new |= trailing.was_never_whole(id);
+        }
         for (&id, build) in &mut self.builds {
             if catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none() {
                 (build.is_new, build.is_rebuild) = (false, false);
-                build.admission.made_progress();
+                build.wait.restart();
             }
         }
     }
 
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
-    /// `governed_by` is why the governor is holding all backfills back.
+    /// `governed_by` is what holds all backfills back, if anything does.
     pub(crate) fn status(&self, present: &Catalog, committed: &Catalog, governed_by: Option<&str>) -> Vec<ViewStatus> {
         let is_unlimited =
             |view: &View| view.rate_limit.is_none() && matches!(view.state, ViewState::Backfilling { .. });
@@ -379,9 +359,9 @@ impl Builds {
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),
                 (ViewState::Backfilling { .. }, limit) => {
-                    let admission = build.map(|build| &build.admission);
+                    let wait = build.map(|build| &build.wait);
                     let obstacle =
-                        admission.and_then(|it| if limit.is_some() { it.lasting_obstacle() } else { it.obstacle });
+                        wait.and_then(|it| if limit.is_some() { it.lasting_obstacle() } else { it.obstacle });
                     (
                         obstacle.map(Obstacle::name).or(limit.map(|_| "rate limit")).or(governed_by),
                         build.filter(|_| limit.is_some() || !are_threads_shared).and_then(|build| build.eta.seconds()),

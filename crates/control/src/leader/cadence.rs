@@ -5,6 +5,8 @@
 //! view, so there is one data epoch for each commit unless an inbox fills. The barriers between are next to free. They pace
 //! backfills and carry definitions, and come on a timer or when someone [asks](Cadence::ask).
 //!
+//! A [trial](crate::load) takes the place of a regular data epoch, and leaves the commit to the barrier after it.
+//!
 //! One barrier is in flight at a time, so each is decided as late as it can be.
 //!
 //! Without early commits, every timed barrier is a data epoch and every Nth commits, whatever anyone asks.
@@ -14,7 +16,7 @@ use std::time::Duration;
 use seamline_core::Epoch;
 
 use crate::Settings;
-use crate::builds::load::{DataEpoch, MAX_PERIOD};
+use crate::load::{DataEpoch, Entrant, MAX_PERIOD};
 use crate::message::Need;
 
 /// Data epochs are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
@@ -62,9 +64,10 @@ pub(crate) struct Cadence {
     /// The time from the data epoch before the last to the last, and whether that came when it did for its own sake.
     data_epoch_period: Duration,
     was_called_for: bool,
-    /// When the last published data epoch was sent, and its predecessor's age as it was published.
-    published_data_epoch_at: Duration,
-    last_peak: Duration,
+    /// When the trial that views wait for is due, and whether it is to have the changes of a whole period.
+    planned_trial: Option<(Duration, bool)>,
+    /// Whether the next barrier begins a trial.
+    is_trial_next: bool,
     next_timed: Duration,
     /// For each [`Need`], the latest epoch from which on it was asked for.
     asked: [Epoch; 3],
@@ -98,8 +101,8 @@ impl Cadence {
             upload_took: Duration::ZERO,
             data_epoch_period: Duration::ZERO,
             was_called_for: false,
-            published_data_epoch_at: now,
-            last_peak: Duration::ZERO,
+            planned_trial: None,
+            is_trial_next: false,
             next_timed: now + settings.barrier_interval,
             asked: [start; 3],
             skips_epoch: false,
@@ -139,11 +142,17 @@ impl Cadence {
         self.must_take_in = true;
     }
 
-    /// Asks for a data epoch now, unless the last was so recent that they would take over half of the time.
-    pub(crate) fn offer_data_epoch(&mut self, now: Duration) {
-        if now >= self.last.data_epoch_at + (2 * self.data_epoch_took).max(self.settings.barrier_interval / 2) {
-            self.ask(Need::DataEpoch, self.next_epoch());
-        }
+    /// Is told after each epoch which `entrants` wait for a trial. Returns whether the next barrier, which then goes at once, begins it.
+    ///
+    /// A first trial comes as soon as data epochs would not take over half of the time.
+    pub(crate) fn plan_trial(&mut self, now: Duration, entrants: &[Entrant]) -> bool {
+        let is_whole = entrants.iter().any(|entrant| entrant.is_retry);
+        let soon = (2 * self.data_epoch_took).max(self.settings.barrier_interval / 2).min(self.interval());
+        let planned = self.planned_trial.filter(|&(_, was_whole)| was_whole || !is_whole);
+        let plan = planned.unwrap_or((self.last.data_epoch_at + if is_whole { MAX_PERIOD } else { soon }, is_whole));
+        self.is_trial_next = !entrants.is_empty() && now >= plan.0 && !self.is_commit_urgent();
+        self.planned_trial = (!entrants.is_empty() && !self.is_trial_next).then_some(plan);
+        self.is_trial_next
     }
 
     /// Asks for an epoch that neither commits nor takes data. A commit that is due goes first, and none can follow it until it is published.
@@ -174,23 +183,17 @@ impl Cadence {
     /// Notes that the commit in flight is durable.
     pub(crate) fn published(&mut self, now: Duration) {
         self.upload_took = now - self.committing_since.take().expect("a commit in flight");
-        self.last_peak = now - self.published_data_epoch_at;
-        self.published_data_epoch_at = self.published_data_epoch_at.max(self.last_commit.data_epoch_at);
-    }
-
-    /// The age of the oldest change that no commit shows: now, or just before the last commit if it was higher then.
-    /// Changes that wait in their producers can't be seen here. They call for data epoch upon data epoch, and so show as load.
-    pub(crate) fn staleness(&self, now: Duration) -> Duration {
-        self.last_peak.max(now - self.published_data_epoch_at)
     }
 
     /// When the next barrier is due, unless that has to wait for the workers.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let finished_at = self.finished_at?;
         let at_once =
-            (self.wants_reserved || self.is_commit_urgent() || self.is_asked(Need::DataEpoch)).then_some(finished_at);
+            (self.is_trial_next || self.wants_reserved || self.is_commit_urgent() || self.is_asked(Need::DataEpoch))
+                .then_some(finished_at);
         let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
         let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
+        let regular = self.planned_trial.map(|(at, _)| at).or(regular);
         [at_once, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
     }
 
@@ -205,9 +208,12 @@ impl Cadence {
             self.next_timed = if on_time { self.next_timed } else { now } + barrier_interval;
         }
 
-        let is_regular = self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at();
-        let commit = is_regular || self.is_commit_urgent();
-        let is_reserved = !commit && std::mem::take(&mut self.wants_reserved);
+        let is_trial = std::mem::take(&mut self.is_trial_next);
+        let awaits_trial = early_commit && self.planned_trial.is_some() && !self.is_asked(Need::DataEpoch);
+        let is_regular =
+            self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at() && !awaits_trial;
+        let commit = !is_trial && (is_regular || self.is_commit_urgent());
+        let is_reserved = !commit && !is_trial && std::mem::take(&mut self.wants_reserved);
         let is_wanted = if !commit {
             self.is_asked(Need::DataEpoch) || is_timed && (!early_commit || self.held)
         } else {
@@ -219,7 +225,7 @@ impl Cadence {
                 false => self.must_commit || is_regular && !(early_commit && is_recent),
             }
         };
-        let data_epoch = !is_reserved && (std::mem::take(&mut self.must_take_in) || is_wanted);
+        let data_epoch = !is_reserved && (std::mem::take(&mut self.must_take_in) || is_wanted || is_trial);
 
         if std::mem::take(&mut self.skips_epoch) {
             self.last.epoch = self.next_epoch();
@@ -227,15 +233,11 @@ impl Cadence {
         (self.last.epoch, self.last.at, self.finished_at) = (self.next_epoch(), now, None);
         if data_epoch {
             (self.data_epoch_period, self.was_called_for) =
-                (now - self.last.data_epoch_at, self.is_asked(Need::DataEpoch));
+                (now - self.last.data_epoch_at, self.is_asked(Need::DataEpoch) || is_trial && self.was_called_for);
             (self.last_data_epoch, self.last.data_epoch_at, self.awaits_resends) = (self.last.epoch, now, false);
         }
         if commit {
             (self.last_commit, self.committing_since, self.must_commit) = (self.last, Some(now), false);
-        }
-        if self.held {
-            // A drill isn't to throttle the scans that it is about.
-            (self.published_data_epoch_at, self.last_peak) = (now, Duration::ZERO);
         }
         Some(DueBarrier { epoch: self.last.epoch, commit, data_epoch })
     }
@@ -291,6 +293,7 @@ mod tests {
         let settings = Settings { freshness: Duration::from_millis(freshness), ..Settings::default() };
         let mut cadence = Cadence::new(settings, Epoch(0), Duration::ZERO);
         let (mut finishes_at, mut published_at, mut found) = (None, None, (0, 0, 0));
+        let mut shown_at = Duration::ZERO;
         for millisecond in 0..60_000 {
             let now = Duration::from_millis(millisecond);
             found = if millisecond == 30_000 { (0, 0, 0) } else { found };
@@ -298,7 +301,9 @@ mod tests {
                 cadence.finished(now);
                 is_saturated.then(|| cadence.ask(Need::DataEpoch, cadence.next_epoch()));
             }
+            found.2 = found.2.max((now - shown_at).as_millis() as u64);
             if published_at == Some(millisecond) {
+                shown_at = cadence.last_commit.data_epoch_at;
                 cadence.published(now);
             }
             if let Some(DueBarrier { commit, data_epoch, .. }) = cadence.next(now) {
@@ -306,7 +311,6 @@ mod tests {
                 (finishes_at, published_at) = (Some(ends), commit.then_some(ends + upload_took).or(published_at));
                 found = (found.0 + u32::from(commit), found.1 + u32::from(data_epoch), found.2);
             }
-            found.2 = found.2.max(cadence.staleness(now).as_millis() as u64);
         }
         found
     }

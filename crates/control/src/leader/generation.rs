@@ -15,17 +15,16 @@ use seamline_core::clock::{Uptime, confirmed_time};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
     Allowance, Barrier, Catalog, Commit, Epoch, EpochReport, Error, Member, Overrun, RelationId, Result, RowsScanned,
-    SqlState, Trailing, Upload, WorkerIndex,
+    SqlState, Trailing, Trial, Upload, WorkerIndex,
 };
 
-use crate::builds::governor::Governor;
-use crate::builds::load::DataEpoch;
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, seeds, shadows, size, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
 use crate::leader::stall::Awaited;
+use crate::load::{DataEpoch, Entrant, MAX_PERIOD};
 use crate::message::{FromLeader, Need, Start, Ticket};
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
 
@@ -121,6 +120,8 @@ pub(crate) struct LiveGeneration {
     rejoining: Vec<RelationId>,
     /// The views that the next barrier sheds.
     shed: Vec<RelationId>,
+    /// That of the next data epoch.
+    trial: Trial,
     /// The views that were in the background in that epoch, or may have had errors. Only while there are shadows is it complete.
     unsound: BTreeSet<RelationId>,
     /// The replacements and shadows that the last commit has ready, and neither it nor the next has trailing.
@@ -129,22 +130,19 @@ pub(crate) struct LiveGeneration {
     may_settle: bool,
     cadence: Cadence,
     pub(crate) recovery: Recovery,
-    pub(crate) governor: Governor,
+    /// What held all backfills back at the last barrier, if anything did.
+    pub(crate) throttled_by: Option<&'static str>,
     protection: bool,
     course: Course,
     /// Those of the epoch that is running.
     reports: BTreeMap<WorkerIndex, EpochReport>,
     uncommitted: Uncommitted,
     committing: Option<Committing>,
-    began_at: Duration,
     /// When all had run the last epoch, and whether any was congested then.
     last_ran_at: Duration,
     congested: bool,
-    /// Whether any view was being built then.
-    is_building: bool,
-    /// Whether the cluster was full then, and what new views are told if one has already waited for capacity in vain.
+    /// Whether the cluster was full then.
     is_full: bool,
-    refusal: Option<Error>,
     /// Whether its barriers pause merges, for a handover.
     pauses_merges: bool,
     /// Why a worker can't reach a table's source.
@@ -158,20 +156,18 @@ pub(crate) struct LiveGeneration {
 
 impl LiveGeneration {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
-        let is_building = catalog.views().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         Self {
-            governor: Governor::new(&settings, now),
+            throttled_by: None,
             last_uptime: (now, terms.commit.as_ref().map_or(Uptime::default(), |commit| commit.uptime)),
             max_uptime_step: settings.fixed_interval() + STUCK_AFTER,
-            began_at: now,
             last_ran_at: now,
-            is_building,
             protection: settings.protection,
             cadence: Cadence::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
             trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
             rejoining: Vec::new(),
             shed: Vec::new(),
+            trial: Trial::default(),
             unsound: BTreeSet::new(),
             whole_replacements: BTreeSet::new(),
             may_settle: false,
@@ -185,7 +181,6 @@ impl LiveGeneration {
             committing: None,
             congested: false,
             is_full: false,
-            refusal: None,
             pauses_merges: false,
             sources_down: BTreeMap::new(),
             objects_named: 0,
@@ -369,7 +364,6 @@ impl LiveGeneration {
             }
             _ => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
         };
-        let decision = decision.and_then(|it| builds::turn_away(self.refusal.as_ref(), &it.0).map(|()| it));
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
             self.define(definitions);
@@ -388,8 +382,7 @@ impl LiveGeneration {
     }
 
     fn decide_prepared(&self, prepared: &Prepared) -> Result<(Vec<Definition>, Outcome)> {
-        let decision = commands::accept(&self.catalog, prepared.command.clone(), prepared.max_catalog_bytes)?;
-        builds::turn_away(self.refusal.as_ref(), &decision.0).map(|()| decision)
+        commands::accept(&self.catalog, prepared.command.clone(), prepared.max_catalog_bytes)
     }
 
     /// The prepared write for a barrier that doesn't commit, if there is one and its command would succeed.
@@ -519,7 +512,6 @@ impl LiveGeneration {
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.finish_prepared(&reports);
         self.congested = reports.iter().any(EpochReport::is_congested);
-        self.is_building = reports.iter().any(|report| !report.builds.is_empty());
         let (took, data_epoch) = self.cadence.finished(now);
         if let Some(data_epoch) = &data_epoch {
             // Resent batches may have called for it before a commit was due, but their changes are the stalest.
@@ -528,8 +520,6 @@ impl LiveGeneration {
             }
             self.recovery.observe(took, data_epoch.period);
         }
-        builds.measure_load(took, data_epoch, &reports);
-        (self.is_full, self.refusal) = (self.protection && builds.is_full(), builds.standing_refusal());
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
@@ -558,15 +548,15 @@ impl LiveGeneration {
         self.unsound = in_background().map(|part| part.view).collect();
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
-        let (stop, keeps_reserve) = (self.governor.stop(), self.protection);
-        let generation_age = now - self.began_at;
-        let conditions =
-            Conditions { now, elapsed, generation_age, data_epoch, data_epoch_took, stop, keeps_reserve, counts };
-        let Steps { definitions, rejoining, shed, wants_data_epoch } =
-            builds.observe(conditions, &self.catalog, &self.trailing, reports);
-        if wants_data_epoch {
-            self.cadence.offer_data_epoch(now);
-        }
+        let (is_first, keeps_reserve) =
+            (self.cadence.next_epoch() == self.terms.epoch().next().next(), self.protection);
+        let conditions = Conditions { now, elapsed, is_first, data_epoch, data_epoch_took, keeps_reserve, counts };
+        // A generation's first data epoch has a backlog, and so would be no fair trial.
+        let begin_trial =
+            |entrants: &[Entrant]| self.recovery.has_taken_data() && self.cadence.plan_trial(now, entrants);
+        let Steps { definitions, rejoining, shed } =
+            builds.observe(conditions, &self.catalog, &self.trailing, reports, begin_trial);
+        (self.trial, self.is_full) = (builds.load.trial(), builds.load.is_full());
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if definitions.iter().any(is_final) || !rejoining.is_empty() {
@@ -576,7 +566,10 @@ impl LiveGeneration {
         self.define(if definitions.is_empty() { builds::dequeue(&self.catalog, &self.trailing) } else { definitions });
         self.define(shadows::follow_replacement(&self.catalog, &self.trailing));
         if self.may_settle {
-            self.define(indexes::settle(&self.catalog, &in_background().map(|part| part.view).collect()));
+            self.define(indexes::settle(
+                &self.catalog,
+                &in_background().map(|part| part.view).chain(self.shed.clone()).collect(),
+            ));
         }
         self.swap_in();
     }
@@ -701,15 +694,18 @@ impl LiveGeneration {
                 self.course = Course::Closed;
             }
         }
-        let staleness = self.cadence.staleness(now.elapsed);
-        let share = self.governor.update(now.elapsed, staleness, self.is_full, self.protection && self.is_building);
+        // Backfills also take of the store, the network and the caches, where no executor can put the epochs first.
+        let is_late = self.committing.as_ref().is_some_and(|it| now.elapsed >= it.barrier_at.elapsed + MAX_PERIOD);
+        let stops_new_views = self.protection && (is_late || self.is_full);
+        self.throttled_by = self.is_full.then_some("live load").or(stops_new_views.then_some("staleness"));
         let allowance = Allowance {
-            share: if self.is_stuck(now.elapsed) { 0.0 } else { share },
-            stops_new_views: self.governor.stop().is_some(),
+            starts_steps: !self.is_stuck(now.elapsed),
+            stops_new_views,
+            trial: if data_epoch { take(&mut self.trial) } else { Trial::default() },
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };
-        let prepared = if commit { None } else { self.start_prepared() };
+        let prepared = if commit || data_epoch { None } else { self.start_prepared() };
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();

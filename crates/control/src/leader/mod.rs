@@ -627,7 +627,7 @@ impl Leader {
             views: self.builds.status(
                 self.live().map_or(&self.catalog, |live| &live.catalog),
                 &self.catalog,
-                self.live().and_then(|live| live.governor.throttled_by()),
+                self.live().and_then(|live| live.throttled_by),
             ),
             nodes,
             commits: self.recent_commits.iter().cloned().collect(),

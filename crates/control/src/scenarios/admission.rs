@@ -52,110 +52,83 @@ fn a_view_that_is_behind_while_another_scans_is_refused_only_once_it_has_had_the
 }
 
 #[test]
+fn a_slow_view_is_refused_only_if_its_backlog_grows() {
+    let mut story = backfilling(true);
+    story.symptoms(|_, report| {
+        fall_behind(report);
+        report.builds[0].waiting_rows = 10;
+    });
+    assert_eq!(committed_state(story.wait(200_000)), "stage0");
+    story.symptoms(|barrier, report| {
+        fall_behind(report);
+        report.builds.iter_mut().for_each(|it| it.waiting_rows = barrier.epoch.0);
+    });
+    assert_eq!(committed_state(story.wait(50_000)), "failed");
+}
+
+#[test]
 fn one_that_catches_up_in_time_is_ready() {
     let mut story = backfilling(true);
     story.finish_stages("a", 2).finish_stages("b", 2).symptoms(|_, report| fall_behind(report)).wait(45_000);
     assert_eq!(committed_state(story.symptoms(|_, _| {}).wait(500)), "ready");
 }
 
-fn ready_count(story: &Story) -> usize {
-    story.catalog.views().filter(|(_, view)| matches!(view.state, ViewState::Ready { .. })).count()
+/// The views that the last commit has readable.
+fn readable(story: &Story) -> Vec<&str> {
+    let is_readable = |id| story.commit.as_ref().unwrap().trailing.cause(id).is_none();
+    let views = story.committed.iter().filter(|(id, it)| it.view().is_some() && it.is_ready() && is_readable(*id));
+    views.map(|(_, view)| view.name.as_str()).collect()
 }
 
-/// Forty views that have caught up at once, after so many `seconds` beside data epochs of 100 ms and so many more for
-/// `each` that is ready.
-fn forty(symptoms: fn(&Barrier, &mut EpochReport), each: u64, seconds: u64) -> Story {
+/// Forty views that have caught up at once, each of which adds so many `milliseconds` to data epochs of 100.
+fn forty(milliseconds: u64) -> Story {
     let mut story = Story::running(true);
-    story.create("t", None).symptoms(symptoms).live(10, false, |_| 100).resume();
+    story.symptoms(|_, report| (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0));
+    story.create("t", None).live(10, false, |_| 100).resume();
     (0..40).for_each(|view| _ = story.create(&format!("v{view}"), Some(2)));
-    story.finish_stages("a", 2).finish_stages("b", 2).live(seconds, false, |it| 100 + each * ready_count(it) as u64);
+    story.costs = story.catalog.views().map(|(id, _)| (id, milliseconds)).collect();
+    story.finish_stages("a", 2).finish_stages("b", 2).has_caught_up = true;
     story
 }
 
+/// Goes on for so many `seconds`. No commit may have more than the `most` views readable.
+fn run(story: &mut Story, seconds: u64, most: usize) -> &mut Story {
+    story.live(seconds, false, |it| {
+        assert!(readable(it).len() <= most, "{:?}", readable(it));
+        100 + it.view_times().map(|(_, time)| time.as_millis() as u64).sum::<u64>()
+    })
+}
+
 #[test]
-fn of_forty_views_only_those_that_fit_enter_and_the_rest_are_refused() {
-    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 60);
-    assert_eq!(ready_count(&story), 5);
+fn of_forty_views_only_the_oldest_that_fit_are_ever_readable_and_the_rest_are_refused() {
+    let mut story = forty(70);
+    assert_eq!(readable(run(&mut story, 65, 21)), Vec::from_iter((0..21).map(|view| format!("v{view}"))));
     let failures = Vec::from_iter(story.catalog.iter().filter_map(|(_, it)| it.failure()));
-    assert_eq!(failures.len(), 35);
-    assert!(failures[0].contains("65% of the time, it would add 12%"), "{}", failures[0]);
+    assert_eq!(failures.len(), 19);
+    assert!(failures[0].contains("no room for it"), "{}", failures[0]);
 }
 
 #[test]
-fn the_last_of_the_capacity_goes_to_a_view_that_comes_later() {
-    let mut story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 100);
-    story.resume().create("w0", Some(2)).create("w1", Some(2)).finish_stages("a", 2).finish_stages("b", 2);
-    story.live(60, false, |it| 100 + 240 * ready_count(it) as u64);
-    assert_eq!(ready_count(&story), 6);
-    let failure = story.catalog.find("w1").and_then(|(_, it)| it.failure()).expect("refused");
-    assert!(failure.contains("77% of the time, it would add 12%"), "{failure}");
+fn cheap_views_are_all_readable_after_one_trial_and_do_not_wait_for_an_older_one_that_does_not_fit() {
+    let mut story = forty(1);
+    story.costs.insert(V, 1700);
+    assert_eq!(readable(run(&mut story, 3, 39)).len(), 39);
 }
 
 #[test]
-fn views_that_enter_together_leave_capacity_for_a_machine_at_half_speed() {
-    let mut story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.12)), 240, 20);
-    assert_eq!(ready_count(&story), 3);
-    assert_eq!(ready_count(story.live(40, false, |it| 200 + 480 * ready_count(it) as u64)), 3);
+fn a_recovery_neither_lets_in_nor_refuses_a_view_that_does_not_fit_and_the_end_of_the_load_lets_it_in() {
+    let mut story = forty(0);
+    story.costs.insert(V, 1700);
+    run(&mut story, 40, 39).resume().lose("b");
+    run(&mut story, 40, 39).symptoms(|_, _| {}).resume().wait(10_000);
+    assert_eq!(readable(&story).len(), 40);
 }
 
 #[test]
-fn a_cheap_view_does_not_wait_for_a_costly_newcomer_to_be_watched() {
-    let story = forty(
-        |_, report| {
-            report.builds.iter_mut().for_each(|it| it.maintenance = Some(if it.view == V { 0.5 } else { 0.001 }))
-        },
-        25,
-        5,
-    );
-    assert_eq!(ready_count(&story), 40);
-}
-
-#[test]
-fn views_that_cost_less_than_was_measured_all_enter() {
-    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.04)), 2, 40);
-    assert_eq!(ready_count(&story), 40);
-}
-
-#[test]
-fn cheap_views_all_enter_in_one_barrier() {
-    let story = forty(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.01)), 20, 60);
-    assert!(story.trace.iter().any(|line| line.matches(":ready").count() == 40));
-}
-
-#[test]
-fn a_view_enters_only_once_it_is_measured_and_data_epochs_are_brought_forward_for_that() {
+fn a_view_that_has_caught_up_does_not_wait_for_a_bulk_load_to_end() {
     let mut story = backfilling(true);
-    story.symptoms(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = None)).data_epochs.clear();
-    story.finish_stages("a", 2).finish_stages("b", 2).wait(1000).expect_views("v stage1 10/16 live load");
-    assert!((3..=8).contains(&story.data_epochs.len()), "{:?}", story.data_epochs);
-    assert_eq!(committed_state(story.symptoms(|_, _| {}).wait(250)), "ready");
-}
-
-#[test]
-fn a_recovery_does_not_let_in_a_view_that_does_not_fit_but_the_end_of_its_load_does() {
-    let mut story = backfilling(true);
-    story.symptoms(|_, report| report.builds.iter_mut().for_each(|it| it.maintenance = Some(0.9)));
-    story.finish_stages("a", 2).finish_stages("b", 2).wait(5000).lose("b").symptoms(|_, _| {});
-    assert_eq!(committed_state(story.wait(5000)), "stage1");
-    assert_eq!(committed_state(story.wait(3000)), "ready");
-}
-
-#[test]
-fn a_view_waits_out_a_bulk_load_that_ends() {
-    let mut story = backfilling(true);
-    story.live(10, true, |_| 300).finish_stages("a", 2).finish_stages("b", 2).live(40, true, |_| 300);
-    assert_eq!(committed_state(story.expect_views("v stage0 10/16 live load").resume().wait(3000)), "ready");
-}
-
-#[test]
-fn a_full_cluster_refuses_one_view_within_a_minute_and_the_next_at_once_until_it_has_capacity() {
-    for (is_flood, milliseconds) in [(true, 300), (false, 1800)] {
-        let mut story = backfilling(true);
-        assert_eq!(committed_state(story.live(65, is_flood, |_| milliseconds)), "failed");
-        story.skip().create("w", Some(2)).create("u", None).live(5, is_flood, |_| milliseconds);
-        assert!(story.trace.join("; ").contains("53000; ok"), "{:?}", story.trace);
-        assert!(story.resume().wait(3000).create("w", Some(2)).committed.find("w").is_some());
-    }
+    story.symptoms(|_, report| report.row_count = 1).live(10, true, |_| 300);
+    assert_eq!(readable(story.finish_stages("a", 2).finish_stages("b", 2).live(3, true, |_| 300)), ["v"]);
 }
 
 #[test]

@@ -4,13 +4,13 @@
 mod admission;
 mod barriers;
 mod failures;
-mod governor;
 mod health;
 mod indexes;
 mod membership;
 mod placement;
 mod shadows;
 mod shedding;
+mod throttling;
 mod trailing;
 mod views;
 
@@ -66,7 +66,7 @@ struct Story {
     /// The ticket that they were last told it under.
     warming: u64,
     /// Those of the last barrier.
-    share: f64,
+    starts_steps: bool,
     stops_new_views: bool,
     scanners: usize,
     /// The epochs that were data epochs.
@@ -109,7 +109,7 @@ impl Story {
             status: None,
             warmed: Vec::new(),
             warming: 0,
-            share: 1.0,
+            starts_steps: true,
             stops_new_views: false,
             scanners: 0,
             data_epochs: Vec::new(),
@@ -362,7 +362,8 @@ impl Story {
 
     /// What each view that doesn't trail takes in a data epoch.
     fn view_times(&self) -> impl Iterator<Item = (RelationId, Duration)> {
-        let in_epoch = self.costs.iter().filter(|(view, _)| !self.trailing.contains(view));
+        let is_ready = |view| self.catalog.get(view).is_some_and(|view| view.is_ready());
+        let in_epoch = self.costs.iter().filter(move |(view, _)| is_ready(**view) && !self.trailing.contains(view));
         in_epoch.map(|(&view, &cost)| (view, Duration::from_millis(cost)))
     }
 
@@ -401,7 +402,7 @@ impl Story {
         }
         self.trace.push(line);
         self.data_epochs.extend(barrier.data_epoch.then_some(barrier.epoch.0));
-        (self.share, self.stops_new_views) = (barrier.allowance.share, barrier.allowance.stops_new_views);
+        (self.starts_steps, self.stops_new_views) = (barrier.allowance.starts_steps, barrier.allowance.stops_new_views);
         self.scanners = barrier.allowance.scanners.len();
 
         let mut news = Vec::new();
@@ -423,7 +424,6 @@ impl Story {
                     stages: 2,
                     overrun,
                     stage_done: stage < done,
-                    maintenance: Some(self.costs.get(&view).map_or(0.0, |&cost| cost as f64 / 2000.0)),
                     rows_scanned: 5,
                     rows_total: 8,
                     ..BuildProgress::default()

@@ -8,13 +8,13 @@ fn ten() -> Story {
     let mut story = Story::running(true);
     story.create("t", None).finish_stages("a", 2).finish_stages("b", 2);
     (0..10).for_each(|view| _ = story.create(&format!("v{view}"), Some(2)));
-    story.wait(1000).symptoms(|_, report| (report.cost, report.steady_cost) = (1.0, 1.0));
+    story.wait(1000).symptoms(|_, report| (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0));
     story.costs = story.catalog.views().map(|(id, _)| (id, 120)).collect();
     run(&mut story, 10, 1);
     story
 }
 
-/// Goes on for so many `seconds`, on a machine that makes all work `stretch` times as long. Returns the views that trail then.
+/// Goes on for so many `seconds`, on a machine that makes all work `stretch` times as long. Returns the views that trail in the last commit.
 fn run(story: &mut Story, seconds: u64, stretch: u64) -> String {
     story.costs.values_mut().for_each(|cost| *cost *= stretch);
     story.live(seconds, false, |it| {
@@ -22,7 +22,10 @@ fn run(story: &mut Story, seconds: u64, stretch: u64) -> String {
     });
     story.costs.values_mut().for_each(|cost| *cost /= stretch);
     assert!(story.catalog.iter().all(|(_, it)| it.name == "new" || it.failure().is_none()));
-    Vec::from_iter(story.trailing.iter().map(|&id| story.catalog.get(id).unwrap().name.as_str())).join(" ")
+    Vec::from_iter(
+        story.commit.as_ref().unwrap().trailing.views().map(|id| story.catalog.get(id).unwrap().name.as_str()),
+    )
+    .join(" ")
 }
 
 #[test]
@@ -32,8 +35,7 @@ fn at_half_speed_the_youngest_views_trail_and_they_return_only_once_there_is_roo
     story.has_caught_up = true;
     assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
     assert_eq!(run(story.skip(), 1800, 2), "v5 v6 v7 v8 v9");
-    assert!(story.trace.iter().all(|line| !line.contains(":shed") && !line.contains(":rejoin")));
-    assert_eq!(run(&mut story, 8, 1), "");
+    assert_eq!(run(&mut story, 12, 1), "");
 }
 
 #[test]
@@ -41,9 +43,13 @@ fn no_view_returns_until_the_older_ones_have_taken_in_what_was_held_back() {
     let mut story = ten();
     run(&mut story, 10, 2);
     story.has_caught_up = true;
-    story.symptoms(|_, it| (it.cost, it.steady_cost, it.held_back) = (1.0, 1.0, Duration::from_secs(1)));
+    story.symptoms(|_, it| {
+        (it.row_count, it.cost, it.steady_cost, it.held_back) = (1, 1.0, 1.0, Duration::from_secs(1))
+    });
     assert_eq!(run(&mut story, 20, 1), "v5 v6 v7 v8 v9");
-    story.symptoms(|_, it| (it.cost, it.steady_cost, it.held_back) = (1.0, 0.3, Duration::from_secs(1)));
+    story.symptoms(|_, it| {
+        (it.row_count, it.cost, it.steady_cost, it.held_back) = (1, 1.0, 0.3, Duration::from_secs(1))
+    });
     assert_eq!(run(&mut story, 10, 1), "", "a flood keeps none out");
 }
 
@@ -78,16 +84,17 @@ fn a_young_view_that_costs_next_to_nothing_stays() {
 fn a_new_view_does_not_take_the_room_of_those_that_were_shed_even_after_a_recovery() {
     let mut story = ten();
     run(&mut story, 10, 2);
-    story.resume().lose("b").wait(1000).create("new", Some(2));
+    story.resume().lose("b").wait(1000).finish_stages("a", 0).create("new", Some(2)).finish_stages("a", 2);
+    story.costs.insert(story.catalog.find("new").unwrap().0, 10);
     run(&mut story, 60, 1);
     let failure = story.catalog.find("new").and_then(|(_, it)| it.failure()).expect("refused");
     assert!(failure.contains("no room for it beside older views"), "{failure}");
 }
 
 #[test]
-fn an_overload_that_never_ends_fails_the_views_that_were_shed_as_their_backlog_would_have_no_bound() {
+fn an_overload_that_never_ends_fails_no_view_but_has_those_that_were_shed_drop_their_backlogs() {
     let mut story = ten();
     run(&mut story, 7100, 2);
-    story.live(200, false, |_| 1600);
-    assert_eq!(story.catalog.iter().filter(|(_, it)| it.failure().is_some()).count(), 5);
+    run(story.skip(), 200, 2);
+    assert_eq!(story.trace.join(" ").matches(":queued").count(), 5);
 }

@@ -1,5 +1,5 @@
 //! A limit on how fast scans go, as a token bucket that the barriers' clock fills. It holds rows for one worker's share of a
-//! view's rate limit, and microseconds of processor time for the governor.
+//! view's rate limit.
 
 use std::time::SystemTime;
 
@@ -18,13 +18,6 @@ impl RateLimiter {
     /// The fraction `share` of a limit, starting from nothing.
     pub fn new(rate_limit: Option<u64>, share: f64) -> Self {
         Self { rate: rate_limit.map(|limit| limit as f64 * share), ..Self::default() }
-    }
-
-    /// Keeps what was saved or owed under an earlier limit.
-    pub fn set_rate(&mut self, rate: Option<f64>) {
-        if std::mem::replace(&mut self.rate, rate).is_none() {
-            self.allowance = 0.0;
-        }
     }
 
     pub fn fill(&mut self, now: SystemTime) {

@@ -6,7 +6,7 @@
 //! any number of them.
 //!
 //! * **Excess.** A view's *excess* is its processor time beyond [`TIME_PER_CHANGE`] for each of this epoch's changes that it
-//!   was given. It may be half of the timeout, less half of the other views' excess. So costly views get shrinking parts of one
+//!   was given, or beyond twice what it usually takes. It may be half of the timeout, less half of the other views' excess. So costly views get shrinking parts of one
 //!   allowance, which is the timeout. That falls to a quarter once the flows have run for twice the timeout by the wall clock, as
 //!   they do on a crowded machine. A view that is joining pays for its backlog out of the same allowance. A join counts its pairs
 //!   before it forms them, so one with far too many is stopped at once.
@@ -14,6 +14,7 @@
 //!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; the former as little as half of that, once it has passed by the wall clock
 //!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
 //!   their tables would be backpressured meanwhile.
+//! * **Trial.** The views that the leader has put on [`Trial`] run last, and are stopped at its deadline by the wall clock.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
 //!   it has stopped, as the next may take up the same scan.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
@@ -26,7 +27,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::{Overrun, RelationId, Result, SqlState};
+use seamline_core::{Overrun, RelationId, Result, SqlState, Trial};
+use seamline_store::Pool;
 use tokio::time::Instant;
 
 use crate::host::holdings::Holdings;
@@ -83,6 +85,7 @@ pub(crate) struct Workload {
     pub bulk_readers: BTreeSet<RelationId>,
     /// How long the puts have held the epoch already.
     pub puts_took: Duration,
+    pub trial: Trial,
 }
 
 #[derive(Default)]
@@ -103,6 +106,8 @@ struct Accounts {
 #[derive(Default)]
 struct ViewUsage {
     slice: Duration,
+    /// Its time in its last whole epoch.
+    usual: Duration,
     time: Duration,
     rows: u64,
     excess: Duration,
@@ -132,6 +137,12 @@ impl EpochBudget {
             holdings: Holdings::default(),
             rescan_times: Mutex::default(),
         }
+    }
+
+    /// Where a view's flows run.
+    pub fn pool_for(&self, host: &Host, view: RelationId) -> Pool {
+        let Trial { views, deadline } = &self.workload.trial;
+        host.foreground.behind_by(if views.contains(&view) { *deadline } else { Duration::ZERO })
     }
 
     /// The processor time of each view that has had work so far.
@@ -203,8 +214,10 @@ impl EpochBudget {
         // A bulk change is too large for a slice to finish it.
         let shared = self.timeout / if self.workload.bulk_readers.contains(&view) { 8 } else { 2 };
         let equal_part = shared * self.threads / (self.workload.views as u32).max(self.threads);
-        let slice = equal_part + self.spending.usual(view).min(self.timeout / BLAMELESS as u32);
-        self.accounts.lock().by_view.entry(view).or_insert(ViewUsage { slice, ..ViewUsage::default() }).rows += rows;
+        let usual = self.spending.usual(view);
+        let slice = equal_part + usual.min(self.timeout / BLAMELESS as u32);
+        self.accounts.lock().by_view.entry(view).or_insert(ViewUsage { slice, usual, ..ViewUsage::default() }).rows +=
+            rows;
     }
 
     /// Notes that a view has taken this much more processor `time`, in a task that has now run for `task_time`.
@@ -219,6 +232,8 @@ impl EpochBudget {
         let of_others = *excess - counted(account);
         (account.time, *total) = (account.time + time, *total + time);
         let earned = TIME_PER_CHANGE.mul_f64(account.rows.min(self.workload.changes) as f64);
+        let is_on_trial = self.workload.trial.views.contains(&view);
+        let earned = if is_on_trial { Duration::MAX } else { earned.max((2 * account.usual).min(self.timeout)) };
         account.excess = account.time.saturating_sub(earned);
         *excess = of_others + counted(account);
         self.overdue_at.filter(|&at| now >= at)?;
@@ -231,7 +246,10 @@ impl EpochBudget {
         let taken = task_time.max(*total / self.threads);
         let is_late = is_bulk && *elapsed + self.workload.puts_took > max_total;
         let is_spent = taken > if is_late { max_total / 2 } else { max_total };
-        if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
+        if *elapsed + self.workload.puts_took > self.workload.trial.deadline && is_on_trial && account.time > slice / 4
+        {
+            Some(Overrun::Overload)
+        } else if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
             (is_spent && account.time > slice).then_some(Overrun::BulkChange)

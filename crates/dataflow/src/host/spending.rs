@@ -67,11 +67,6 @@ impl Spending {
         self.0.lock().iter().map(|(&view, it)| (view, aged(it.spent, now - it.at))).collect()
     }
 
-    /// The cores that a view has taken lately.
-    pub(crate) fn cores(&self, view: RelationId) -> f64 {
-        self.0.lock().get(&view).map_or(0.0, |account| aged(account.spent, account.at.elapsed()).cores)
-    }
-
     pub(crate) fn of_flows(&self, view: RelationId) -> BTreeMap<FlowNumber, FlowWork> {
         self.0.lock().get(&view).map(|account| account.flows.clone()).unwrap_or_default()
     }

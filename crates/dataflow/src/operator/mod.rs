@@ -203,7 +203,13 @@ impl Operator {
         match self {
             Self::Pass(_) => {
                 for part in &changes[0] {
-                    output.emit(region.select(layout, part).changes()).await;
+                    let (part, rows) = (region.select(layout, part), output.host.tuning.batch_rows);
+                    for start in (0..part.len()).step_by(rows) {
+                        if start > 0 {
+                            tokio::task::yield_now().await;
+                        }
+                        output.emit(&part.changes().slice(start..part.len().min(start + rows))).await;
+                    }
                 }
             }
             Self::Pipeline(pipeline) => pipeline.update(update, output).await?,

@@ -15,7 +15,6 @@ mod definitions;
 mod evolve;
 mod fusion;
 mod hot_state;
-mod maintenance;
 mod pacing;
 mod rebuild;
 mod round;
@@ -53,7 +52,6 @@ use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::deferral::{Deferrals, Gains};
 use crate::runtime::fusion::Fusions;
 use crate::runtime::hot_state::HotState;
-use crate::runtime::maintenance::Traffic;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
@@ -107,7 +105,8 @@ pub struct Dataflow {
     failed: Option<RelationId>,
     scheduler: Scheduler,
     shipper: Shipper,
-    traffic: Traffic,
+    /// See [`EpochReport::joining_time`].
+    joining_time: Duration,
     /// Whether a barrier has been asked for since the last one.
     hurried: bool,
 }
@@ -146,7 +145,7 @@ impl Dataflow {
             failed: None,
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
             shipper: Shipper::new(&host, for_bulk_shuffles),
-            traffic: Traffic::default(),
+            joining_time: Duration::ZERO,
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
             hurried: false,
@@ -179,14 +178,14 @@ impl Dataflow {
 
         let Written { changes, outcomes, demands, puts_took, .. } = self.apply_writes(barrier, writes).await?;
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
-        let row_counts = BTreeMap::from_iter(user_changes.map(|(&table, changed)| (table, changed.rows())));
-        let row_count = row_counts.values().sum();
+        let row_count = user_changes.map(|(_, changed)| changed.rows()).sum();
 
         let writes_took = began.elapsed();
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
-        let flows_took = began.elapsed() - writes_took;
+        let flows_took = began.elapsed() - writes_took - self.joining_time;
         let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
-        let view_times = Vec::from_iter(timed.wall_times().filter(|_| writes_took + flows_took > EPOCH_DEADLINE / 2));
+        let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 2 || !barrier.allowance.trial.views.is_empty();
+        let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
         self.advance_bulk_shuffles(barrier).await?;
@@ -207,7 +206,6 @@ impl Dataflow {
         };
 
         self.hurried = false;
-        self.measure_new_views(barrier, row_counts);
         self.note_backlogs();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
@@ -217,18 +215,19 @@ impl Dataflow {
         report.view_times = view_times;
         (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
         tracing::debug!(
-            epoch = barrier.epoch.0,
-            commit = barrier.commit,
-            data_epoch = barrier.data_epoch,
-            changes = row_count,
-            writes_ms = writes_took.as_millis(),
-            flows_ms = flows_took.as_millis(),
-            total_ms = began.elapsed().as_millis(),
-            most_runs = self.state.most_runs(),
-            share = barrier.allowance.share,
-            stages = ?Vec::from_iter(report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done))),
-            "ran an epoch"
-        );
+                   epoch = barrier.epoch.0,
+                   commit = barrier.commit,
+                   data_epoch = barrier.data_epoch,
+                   changes = row_count,
+                   writes_ms = writes_took.as_millis(),
+                   flows_ms = flows_took.as_millis(),
+                   total_ms = began.elapsed().as_millis(),
+                   most_runs = self.state.most_runs(),
+                   on_trial = barrier.allowance.trial.views.len(),
+        shed = barrier.shed.len(),
+                   stages = ?Vec::from_iter(report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done))),
+                   "ran an epoch"
+               );
         Ok(Sealed { report, outcomes, upload })
     }
 
@@ -332,15 +331,22 @@ impl Dataflow {
     ) -> Result<(Stopped, BTreeMap<RelationId, Duration>)> {
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
         let views = self.views.values().filter(|view| view.is_in_epoch()).count();
-        let workload =
-            Workload { changes: row_count, views, bulk_readers: self.pacing.bulk_readers(demands), puts_took };
+        let workload = Workload {
+            changes: row_count,
+            views,
+            bulk_readers: self.pacing.bulk_readers(demands),
+            puts_took,
+            trial: barrier.allowance.trial.clone(),
+        };
         let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
         let outputs =
             self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {
                 let output = view.take_last_step(host, state, &exchange.ownership, budget);
                 output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
             });
+        let joining_began = Instant::now();
         let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
+        self.joining_time = joining_began.elapsed();
         let shed = barrier.shed.iter().filter(|id| self.views.get(id).is_some_and(View::is_in_epoch));
         let (mut carried, mut overruns) = (Carried::new(), Vec::from_iter(shed.map(|&id| (id, Overrun::Overload))));
         for (id, output) in outputs.map_err(|(_, error)| error)? {
@@ -408,29 +414,10 @@ impl Dataflow {
         Ok(())
     }
 
-    /// Goes on measuring the maintenance of the new views that are scanned, after an epoch with so many `changes`.
-    fn measure_new_views(&mut self, barrier: &Barrier, changes: BTreeMap<RelationId, u64>) {
-        let lags = &self.scheduler.lags;
-        self.traffic.record(lags.now(), barrier.data_epoch, changes);
-        for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.is_at_last_stage() && view.overrun().is_none())
-        {
-            let mut maintenance = std::mem::take(&mut view.build.as_mut().expect("a new view").maintenance);
-            if view.has_stepped_through(&self.state, Epoch::default()) {
-                let traffic = (&self.traffic, &self.catalog.with_all_upstream(id));
-                let has_stepped_through = |epoch| view.has_stepped_through(&self.state, epoch);
-                maintenance.observe(traffic, lags.sealed(), self.host.threads, has_stepped_through);
-            }
-            view.build.as_mut().expect("a new view").maintenance = maintenance;
-        }
-    }
-
     fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {
         let lags = &self.scheduler.lags;
-        let mut builds: Vec<_> =
+        let builds: Vec<_> =
             self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
-        for shed in builds.iter_mut().filter(|build| build.overrun == Some(Overrun::Overload)) {
-            shed.maintenance = Some(self.host.spending.cores(shed.view) / self.host.threads as f64);
-        }
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         EpochReport {
             row_count,
@@ -438,6 +425,7 @@ impl Dataflow {
             threads: self.host.threads,
             store_free_bytes,
             memory_used,
+            joining_time: self.joining_time,
             ..EpochReport::default()
         }
     }

@@ -25,6 +25,12 @@ impl Dataflow {
     /// Stops the catching up of each trailing view that waits for its shadow. One whose backlog here has just become large
     /// enough for a shadow stops for this epoch, until the leader has heard of that.
     pub(super) fn note_backlogs(&mut self) {
+        let stale = self.scheduler.lags.stale();
+        for view in self.views.values_mut().filter(|view| view.is_new()) {
+            let lags = view.backfills().any(|(flow, it)| it.epoch() < Some(flow.needed_epoch(&self.state, stale)));
+            let backlog = lags.then(|| backlog(view, &self.state, &self.scheduler.lags, &self.host.tuning));
+            view.build.as_mut().expect("it is new").backlog = backlog.unwrap_or_default();
+        }
         let superseded = BTreeSet::from_iter(self.catalog.superseded());
         for (id, view) in self.views.iter_mut().filter(|(_, view)| view.overrun().is_some()) {
             let backlog = backlog(view, &self.state, &self.scheduler.lags, &self.host.tuning);

@@ -399,7 +399,7 @@ impl Rounds<'_> {
         let (mut host, flow, ownership) = (self.host.timing_scans(), flow.clone(), self.exchange.ownership.clone());
         host.broadcasts.rescans = matches!(flow.operator, Operator::Pipeline(_)).then(|| rescans.for_flow().into());
         let budget = self.budget.clone();
-        run_on(&self.host.foreground, async move {
+        run_on(budget.pool_for(self.host, flow.view()), async move {
             let mut given = Given { rows: update.rows() as u64, bytes: update.bytes() as u64 };
             for (_, pending) in &settled {
                 given =

@@ -5,8 +5,8 @@
 //! some flows pay a high fixed cost for each catch-up, and would do nothing else on a busy worker. A view that falls far
 //! behind scans no further, so one that can't keep up makes no progress, and is refused before its backlog is large.
 //!
-//! Steps run at the lowest priority. Two things hold them back: the governor, which limits the processor time of scans, or
-//! stops new views altogether; and the output that waits for a [bulk shuffle](super::bulk_shuffle), which is bounded.
+//! Steps give way to epochs in the worker's executor. Two things keep them from starting: a full
+//! cluster or a late commit; and the output that waits for a [bulk shuffle](super::bulk_shuffle), which is bounded.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
@@ -19,11 +19,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
-use seamline_core::{Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState};
+use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, RelationId, Result, Scanner, SqlState};
 use seamline_store::{Class, Cut, State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
-use crate::backfill::{Backfill, ENOUGH_TIME, Lags, RateLimiter, Ticket};
+use crate::backfill::{Backfill, ENOUGH_TIME, Lags, Ticket};
 use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
@@ -60,8 +60,6 @@ pub(crate) struct Scheduler {
     ownership: Arc<Ownership>,
     allowance: Allowance,
     pub lags: Lags,
-    /// The microseconds of processor time that scans may take, here or on other workers.
-    processor: RateLimiter,
     running: Vec<Running>,
     next_ticket: Ticket,
     /// The last epoch at whose end no output waited for a bulk shuffle.
@@ -80,6 +78,8 @@ struct Running {
     reserved: Option<usize>,
     is_scan: bool,
     is_split: bool,
+    /// Its view's place among the urgent ones, if it was started as such.
+    rank: Option<usize>,
     /// When it was started, by the barriers' clock.
     began: Duration,
     result: BoxFuture<'static, Result<Stepped>>,
@@ -108,9 +108,8 @@ impl Scheduler {
             others,
             ownership,
             // Only a barrier says whether steps may start.
-            allowance: Allowance { share: 0.0, ..Allowance::default() },
+            allowance: Allowance { starts_steps: false, ..Allowance::default() },
             lags: Lags::new(start),
-            processor: RateLimiter::default(),
             running: Vec::new(),
             next_ticket: 0,
             shipped_through: start,
@@ -118,16 +117,13 @@ impl Scheduler {
         }
     }
 
-    /// Follows the governor, at the end of an epoch.
+    /// Follows the barrier, at the end of an epoch.
     pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
         if output_bytes(views).is_none() {
             self.shipped_through = barrier.epoch;
         }
-        let share = self.allowance.share;
-        self.processor.set_rate((share < 1.0).then_some(share * self.host.threads as f64 * 1e6));
-        self.processor.fill(barrier.at);
         state.set_unfinished(unfinished(views).collect());
     }
 
@@ -135,36 +131,44 @@ impl Scheduler {
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         // A view that is paused may wait for any time, so it goes on catching up, or its backlog would have no bound.
-        let is_paused = |view: &View| view.build.as_ref().is_some_and(|build| build.limiter.is_paused());
-        let may_step = |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || is_paused(&views[id]);
+        // Nor is anything gained by stopping one that has had under a step for each thread, which is all that most need.
+        let goes_on =
+            |build: &Build| build.limiter.is_paused() || build.step_time < ENOUGH_TIME * self.host.threads as u32;
+        let may_step =
+            |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || views[id].build.iter().all(goes_on);
         let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
         let is_full = output_bytes(views) >= Some(MAX_WAITING_BULK_SHUFFLES * self.bulk_shuffle_bytes());
-        if self.allowance.share == 0.0 || is_full {
+        if !self.allowance.starts_steps || is_full {
             return;
         }
         loop {
             let scanner = self.idle_scanner();
-            let choose = |id: RelationId| {
-                let has_room = self.has_slot_for(id);
-                let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
+            let choose_if = |id: RelationId, has_room: bool| {
+                let may_scan = scanner.is_some() || has_room;
                 let (view, scan) = (&views[&id], || self.scan(&views[&id], state));
-                // A scan that only the governor holds back keeps its turn, or throttling would just mean more catch-ups.
                 let must_scan = !view.build.as_ref()?.scan_time_owed.is_zero() && scan().is_some();
                 let catch_up = (has_room && !must_scan).then(|| self.catch_up(view, state)).flatten();
                 Some((id, catch_up.or_else(|| may_scan.then(scan)?)?))
             };
+            let choose = |id| choose_if(id, self.has_slot_for(id));
             // One step at a time is kept for the views that have only to catch up. Waiting behind every other view's scan,
             // they would never be current, and would be refused for that. It goes to the oldest, so that of more views than
             // can all keep up, some do.
             let is_kept_free = self.running.iter().all(|running| running.is_scan);
             let is_scanned = |id: &_| views[id].build.as_ref().is_some_and(|build| build.is_scanned());
-            let scanned = unfinished.iter().copied().filter(|id| is_kept_free && is_scanned(id));
-            let first = self.urgent(views, &unfinished).chain(scanned).find_map(choose);
+            let mut scanned = unfinished.iter().copied().filter(|id| is_kept_free && is_scanned(id));
+            let urgent =
+                self.urgent(views, &unfinished, state).find_map(|(rank, id)| Some((rank, choose_if(id, true)?)));
+            let (rank, first) = urgent.unzip();
+            let first = first.or_else(|| scanned.find_map(choose));
             let is_out_of_turn = first.is_some();
-            let Some((id, choice)) = first.or_else(|| after(&unfinished, self.turn).find_map(choose)) else { return };
+            // A view whose steps are short gets its slot back, and so doesn't wait for a long step each time.
+            let mut turns = Vec::from_iter(after(&unfinished, self.turn));
+            turns.sort_by_key(|&id| self.running.iter().filter(|running| running.view == id).count());
+            let Some((id, choice)) = first.or_else(|| turns.into_iter().find_map(choose)) else { return };
             self.turn = if is_out_of_turn { self.turn } else { id };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
-            self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner);
+            self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner, rank);
         }
     }
 
@@ -172,15 +176,36 @@ impl Scheduler {
     /// of them, and each change to a broadcast join's small side would send them all back to the start of a rescan.
     ///
     /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
-    fn urgent(&self, views: &Views, unfinished: &[RelationId]) -> impl Iterator<Item = RelationId> {
+    ///
+    /// While any new or shed view has fallen behind, those follow, oldest first too. By equal turns among more of them than
+    /// fit, none would ever catch up.
+    fn urgent(
+        &self,
+        views: &Views,
+        unfinished: &[RelationId],
+        state: &State,
+    ) -> impl Iterator<Item = (usize, RelationId)> {
         let is_urgent = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| self.is_urgent(build));
-        let running = self.running.iter().filter(|running| is_urgent(&running.view)).count();
-        let has_slot = running < self.max_own_steps() * 3 / 4;
-        unfinished.iter().copied().filter(move |id| has_slot && is_urgent(id))
+        let needs_room = move |id: &RelationId| matches!(views[id].overrun(), None | Some(Overrun::Overload));
+        let is_scarce = unfinished.iter().any(|id| needs_room(id) && !views[id].has_seen(state, self.lags.stale()));
+        let ranks = || self.running.iter().filter_map(|running| running.rank);
+        // Steps of a lower rank keep none out, as the executor has them wait.
+        let has_slot = move |&(rank, _): &(usize, _)| {
+            ranks().filter(|&other| other <= rank).count() < self.max_urgent_steps()
+                && ranks().count() < 2 * self.max_own_steps()
+        };
+        let unfinished = unfinished.iter().copied();
+        let urgent =
+            unfinished.clone().filter(is_urgent).chain(unfinished.filter(move |id| is_scarce && needs_room(id)));
+        urgent.enumerate().take_while(has_slot)
+    }
+
+    fn max_urgent_steps(&self) -> usize {
+        self.max_own_steps() * 3 / 4
     }
 
     fn is_urgent(&self, build: &Build) -> bool {
-        build.overrun.is_some() && build.trailing_time < URGENT_TIME * self.host.threads as u32
+        build.overrun.is_some() && build.step_time < URGENT_TIME * self.host.threads as u32
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any.
@@ -212,8 +237,6 @@ impl Scheduler {
                     "finished a step"
                 );
             }
-            let scan = stepped.as_ref().ok().filter(|_| running.is_scan);
-            self.processor.spend(scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, stepped));
             }
@@ -243,12 +266,7 @@ impl Scheduler {
             let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
             view.build.as_ref().is_some_and(|build| !build.was_done) && view.has_stepped_through(state, due)
         };
-        let ends_sample = |view: &View| {
-            let awaited = view.build.as_ref().and_then(|build| build.maintenance.awaited());
-            awaited.is_some_and(|epoch| view.has_stepped_through(state, epoch))
-        };
-        views.values().any(|view| ends_stage(view) || ends_sample(view))
-            || output_bytes(views) >= Some(self.bulk_shuffle_bytes())
+        views.values().any(ends_stage) || output_bytes(views) >= Some(self.bulk_shuffle_bytes())
     }
 
     /// The output that is worth a bulk shuffle, in bytes. Each bulk shuffle is a run, which later stages must merge
@@ -269,8 +287,9 @@ impl Scheduler {
     fn has_slot_for(&self, view: RelationId) -> bool {
         let own = || self.running.iter().filter(|running| running.scanner.is_none());
         let is_left_out = self.running.len() < MAX_CONCURRENT_STEPS && own().all(|running| running.view != view);
-        own().filter(|running| !is_left_out || self.lags.now() < running.began + ENOUGH_TIME).count()
-            < self.max_own_steps()
+        let counted = || own().filter(|running| !is_left_out || self.lags.now() < running.began + ENOUGH_TIME);
+        let urgent = counted().filter(|running| running.rank.is_some()).count();
+        counted().count() - urgent.saturating_sub(self.max_urgent_steps()) < self.max_own_steps()
     }
 
     fn busy(&self, at: Option<&String>) -> usize {
@@ -289,9 +308,6 @@ impl Scheduler {
     /// step later on costs less than many.
     fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| build.hopeless.is_none() && !build.is_held)?;
-        if build.overrun.is_none() && build.maintenance.is_gathering() {
-            return None;
-        }
         let is_scanning = build.backfills.values().flat_map(Backfill::unscanned).next().is_some();
         let awaits_bulk_shuffle = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
         let due = match (is_scanning, awaits_bulk_shuffle) {
@@ -352,7 +368,6 @@ impl Scheduler {
             // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
             let max_rows = (2 * max_rows).min(allowance);
             let may_split = allowance == usize::MAX
-                && self.allowance.share >= 1.0
                 && flow.operator.cut() == Cut::Anywhere
                 && !self.running.iter().any(|running| running.is_split);
             let sizes = unscanned()
@@ -377,7 +392,15 @@ impl Scheduler {
         (self.host.threads * (self.others.len() + 1)).min(MAX_PARTS)
     }
 
-    fn start(&mut self, id: RelationId, view: &mut View, choice: Choice, state: &State, scanner: Option<Scanner>) {
+    fn start(
+        &mut self,
+        id: RelationId,
+        view: &mut View,
+        choice: Choice,
+        state: &State,
+        scanner: Option<Scanner>,
+        rank: Option<usize>,
+    ) {
         let Choice { flow, partitions, max_rows, is_split } = choice;
         let (ticket, is_scan, tuning) = (self.next_ticket, max_rows > 0, self.host.tuning);
         self.next_ticket += 1;
@@ -398,8 +421,9 @@ impl Scheduler {
         };
         let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
         let other = scanner.clone().or(other).map(|other| (self.caller.clone(), other));
-        let class = if self.is_urgent(build) { Class::CatchUps } else { Class::Backfills };
-        let host = Host { background: self.host.background.for_class(class), ..self.host.in_background() };
+        let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
+        let background = self.host.background.for_class(class).behind_by(ENOUGH_TIME * rank.unwrap_or(0) as u32);
+        let host = Host { background, ..self.host.in_background() };
         let result = if is_split {
             let helpers = self.others.iter().map(|other| Some((self.caller.clone(), other.clone())));
             let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
@@ -417,6 +441,7 @@ impl Scheduler {
             reserved,
             is_scan,
             is_split,
+            rank,
             began: self.lags.now(),
             result,
         });
@@ -441,8 +466,7 @@ impl Running {
                 let rows: u64 = stepped.reached.iter().map(|(.., rows)| rows).sum();
                 build.limiter.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
                 build.pass.iter_mut().for_each(|pass| pass.time += stepped.time);
-                build.maintenance.time += stepped.time;
-                build.trailing_time += build.overrun.map_or(Duration::ZERO, |_| stepped.time);
+                build.step_time += stepped.time;
                 build.scan_time_owed = match self.is_scan {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,

@@ -26,7 +26,6 @@ use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budgeted, EpochBudget};
 use crate::host::run_on;
 use crate::operator::Pipeline;
-use crate::runtime::maintenance::Maintenance;
 use crate::{Host, shard};
 
 pub(crate) struct View {
@@ -48,8 +47,8 @@ pub(crate) struct Build {
     pub scan_time_owed: Duration,
     /// Why it was last stopped, if it trails.
     pub overrun: Option<Overrun>,
-    /// The processor time that its steps have had since it began to trail.
-    pub trailing_time: Duration,
+    /// The processor time that its steps have had.
+    pub step_time: Duration,
     /// The epoch that it was stopped in. However recent that is, trying again before its steps have done it would only
     /// hold up another.
     stopped_in: Epoch,
@@ -61,7 +60,6 @@ pub(crate) struct Build {
     was_caught_up: bool,
     /// The pass that is under way, once its last stage has been scanned.
     pub pass: Option<Pass>,
-    pub maintenance: Maintenance,
     /// Whether it is to try the coming epoch.
     pub is_joining: bool,
     pub hopeless: Option<Error>,
@@ -94,7 +92,6 @@ impl Build {
     /// Goes back to what has been emitted. Every worker must do so in the same epoch, as it recalls a bulk shuffle.
     pub fn abandon_steps(&mut self) {
         (self.shipped, self.was_caught_up, self.pass) = (None, false, None);
-        self.maintenance = Maintenance::default();
         self.backfills.values_mut().for_each(Backfill::abandon_steps);
     }
 
@@ -271,7 +268,7 @@ impl View {
                 .map(Backfill::rows_total)
                 .chain(ahead.map(|flow| rows(flow.inputs[0])))
                 .sum(),
-            maintenance: build.maintenance.share,
+            waiting_rows: build.backlog.0,
             stage_rows,
             later_rows,
             wanted_rows: self

@@ -182,14 +182,14 @@ fn a_view_that_trails_takes_its_backlog_through_crashes_and_moves() {
         let view = cluster.create_view(totals(table), Some(200), Placement::Other);
         for (round, workers) in (0..).zip([3, 1, 2, 3, 2, 3]) {
             for epoch in 0..12 {
-                cluster.allowance.share = f64::from(epoch < 3);
+                cluster.allowance.starts_steps = epoch < 3;
                 write(&mut cluster, table, epoch * 17..epoch * 17 + 30, (epoch % 4 > 0).then_some(round + epoch));
                 let _ = if epoch % 5 == 0 { cluster.commit().await } else { cluster.epoch().await };
             }
             assert!(round > 0 || !cluster.catalog.get(view).unwrap().is_ready());
             cluster.restart(workers).await;
         }
-        cluster.allowance.share = 1.0;
+        cluster.allowance.starts_steps = true;
         cluster.finish_backfills().await;
     });
 }
@@ -199,7 +199,9 @@ fn a_paused_view_keeps_up_while_new_views_are_stopped() {
     for_seeds(4, |seed| async move {
         let rate_limit = seed % 2;
         let (mut cluster, table) = loaded(seed, 2, 6).await;
-        cluster.create_view(totals(table), Some(rate_limit), Placement::Owner);
+        let costly =
+            Plan::Project(Plan::Scan { relation: table, columns: vec![0, 1] }.into(), vec![Op::Slow(20).of(&[1])]);
+        cluster.create_view(costly, Some(rate_limit), Placement::Owner);
         cluster.allowance.stops_new_views = true;
         for epoch in 0..60 {
             write(&mut cluster, table, 0..30, Some(epoch));
@@ -281,10 +283,10 @@ fn a_backfill_resumes_without_protection_however_late_the_first_barrier_is() {
             aggregates: vec![Aggregate::Min(0)],
             has_small_groups: false,
         };
-        cluster.allowance.share = 0.0;
+        cluster.allowance.starts_steps = false;
         cluster.create_view(by_value, None, Placement::Owner);
         cluster.commit().await;
-        (cluster.allowance.share, cluster.tuning.sizes.flush_bytes) = (1.0, 1_000);
+        (cluster.allowance.starts_steps, cluster.tuning.sizes.flush_bytes) = (true, 1_000);
         cluster.restart(2).await;
         for worker in &mut cluster.workers {
             let _ = timeout(BARRIER_INTERVAL, worker.idle()).await;

@@ -169,7 +169,7 @@ fn a_view_that_is_too_slow_trails_with_the_views_on_it_and_rejoins_across_restar
         let on_it = cluster.create_view(self_join(slow), None, Placement::Owner);
         cluster.finish_backfills().await;
 
-        cluster.allowance.share = 0.0;
+        cluster.allowance.starts_steps = false;
         for first in [10, 20, 30] {
             write(&mut cluster, table, first..first + 10);
             cluster.commit().await;
@@ -177,7 +177,7 @@ fn a_view_that_is_too_slow_trails_with_the_views_on_it_and_rejoins_across_restar
             assert_eq!(cluster.trailing, [(slow, Overrun::Time), (on_it, upstream), (index, upstream)].into());
             cluster.restart(first as usize / 10).await;
         }
-        cluster.allowance.share = 1.0;
+        cluster.allowance.starts_steps = true;
         cluster.finish_backfills().await;
         assert_eq!(cluster.read(on_it, Default::default()).await.unwrap().len(), 1600);
     });
@@ -192,7 +192,7 @@ fn a_view_that_is_shed_trails_with_the_views_on_it_and_returns_exact_across_rest
         let on_it = cluster.create_view(self_join(young), None, Placement::Owner);
         cluster.finish_backfills().await;
 
-        (cluster.allowance.share, cluster.shed) = (0.0, vec![young]);
+        (cluster.allowance.starts_steps, cluster.shed) = (false, vec![young]);
         for first in [10, 20, 30] {
             write(&mut cluster, table, first..first + 10);
             cluster.commit().await;
@@ -200,7 +200,7 @@ fn a_view_that_is_shed_trails_with_the_views_on_it_and_returns_exact_across_rest
             assert_eq!(causes, [None, Some(Overrun::Overload), Some(Overrun::Upstream)]);
             cluster.restart(first as usize / 10).await;
         }
-        cluster.allowance.share = 1.0;
+        cluster.allowance.starts_steps = true;
         cluster.finish_backfills().await;
         assert_eq!(cluster.read(on_it, Default::default()).await.unwrap().len(), 1600);
     });
@@ -214,7 +214,7 @@ fn a_stopped_view_holds_up_no_second_epoch_with_the_same_changes() {
         cluster.restart(3).await;
         cluster.create_view(Plan::Project(scan(table), vec![Op::Slow(1).of(&[0])]), None, Placement::Owner);
         cluster.finish_backfills().await;
-        cluster.allowance.share = 0.0;
+        cluster.allowance.starts_steps = false;
         for _ in 0..4 {
             cluster.commit().await;
         }
@@ -355,14 +355,14 @@ fn a_reader_that_is_replaced_at_the_same_barrier_as_what_it_reads_sees_that_chan
 fn epochs_do_none_of_an_unfinished_views_work() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
-        cluster.allowance.share = 0.0;
+        cluster.allowance.starts_steps = false;
         cluster.create_view(Plan::Project(scan(table), vec![Op::Slow(100).of(&[0])]), None, Placement::Owner);
         cluster.epoch().await;
         let before = PROCESSOR_TIME.get();
         write(&mut cluster, table, 10..100);
         cluster.commit().await;
         assert_eq!(PROCESSOR_TIME.get(), before);
-        cluster.allowance.share = 1.0;
+        cluster.allowance.starts_steps = true;
         cluster.finish_backfills().await;
         assert!(PROCESSOR_TIME.get() > before);
     });
@@ -381,36 +381,16 @@ fn a_bulk_load_does_not_fail_an_ordinary_view() {
 }
 
 #[test]
-fn a_small_share_slows_scans_in_proportion_and_views_take_turns() {
-    for_seeds(5, |seed| async move {
-        let (mut cluster, table) = bounded(seed, 3000, 1 << 30, 1 << 30).await;
-        cluster.tuning.step_rows = 10;
-        cluster.restart(1).await;
-        // An eighth of a thread is 125 of these rows a second.
-        cluster.allowance.share = 1.0 / 16.0;
-        let slow = || Plan::Project(scan(table), vec![Op::Slow(1).of(&[0])]);
-        let views = [(); 2].map(|()| cluster.create_view(slow(), None, Placement::Owner));
-        for _ in 0..160 {
-            cluster.epoch().await;
-        }
-        let [first, second] = views.map(|view| cluster.rows_scanned[&view]);
-        assert!((1000..=2500).contains(&first) && first.abs_diff(second) <= 100, "{first} and {second} in 40 s");
-        cluster.allowance.share = 1.0;
-        cluster.finish_backfills().await;
-    });
-}
-
-#[test]
 fn no_scan_starts_while_the_leader_forbids_it() {
     for_seeds(2, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 1 << 30, 1 << 30).await;
-        cluster.allowance.share = 0.0;
+        cluster.allowance.starts_steps = false;
         let view = cluster.create_view(*scan(table), None, Placement::Owner);
         for _ in 0..10 {
             cluster.epoch().await;
         }
         assert_eq!(cluster.rows_scanned[&view], 0);
-        cluster.allowance.share = 1.0;
+        cluster.allowance.starts_steps = true;
         cluster.finish_backfills().await;
     });
 }

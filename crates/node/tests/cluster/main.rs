@@ -1,5 +1,6 @@
 //! What clients see of a cluster while its nodes come and go. Time is tokio's, and passes only when all are idle.
 
+mod load;
 mod rig;
 mod scanners;
 mod upgrades;

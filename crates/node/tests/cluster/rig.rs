@@ -12,13 +12,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::catalog::{Column, Kind, Relation};
 use seamline_core::cluster::{Cluster, Command, Read, Snapshot, StreamBatch};
-use seamline_core::expr::{Compiler, Function, Selection};
+use seamline_core::expr::Selection;
 use seamline_core::write::Put;
-use seamline_core::{Addresses, RelationId, Result, SqlState, ipc};
+use seamline_core::{Addresses, RelationId, ipc};
 use seamline_dataflow::{Host, Tuning};
+use seamline_model::Ops;
 use seamline_node::{Connection, Coordinator, Environment, Network, Settings, Worker};
 use seamline_store::log::CommitLog;
-use seamline_store::{Bucket, Store};
+use seamline_store::{Bucket, Class, Executor, Store};
 use tokio::io::{copy_bidirectional, duplex};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -68,14 +69,6 @@ impl Network for Port {
     }
 }
 
-struct NoExpressions;
-
-impl Compiler for NoExpressions {
-    fn compile(&self, _: &[u8]) -> Result<Arc<dyn Function>> {
-        Err(SqlState::NOT_SUPPORTED.error("these tests have no expressions"))
-    }
-}
-
 pub struct Rig {
     switch: Arc<Switch>,
     pub log: CommitLog,
@@ -85,9 +78,33 @@ pub struct Rig {
 impl Rig {
     /// A cluster led by `leader`, with the workers `a` and `b`, and the [`TABLE`].
     pub async fn start() -> (Self, Worker, Worker) {
+        Self::start_with(Self::start_nodes).await
+    }
+
+    /// The same, but each worker has an executor with one core, on which work takes as long as it advances `processor_time`.
+    pub async fn start_with_costs(processor_time: fn() -> Duration) -> (Self, Worker, Worker) {
+        Self::start_with(|rig| {
+            let leader = rig.coordinator("leader");
+            tokio::spawn(async move { leader.run().await });
+            (rig.worker_with_costs("a", processor_time), rig.worker_with_costs("b", processor_time))
+        })
+        .await
+    }
+
+    fn worker_with_costs(&self, name: &'static str, processor_time: fn() -> Duration) -> Worker {
+        let (environment, executor) = (self.environment(name), Executor::simulated(processor_time));
+        let [foreground, storing, background] =
+            [Class::Epochs, Class::Flushes, Class::Backfills].map(|it| executor.pool(it));
+        // Nothing preempts a poll here, so it has to be short.
+        let tuning = Tuning { batch_rows: 256, ..Tuning::default() };
+        let host = Host { foreground, storing, background, processor_time, tuning, ..self.host() };
+        Worker::start(name.into(), addresses(name, &environment), host, environment)
+    }
+
+    async fn start_with(start_nodes: impl FnOnce(&Self) -> (Worker, Worker)) -> (Self, Worker, Worker) {
         let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
         let rig = Self { switch: Arc::default(), log: CommitLog::in_memory(), bucket };
-        let (a, b) = rig.start_nodes();
+        let (a, b) = start_nodes(&rig);
         let column = Column {
             name: "n".into(),
             data_type: DataType::Int64,
@@ -120,7 +137,7 @@ impl Rig {
             settings,
             self.bucket.clone(),
             self.environment(name),
-            Arc::new(NoExpressions),
+            Arc::new(Ops),
         ))
     }
 
@@ -137,7 +154,7 @@ impl Rig {
     fn host(&self) -> Host {
         Host {
             store: Store::new(self.bucket.clone(), None).unwrap(),
-            compiler: Arc::new(NoExpressions),
+            compiler: Arc::new(Ops),
             foreground: (&Handle::current()).into(),
             storing: (&Handle::current()).into(),
             background: (&Handle::current()).into(),

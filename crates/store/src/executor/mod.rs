@@ -26,11 +26,11 @@ use seamline_core::cancel::Cancel;
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 pub use self::pool::Pool;
 pub use self::queue::Class;
-use self::queue::{OVERSTAY, Queue, Turn};
+use self::queue::{ANTICIPATION, OVERSTAY, Queue, Turn};
 
 /// For how long a task that yields is polled again at once.
 const SLICE: Duration = Duration::from_millis(4);
@@ -148,7 +148,9 @@ impl Executor {
         tokio::spawn(async move {
             loop {
                 let Some((turn, Work::Poll(task))) = this.0.state.lock().queue.begin(this.now()) else {
-                    this.0.has_work.notified().await;
+                    let is_kept = this.0.state.lock().queue.keeps_cores();
+                    let _ =
+                        timeout(if is_kept { ANTICIPATION } else { Duration::MAX }, this.0.has_work.notified()).await;
                     continue;
                 };
                 let before = processor_time();
@@ -223,8 +225,14 @@ impl Executor {
                 preempted.give_way();
                 Ok(())
             });
+            let await_turn = || {
+                // A core that was kept for an epoch is free by now.
+                this.dispatch(this.0.state.lock());
+                on_idle();
+                turns.recv()
+            };
             preemption.call(|| {
-                while let Ok((turn, task)) = turns.try_recv().inspect_err(|_| on_idle()).or_else(|_| turns.recv()) {
+                while let Ok((turn, task)) = turns.recv_timeout(ANTICIPATION).or_else(|_| await_turn()) {
                     this.take_turn(turn, &task, &runtime, &own);
                 }
             })

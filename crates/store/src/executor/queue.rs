@@ -14,6 +14,9 @@ use std::time::Duration;
 
 /// The length from which a turn is taken to be blocked, or in code that can't be preempted.
 pub(super) const OVERSTAY: Duration = Duration::from_millis(50);
+/// For how long a core that an epoch has left is kept for it. Most of its waits, for a file or a peer, are shorter, and each would
+/// otherwise last a whole turn of other work.
+pub(super) const ANTICIPATION: Duration = Duration::from_micros(500);
 /// The time that a class can save up while it has no work, for each unit of its weight. A short epoch is then never interrupted.
 const CREDIT: Duration = Duration::from_millis(2);
 /// How many more polls than cores a background class may have under way. Each needs a thread, and a trivial task needs one of them.
@@ -87,6 +90,8 @@ pub(super) struct Queue<T> {
     cores: usize,
     lines: [Line<T>; Class::ALL.len()],
     turns: Vec<Turn>,
+    /// Until when each core that an epoch has left is kept for it.
+    kept_until: Vec<Duration>,
     /// The highest pass at which a class has been given a core.
     pass: Duration,
     serial: u64,
@@ -96,7 +101,7 @@ impl<T> Queue<T> {
     pub fn new(cores: usize) -> Self {
         let (pass, virtual_time) = Default::default();
         let lines = Class::ALL.map(|_| Line { ready: BTreeMap::new(), preempted: BTreeMap::new(), pass, virtual_time });
-        Self { cores, lines, turns: Vec::new(), pass, serial: 0 }
+        Self { cores, lines, turns: Vec::new(), kept_until: Vec::new(), pass, serial: 0 }
     }
 
     /// The virtual time at which a new task of a class starts.
@@ -115,11 +120,15 @@ impl<T> Queue<T> {
 
     /// Begins the next turn, if one may begin.
     pub fn begin(&mut self, now: Duration) -> Option<(Turn, T)> {
-        let has_overstayed = self.turns.iter().all(|turn| turn.is_reserve || now >= turn.began + OVERSTAY);
+        let has_overstayed = self.cores_taken(|_| true) > 0
+            && self.turns.iter().all(|turn| turn.is_reserve || now >= turn.began + OVERSTAY);
+        self.kept_until.retain(|&until| now < until);
+        let kept = if self.first_in(Class::Epochs).is_some() { 0 } else { self.kept_until.len() };
         let candidates = Class::ALL.into_iter().filter_map(|class| {
             let (place, pass) = (self.first_in(class)?, self.lines[class as usize].pass);
             let is_reserve = class == Class::Reads && self.turns.iter().all(|turn| !turn.is_reserve);
             let taken = self.cores_taken(|other| class.is_background() || !other.is_background());
+            let taken = taken + if class > Class::Epochs { kept } else { 0 };
             (is_reserve || has_overstayed || taken < self.cores).then_some((
                 (!is_reserve).then_some(pass),
                 class,
@@ -131,6 +140,7 @@ impl<T> Queue<T> {
         let (line, turn) =
             (&mut self.lines[class as usize], Turn { class, began: now, place, is_reserve: pass.is_none() });
         self.turns.push(turn);
+        self.kept_until.pop_if(|_| class == Class::Epochs);
         Some((turn, line.ready.remove(&place).or_else(|| line.preempted.remove(&place))?))
     }
 
@@ -138,6 +148,7 @@ impl<T> Queue<T> {
     pub fn end(&mut self, turn: Turn, now: Duration) -> Duration {
         let (time, running) = (now.saturating_sub(turn.began), self.running(turn.class));
         self.turns.retain(|other| *other != turn);
+        self.kept_until.extend((turn.class == Class::Epochs).then_some(now + ANTICIPATION));
         let line = &mut self.lines[turn.class as usize];
         line.pass += if turn.is_reserve { Duration::ZERO } else { time / turn.class.traits().1 };
         line.virtual_time += time / (running + line.ready.len() + line.preempted.len()) as u32;
@@ -147,6 +158,11 @@ impl<T> Queue<T> {
     /// Whether there are more turns than cores, so that those of the background are to end.
     pub fn is_crowded(&self) -> bool {
         self.cores_taken(|_| true) > self.cores
+    }
+
+    /// Whether a turn may be able to begin once [`ANTICIPATION`] has passed.
+    pub fn keeps_cores(&self) -> bool {
+        !self.kept_until.is_empty()
     }
 
     /// The place of the first task of a class that has a thread, or may be given one.
@@ -215,6 +231,15 @@ mod tests {
         assert!(!queue.is_crowded());
         assert_eq!(begun(queue, &[Epochs; 3], 1), [Epochs; 2]);
         assert!(queue.is_crowded());
+    }
+
+    #[test]
+    fn a_core_is_kept_through_a_short_wait_of_an_epoch() {
+        let queue = &mut Queue::new(1);
+        queue.push(Epochs, Duration::ZERO, false, 0);
+        let (turn, _) = queue.begin(Duration::ZERO).unwrap();
+        queue.end(turn, MS);
+        assert_eq!([begun(queue, &[Merges], 1), begun(queue, &[], 2)], [vec![], vec![Merges]]);
     }
 
     #[test]

@@ -1,0 +1,193 @@
+//! Load control: which views the epochs have room for. Nothing is predicted.
+//!
+//! > No view is made late by a younger view, a backfill or a read.
+//!
+//! A view's *rank* is its age, and whatever it reads ranks above it. Backfills and reads give way to epochs in each worker's
+//! executor, and floods are held to their tables' quotas. That leaves the views in the epochs, for which there is one means.
+//!
+//! A view that is *on trial* in a data epoch runs after the others, and is stopped if the epoch reaches a deadline. So a trial
+//! costs only time that was spare.
+//!
+//! * **Admission.** A view that has caught up enters on trial, in an epoch that doesn't commit. The next barrier does, at once. It
+//!   sheds the view again unless the trial left the reserve, so no commit has had it readable.
+//! * **Shedding.** When the steady part of an epoch takes too long, the youngest views are on trial in the next. If that was an
+//!   accident, nothing comes of it. If not, they trail, and return by admission, ahead of any new view.
+//!
+//! [`waits`] says for how long a view may stay out.
+
+pub(crate) mod waits;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
+use std::time::Duration;
+
+use seamline_core::{Catalog, EPOCH_DEADLINE, EpochReport, RelationId, Trial};
+
+/// The longest time from one data epoch to the next that leaves the promise time for a data epoch and an upload.
+pub(crate) const MAX_PERIOD: Duration = Duration::from_secs(2);
+/// The load up to which new views enter, and down to which views are shed. Epochs may then still become a quarter dearer.
+const MAX_LOAD: f64 = 0.8;
+/// The load up to which views return. It lies between what shedding leaves and the deadline, so they are not shed again at once.
+const MAX_RETURN_LOAD: f64 = 0.9;
+/// The part of the reserve that a view may take all the same, as nothing is gained by keeping out one so cheap.
+const NEGLIGIBLE_SHARE: f64 = 0.02;
+/// A view that takes under one part in this many of the mean is never shed. All such views together take less than that part.
+const NEGLIGIBLE_PART: u32 = 10;
+
+/// A data epoch that all workers have run.
+#[derive(Clone, Copy)]
+pub(crate) struct DataEpoch {
+    pub(crate) took: Duration,
+    /// The time since the one before.
+    pub(crate) period: Duration,
+    /// The time that it had to itself: its period, or the usual one if a statement or a setting has cut that short.
+    pub(crate) slot: Duration,
+}
+
+/// A view that has caught up, and is to enter the epochs on trial.
+#[derive(Clone, Copy)]
+pub(crate) struct Entrant {
+    /// Whether it has never been readable.
+    pub(crate) is_new: bool,
+    /// Whether it has been shed. A first trial comes as early as it can, which overstates a fixed cost. Any other has the changes
+    /// of a whole [`MAX_PERIOD`].
+    pub(crate) is_retry: bool,
+}
+
+/// What the leader knows of the load. It outlives generations.
+#[derive(Default)]
+pub(crate) struct Load {
+    /// The share of the time that data epochs' steady parts take. It rises at once, and falls by half of the way with each data
+    /// epoch, so that one quick epoch lets no view in.
+    steady: f64,
+    /// The steady part of the last data epoch.
+    last_took: Duration,
+    /// Whether that epoch left no reserve, be it for a flood.
+    was_full: bool,
+    /// For how much longer data epochs must be empty until the cluster is [quiet](Self::is_quiet).
+    busy_for: Duration,
+    /// Whether a view that was readable has been shed, and has yet to return.
+    pub(crate) is_overloaded: bool,
+    entrants: BTreeMap<RelationId, Entrant>,
+    /// The youngest views, if the last data epoch took too long.
+    suspects: Vec<RelationId>,
+}
+
+impl Load {
+    /// Whether the background gets next to no time.
+    pub(crate) fn is_full(&self) -> bool {
+        self.was_full || self.is_overloaded
+    }
+
+    /// Whether there are no live changes, so that a trial would show nothing.
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.busy_for.is_zero()
+    }
+
+    /// Puts a view on trial in the next epoch, which must be a data epoch.
+    pub(crate) fn enter(&mut self, view: RelationId, entrant: Entrant) {
+        self.entrants.insert(view, entrant);
+    }
+
+    /// Forgets the trial of a generation that has ended.
+    pub(crate) fn cancel_trial(&mut self) {
+        (self.entrants, self.suspects) = Default::default();
+    }
+
+    /// That of the next data epoch.
+    pub(crate) fn trial(&self) -> Trial {
+        let deadline = match self.suspects.is_empty() {
+            true => MAX_PERIOD.mul_f64(MAX_RETURN_LOAD),
+            false => (2 * EPOCH_DEADLINE).saturating_sub(self.last_took).max(MAX_PERIOD.mul_f64(MAX_LOAD)),
+        };
+        Trial { views: self.entrants.keys().chain(&self.suspects).copied().collect(), deadline }
+    }
+
+    /// Takes all `reports` of a data epoch, at whose end these views are `trailing`. Returns the views to shed.
+    pub(crate) fn observe(
+        &mut self,
+        DataEpoch { took, period, slot }: DataEpoch,
+        reports: &[EpochReport],
+        catalog: &Catalog,
+        trailing: &BTreeSet<RelationId>,
+    ) -> Vec<RelationId> {
+        let has_changes = reports.iter().any(|report| report.row_count > 0);
+        self.busy_for = if has_changes { MAX_PERIOD } else { self.busy_for.saturating_sub(period) };
+        self.was_full = share(took, slot) > MAX_LOAD || reports.iter().any(EpochReport::is_congested);
+
+        let (entrants, mut times) = (take(&mut self.entrants), BTreeMap::<_, Duration>::new());
+        for &(view, time) in reports.iter().flat_map(|report| &report.view_times) {
+            *times.entry(view).or_default() += time / reports.len() as u32;
+        }
+        let is_outside = |view: &RelationId| trailing.contains(view) || entrants.contains_key(view);
+        let outside = BTreeMap::from_iter(times.extract_if(.., |view, _| is_outside(view)));
+        let joining_time = reports.iter().map(|report| report.joining_time).max().unwrap_or_default();
+        let (steady, all) = reports.iter().fold((0.0, 0.0), |sum, it| (sum.0 + it.steady_cost, sum.1 + it.cost));
+        let steady_part = |time: Duration| time.mul_f64(if steady > 0.0 { steady / all } else { 0.0 });
+        let took = steady_part(took.saturating_sub(joining_time + outside.values().sum::<Duration>()));
+        times.values_mut().for_each(|time| *time = steady_part(*time));
+
+        // The older views first get the room to take in what their producers have had to hold back. A flood has no such claim.
+        let is_draining = 2.0 * steady > all && reports.iter().any(|report| !report.held_back.is_zero());
+        let load = share(took, slot).clamp(f64::from(is_draining), 1.0);
+        self.steady = load.max(load.midpoint(self.steady));
+
+        let before = replace(&mut self.last_took, took);
+        let before = if self.is_overloaded { took } else { before };
+        self.suspects = if took > MAX_PERIOD { choose(took, &times, catalog) } else { Vec::new() };
+        let misses_again = before > MAX_PERIOD && before + took > 2 * EPOCH_DEADLINE;
+        let mut shed = if misses_again { take(&mut self.suspects) } else { Vec::new() };
+
+        let ranked = if entrants.is_empty() { Vec::new() } else { by_rank(catalog) };
+        for view in ranked.into_iter().filter(|view| !trailing.contains(view)) {
+            let Some(&Entrant { is_new, is_retry }) = entrants.get(&view) else { continue };
+            let cost = share(outside.get(&view).copied().unwrap_or_default(), if is_retry { slot } else { period });
+            if cost <= self.room(is_new) { self.steady += cost } else { shed.push(view) }
+        }
+        shed
+    }
+
+    /// The share of the time that one more view may take.
+    fn room(&self, is_new: bool) -> f64 {
+        let load = if is_new && self.is_overloaded { 1.0 } else { self.steady };
+        (if is_new { MAX_LOAD } else { MAX_RETURN_LOAD } - load).max((1.0 - load) * NEGLIGIBLE_SHARE)
+    }
+}
+
+/// The *load* of this much `time` in each `period`.
+fn share(time: Duration, period: Duration) -> f64 {
+    time.div_duration_f64(period.clamp(Duration::from_millis(1), MAX_PERIOD))
+}
+
+/// The views without whose `times` an epoch that `took` so long would have left the reserve. If the tables' own writes are too
+/// much for that, there are none.
+fn choose(mut took: Duration, times: &BTreeMap<RelationId, Duration>, catalog: &Catalog) -> Vec<RelationId> {
+    let negligible = times.values().sum::<Duration>() / (NEGLIGIBLE_PART * times.len().max(1) as u32);
+    let mut shed = Vec::new();
+    for view in by_rank(catalog).into_iter().rev() {
+        let Some(&time) = times.get(&view).filter(|&&time| time > negligible) else { continue };
+        shed.push(view);
+        took = took.saturating_sub(time);
+        if took <= MAX_PERIOD.mul_f64(MAX_LOAD) {
+            return shed;
+        }
+    }
+    Vec::new()
+}
+
+/// All views and indexes, oldest first, but each after those that it reads.
+fn by_rank(catalog: &Catalog) -> Vec<RelationId> {
+    let (mut order, mut opened) = (Vec::new(), BTreeSet::new());
+    let mut stack = Vec::from_iter(catalog.with_shadows().rev().map(|(id, _)| (id, false)));
+    while let Some((id, is_due)) = stack.pop() {
+        if is_due {
+            order.push(id);
+        } else if let Some(view) = catalog.get(id).and_then(|relation| relation.view())
+            && opened.insert(id)
+        {
+            stack.push((id, true));
+            stack.extend(view.plan.upstream().into_iter().chain(view.shared()).map(|input| (input, false)));
+        }
+    }
+    order
+}

@@ -1,0 +1,147 @@
+//! For how long a view may stay out of the epochs. Its backlog grows meanwhile, so no wait is without end.
+//!
+//! | view | by its own cost | through no fault of its own |
+//! | --- | --- | --- |
+//! | new | refused after [`MAX_WAIT`] | refused after [`MAX_TRAILING`] |
+//! | ready | failed after [`MAX_TRAILING`] | built anew after [`MAX_DISPLACED`], and never failed |
+
+use std::time::Duration;
+
+use seamline_core::{BuildProgress, Error, SqlState};
+
+/// How long a new view may go without scanning a row or becoming ready, unless only its rate limit holds it back.
+const MAX_WAIT: Duration = Duration::from_secs(50);
+/// For how long after a backfill has last scanned a row it counts as competing for the idle time.
+pub(crate) const COMPETES_FOR: Duration = Duration::from_secs(10);
+/// How long a view that has been readable may wait for an overload to pass, before its backlog is dropped with its state.
+const MAX_DISPLACED: Duration = Duration::from_secs(7200);
+/// An obstacle that has held a view for this long is shown in place of its rate limit.
+const LASTING: Duration = Duration::from_secs(5);
+/// How long a view may trail. Meanwhile it keeps an old commit's objects, as the longest transaction may.
+const MAX_TRAILING: Duration = Duration::from_secs(600);
+/// The least time between two attempts to rejoin, as each that fails delays all views by about a second.
+const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(2);
+
+/// What keeps a view from entering the epochs.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Obstacle {
+    /// It has not caught up with the live changes.
+    Behind,
+    /// It reads a view that trails.
+    Upstream,
+    /// It has failed a trial, or has been shed.
+    NoRoom,
+}
+
+impl Obstacle {
+    /// What `throttled_by` shows.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Behind | Self::NoRoom => "live load",
+            Self::Upstream => "upstream",
+        }
+    }
+
+    /// What it means, and what to do about it.
+    pub fn explain(self) -> String {
+        match self {
+            Self::Upstream => "a view that it reads has trailed. REFRESH it once that has caught up".into(),
+            Self::NoRoom => "the cluster has had no room for it beside older views, whose freshness it would endanger. Add \
+                             workers, drop views, or try again at a lower load"
+                .into(),
+            Self::Behind => {
+                "it has not kept up with the live changes in the time that the other views leave. Add workers, try again \
+                 at a lower load, or make the view cheaper: filter earlier, or join on a more selective key"
+                    .into()
+            }
+        }
+    }
+}
+
+/// One view's wait, from when it left the epochs or last made progress.
+#[derive(Default)]
+pub(crate) struct Wait {
+    pub obstacle: Option<Obstacle>,
+    /// The time that counts against it, and all of the time.
+    counted: Duration,
+    total: Duration,
+    next_attempt: Duration,
+    /// The most changes that have waited for it.
+    most_waiting_rows: u64,
+    /// The `total` when that last rose.
+    grew_at: Duration,
+}
+
+impl Wait {
+    /// Starts it anew, as when a new view has scanned more rows, or is held back by nothing but its rate limit.
+    pub fn restart(&mut self) {
+        (self.counted, self.total, self.most_waiting_rows) = Default::default();
+    }
+
+    /// Notes a new view's backlog. It has made progress whenever that has shrunk by a quarter.
+    pub fn note_backlog(&mut self, waiting_rows: u64) {
+        if (1..self.most_waiting_rows / 4 * 3).contains(&waiting_rows) && self.obstacle == Some(Obstacle::Behind) {
+            (self.counted, self.most_waiting_rows) = Default::default();
+        }
+        if waiting_rows > self.most_waiting_rows {
+            (self.most_waiting_rows, self.grew_at) = (waiting_rows, self.total);
+        }
+    }
+
+    /// Whether its backlog has long stopped growing. However slow it is then, as behind a slow store, it doesn't lack room.
+    pub fn holds_its_ground(&self) -> bool {
+        self.most_waiting_rows > 0 && self.total >= self.grew_at + LASTING
+    }
+
+    /// Counts more time spent waiting.
+    pub fn add(&mut self, elapsed: Duration, is_new: bool, is_excused: bool) {
+        self.total += elapsed;
+        let excused_part = if is_new { MAX_WAIT.div_duration_f64(MAX_TRAILING) } else { 0.0 };
+        self.counted += if is_excused { elapsed.mul_f64(excused_part) } else { elapsed };
+    }
+
+    /// Why the view is given up, if it is.
+    pub fn refusal(&self, is_new: bool) -> Option<Error> {
+        let limit = match is_new {
+            true if self.total >= MAX_TRAILING => MAX_TRAILING,
+            true if self.counted >= MAX_WAIT => MAX_WAIT,
+            _ => Some(MAX_TRAILING).filter(|&limit| self.counted >= limit)?,
+        };
+        let reason = self.obstacle.unwrap_or(Obstacle::Behind).explain();
+        Some(SqlState::REFUSED.error(format!("for {} s {reason}", limit.as_secs())))
+    }
+
+    /// Whether the view is to be built anew.
+    pub fn has_outlasted_its_backlog(&self) -> bool {
+        self.total >= MAX_DISPLACED
+    }
+
+    pub fn lasting_obstacle(&self) -> Option<Obstacle> {
+        self.obstacle.filter(|_| self.total >= LASTING)
+    }
+
+    /// Whether a view that has caught up may try an epoch now.
+    pub fn may_attempt(&self, now: Duration) -> bool {
+        now >= self.next_attempt
+    }
+
+    /// Notes that it does. Trials that keep failing come more seldom, as they take the spare time from the backfills.
+    pub fn attempt(&mut self, now: Duration, is_trial: bool) {
+        self.next_attempt = now + if is_trial { (self.total / 2).min(3 * BETWEEN_ATTEMPTS) } else { BETWEEN_ATTEMPTS };
+    }
+}
+
+/// Why a view's work in the background can't go on, however long it is given.
+pub(crate) fn hopeless(parts: &[&BuildProgress], store_free_bytes: Option<u64>) -> Option<Error> {
+    if let Some(error) = parts.iter().find_map(|part| part.hopeless.as_ref()) {
+        return Some(error.clone());
+    }
+    // Merging its runs takes as much space again.
+    let stored: u64 = parts.iter().map(|part| part.stored_bytes).sum();
+    store_free_bytes.filter(|&free| stored > free).map(|free| {
+        let (stored, free) = (stored >> 20, free >> 20);
+        SqlState::REFUSED.error(format!(
+            "it has taken {stored} MiB of the store, and only {free} MiB are left. Make room, or keep fewer rows"
+        ))
+    })
+}

@@ -1,0 +1,203 @@
+//! The promises about load, on the real leader, workers and executors, with the cost of work on the virtual clock.
+//!
+//! Two workers have a core each, and a stream brings 20 batches a second. So a view that takes a millisecond for a batch is a load of 1%.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::Int64Array;
+use parking_lot::Mutex;
+use seamline_core::catalog::{Kind, Relation, View, ViewState};
+use seamline_core::cluster::{Cluster, Command, StreamBatch, ViewStatus};
+use seamline_core::plan::Plan;
+use seamline_core::write::{Put, Write};
+use seamline_core::{RelationId, SqlState, ipc};
+use seamline_model::{Op, PROCESSOR_TIME};
+use seamline_node::Worker;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::rig::{Rig, TABLE, batch, rows_at, rows_of};
+
+const PROMISE: Duration = Duration::from_secs(5);
+const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
+const BATCH_ROWS: u32 = 100;
+
+thread_local! {
+    /// How many times as long as usual all work takes.
+    static STRETCH: Cell<u32> = const { Cell::new(1) };
+    static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+fn processor_time() -> Duration {
+    SPENT.set(SPENT.get() + PROCESSOR_TIME.take() * STRETCH.get() / BATCH_ROWS);
+    SPENT.get()
+}
+
+fn put(table: RelationId, first: u32, count: u32) -> Put {
+    let values = Int64Array::from_iter_values((first..first + count).map(i64::from));
+    Put::new(table, ipc::batch_of(vec![Arc::new(values)], count as usize))
+}
+
+struct Loaded {
+    _rig: Rig,
+    workers: [Worker; 2],
+    /// When the last row that has been acknowledged was due.
+    acknowledged: Arc<Mutex<Instant>>,
+    /// The most staleness that each ready view has had, oldest view first.
+    peaks: BTreeMap<RelationId, Duration>,
+}
+
+impl Loaded {
+    /// With ready views of these loads, once the stream is steady.
+    async fn start(percents: &[u32]) -> Self {
+        let ((_rig, a, b), began) = (Rig::start_with_costs(processor_time).await, Instant::now());
+        let mut this = Self { _rig, workers: [a, b], acknowledged: Arc::new(began.into()), peaks: BTreeMap::new() };
+        for &percent in percents {
+            this.create(TABLE, percent).await;
+        }
+        let mut stream = this.workers[0].produce(TABLE, "p", Duration::ZERO).await.unwrap();
+        let (acknowledged, began) = (this.acknowledged.clone(), Instant::now());
+        tokio::spawn(async move {
+            for offset in 1.. {
+                let (due, acknowledged) = (began + BETWEEN_BATCHES * offset, acknowledged.clone());
+                sleep_until(due).await;
+                let batch = StreamBatch { put: put(TABLE, offset * BATCH_ROWS, BATCH_ROWS), ..batch(offset.into()) };
+                let receipt = stream.send(offset.into(), batch).await.unwrap();
+                tokio::spawn(async move {
+                    receipt.await.unwrap();
+                    let acknowledged = &mut *acknowledged.lock();
+                    *acknowledged = due.max(*acknowledged);
+                });
+            }
+        });
+        this.watch(10, |_| false).await;
+        this.peaks.clear();
+        this
+    }
+
+    async fn define(&self, kind: Kind) -> RelationId {
+        let snapshot = self.workers[0].snapshot().await.unwrap();
+        let (id, columns) = (snapshot.catalog().next_id(), snapshot.catalog().get(TABLE).unwrap().columns.clone());
+        let relation = Relation::new(format!("r{}", id.0), columns, kind);
+        self.workers[0].command(Command::Create { relation, if_not_exists: false }).await.unwrap();
+        id
+    }
+
+    /// Creates a view with as many rows as a table, that takes so many `milliseconds` for each batch.
+    async fn create(&self, relation: RelationId, milliseconds: u32) -> RelationId {
+        let plan =
+            Plan::Project(Plan::Scan { relation, columns: vec![0] }.into(), vec![Op::Slow(milliseconds).of(&[0])]);
+        let plan = Plan::Project(plan.into(), vec![Op::Phase.of(&[0])]);
+        self.define(Kind::View(View { refuses_seeds: true, ..View::new(Default::default(), plan) })).await
+    }
+
+    /// Notes the views' staleness for so many `seconds`, or until all have `arrived`. Returns them as they are then.
+    async fn watch(&mut self, seconds: u64, arrived: impl Fn(&ViewStatus) -> bool) -> Vec<ViewStatus> {
+        let end = Instant::now() + Duration::from_secs(seconds);
+        loop {
+            let views = self.workers[0].status().await.unwrap().views;
+            for view in &views {
+                let staleness = view.staleness.map(|it| it.max(self.acknowledged.lock().elapsed()));
+                let peak = self.peaks.entry(view.id).or_default();
+                *peak = staleness.unwrap_or_default().max(*peak);
+            }
+            if Instant::now() >= end || views.iter().all(&arrived) {
+                return views;
+            }
+            sleep(2 * BETWEEN_BATCHES).await;
+        }
+    }
+
+    #[track_caller]
+    fn assert_oldest_fresh(&self, count: usize) {
+        assert!(self.peaks.values().take(count).all(|&peak| peak <= PROMISE), "{:.1?}", self.peaks);
+    }
+
+    /// All views must be whole within so many `seconds`, and then have all rows.
+    async fn assert_whole_within(&mut self, seconds: u64) {
+        let views = self.watch(seconds, is_whole).await;
+        assert!(views.iter().all(is_whole), "{}", describe(&views));
+        let snapshot = self.workers[0].snapshot().await.unwrap();
+        for view in [&views[0], &views[views.len() - 1]] {
+            assert_eq!(rows_of(&*snapshot, view.id).await.len(), rows_at(&*snapshot).await.len());
+        }
+    }
+}
+
+fn describe(views: &[ViewStatus]) -> String {
+    let unwhole = views.iter().filter(|view| !is_whole(view));
+    format!("not whole: {:?}", Vec::from_iter(unwhole.map(|view| (&view.name, &view.state, &view.throttled_by))))
+}
+
+fn is_whole(view: &ViewStatus) -> bool {
+    matches!(view.state, ViewState::Ready { .. }) && !view.is_trailing
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_half_of_capacity_a_view_that_fits_is_ready_once_the_spare_time_has_built_it() {
+    for percent in [0, 1, 5, 10, 20] {
+        let mut cluster = Loaded::start(&[5; 10]).await;
+        cluster.create(TABLE, percent).await;
+        // It gains on 12 s of rows by what is spare, and then waits for a trial.
+        cluster.assert_whole_within(u64::from(12 * percent / (40 - percent)) + 5).await;
+        cluster.watch(10, |_| false).await;
+        cluster.assert_oldest_fresh(11);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_more_views_than_fit_some_are_refused_and_no_ready_one_is_late() {
+    for (standing, percent) in [(1, 12), (4, 25)] {
+        let mut cluster = Loaded::start(&vec![5; standing]).await;
+        for _ in 0..200 / percent {
+            cluster.create(TABLE, percent).await;
+            cluster.watch(0, is_whole).await;
+        }
+        let is_refused =
+            |it: &ViewStatus| matches!(&it.state, ViewState::Failed(why) if why.state == SqlState::REFUSED);
+        let views = cluster.watch(300, |view| is_whole(view) || is_refused(view)).await;
+        assert!(views.iter().all(|view| is_whole(view) || is_refused(view)), "{}", describe(&views));
+        let load = 5 * standing + percent as usize * views[standing..].iter().filter(|view| is_whole(view)).count();
+        assert!((55..=85).contains(&load), "views of {percent}% have brought the load to {load}%");
+        cluster.assert_oldest_fresh(views.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_half_speed_the_oldest_views_stay_fresh_and_the_youngest_trail_until_it_ends() {
+    for seconds in [60, 61] {
+        let mut cluster = Loaded::start(&[7; 10]).await;
+        cluster.watch(seconds % 3, |_| false).await;
+        STRETCH.set(2);
+        let views = cluster.watch(seconds, |_| false).await;
+        assert!(views[9].is_trailing, "{}", describe(&views));
+        STRETCH.set(1);
+        cluster.assert_whole_within(10 * seconds).await;
+        cluster.assert_oldest_fresh(4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_costly_view_trails_alone_and_rejoins_by_itself() {
+    let mut cluster = Loaded::start(&[3; 10]).await;
+    let table = cluster.define(Kind::Table { key: Vec::new() }).await;
+    let costly = cluster.create(table, 100).await;
+    cluster.watch(10, is_whole).await;
+    let worker = cluster.workers[0].clone();
+    tokio::spawn(async move { worker.write(Write::Put(put(table, 0, 200 * BATCH_ROWS))).await });
+    let views = cluster.watch(60, |view| view.id != costly || view.is_trailing).await;
+    assert!(views.iter().all(|view| view.is_trailing == (view.id == costly)), "{}", describe(&views));
+    assert!(cluster.watch(60, is_whole).await.iter().all(is_whole));
+    cluster.assert_oldest_fresh(10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cheap_view_does_not_wait_for_a_costly_one() {
+    let mut cluster = Loaded::start(&[5; 10]).await;
+    let costly = cluster.create(TABLE, 60).await;
+    cluster.create(TABLE, 1).await;
+    let views = cluster.watch(5, |view| view.id == costly || is_whole(view)).await;
+    assert!(views.iter().all(|view| is_whole(view) == (view.id != costly)), "{}", describe(&views));
+}
