@@ -13,6 +13,7 @@ mod node;
 mod ports;
 mod rebuild;
 mod status;
+mod thread_cache;
 mod up;
 
 use std::process::ExitCode;
@@ -22,7 +23,7 @@ use clap::Parser;
 use seamline_core::memory::Counting;
 
 #[global_allocator]
-static ALLOCATOR: Counting<mimalloc::MiMalloc> = Counting(mimalloc::MiMalloc);
+static ALLOCATOR: Counting<thread_cache::ThreadCache> = Counting(thread_cache::ThreadCache);
 
 /// A distributed streaming SQL engine that adds views over live data, fast and exactly
 #[derive(Parser)]

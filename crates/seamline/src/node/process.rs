@@ -118,6 +118,7 @@ fn trim_heap() {
     thread_local!(static TRIMMED_AT: Cell<u64> = const { Cell::new(0) });
     let shortages = SHORTAGES.load(Relaxed);
     if TRIMMED_AT.replace(shortages) != shortages {
+        crate::thread_cache::empty();
         // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
         unsafe { libmimalloc_sys::mi_collect(true) };
     }
