@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::io::IsTerminal;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,9 @@ const COORDINATOR_FILE_THREADS: usize = 96;
 /// which on a smaller worker is most of what the cache could have.
 const MIN_BYTES_FOR_HUGE_PAGES: u64 = 1 << 30;
 const WATCH_EVERY: Duration = Duration::from_millis(20);
+/// More than a process grows by in that time, at 50 GB a second. One that is further below its marks is watched less often.
+const MAX_GROWTH_BYTES: u64 = 1 << 30;
+const MAX_PERIODS_UNWATCHED: u64 = 10;
 
 /// How many times the process has been seen above its high-water mark.
 static SHORTAGES: AtomicU64 = AtomicU64::new(0);
@@ -142,8 +146,11 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     let watched = store.clone();
     // SAFETY: it only reads a constant.
     let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
+    let statm = std::fs::File::open("/proc/self/statm").ok();
     let held = move || {
-        let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+        let mut counts = [0; 128];
+        let len = statm.as_ref()?.read_at(&mut counts, 0).ok()?;
+        let counts = str::from_utf8(&counts[..len]).ok()?;
         let mut pages = counts.split(' ').skip(1).map_while(|count| count.parse::<u64>().ok());
         let (resident, of_files) = (pages.next()?, pages.next()?);
         Some(resident.saturating_sub(of_files) * page_bytes)
@@ -171,7 +178,8 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             if bytes > high_water || last_purge.elapsed() > PURGED_WITHIN {
                 (cache_bytes, last_purge) = (0, Instant::now());
             }
-            std::thread::sleep(WATCH_EVERY);
+            let periods = (low_water.saturating_sub(bytes) / MAX_GROWTH_BYTES).clamp(1, MAX_PERIODS_UNWATCHED);
+            std::thread::sleep(WATCH_EVERY * periods as u32);
         }
     })?;
     Ok(store)
