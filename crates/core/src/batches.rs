@@ -9,6 +9,7 @@ use arrow::array::{Array, AsArray, OffsetSizeTrait, RecordBatch, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::DataType;
 
+use crate::ipc::column_bytes;
 use crate::{Changes, Result, SqlState};
 
 /// The most bytes in a batch that can't be cut, such as a window's partition. Arrow's offsets overflow at twice this.
@@ -38,7 +39,7 @@ pub fn cut(sizes: impl IntoIterator<Item = usize>, max_bytes: usize) -> impl Ite
 
 /// The size of some rows, whatever the size of the buffers that they lie in.
 pub fn bytes_of(rows: &RecordBatch) -> usize {
-    rows.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or_default()).sum()
+    rows.columns().iter().map(|column| column_bytes(column)).sum()
 }
 
 /// What some rows count for against a limit on a write's size, if each is yet to be given `more_bytes`. Each row is work
@@ -94,8 +95,21 @@ mod tests {
     use std::sync::Arc;
 
     use arrow::array::StringArray;
+    use arrow::compute::cast;
 
     use super::*;
+
+    #[test]
+    fn a_column_has_the_size_that_arrow_counts() {
+        use DataType::*;
+        let texts = StringArray::from_iter((0..20).map(|row| (row != 3).then(|| row.to_string())));
+        for ty in [Boolean, Int16, Float64, Decimal128(20, 2), Utf8, Binary, LargeBinary, Utf8View] {
+            for (start, len) in [(0, 20), (2, 9), (4, 11), (20, 0)] {
+                let column = cast(&texts, &ty).unwrap().slice(start, len);
+                assert_eq!(column_bytes(&column), column.to_data().get_slice_memory_size().unwrap(), "{column:?}");
+            }
+        }
+    }
 
     #[test]
     fn an_item_that_is_too_large_has_a_range_to_itself() {

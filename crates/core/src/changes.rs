@@ -11,7 +11,7 @@ use arrow::compute::{FilterBuilder, concat, take};
 use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::ipc;
+use crate::ipc::{self, column_bytes};
 
 /// A batch of weighted rows.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,8 +40,7 @@ impl Changes {
 
     /// The size of the rows, whatever the size of the buffers that they lie in.
     pub fn bytes(&self) -> usize {
-        let column_bytes = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or_default();
-        self.columns.iter().map(column_bytes).sum::<usize>() + self.len() * size_of::<i64>()
+        self.columns.iter().map(|column| column_bytes(column)).sum::<usize>() + self.len() * size_of::<i64>()
     }
 
     /// The sum of the weights.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch, RecordBatchOptions};
 use arrow::buffer::Buffer;
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 
@@ -17,10 +17,27 @@ pub fn batch_of(columns: Vec<ArrayRef>, rows: usize) -> RecordBatch {
     RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options).expect("columns of one length")
 }
 
+/// The size of some values, whatever the size of the buffers that they lie in.
+/// Arrow's own count allocates several times, so it is left for the rare types.
+pub fn column_bytes(column: &dyn Array) -> usize {
+    fn with_offsets<O: OffsetSizeTrait>(offsets: &[O]) -> usize {
+        size_of_val(offsets) + (offsets[offsets.len() - 1] - offsets[0]).as_usize()
+    }
+    let values = match column.data_type() {
+        DataType::Boolean => column.len().div_ceil(8),
+        DataType::Utf8 => with_offsets(column.as_string::<i32>().value_offsets()),
+        DataType::Binary => with_offsets(column.as_binary::<i32>().value_offsets()),
+        DataType::LargeBinary => with_offsets(column.as_binary::<i64>().value_offsets()),
+        other if let Some(width) = other.primitive_width() => column.len() * width,
+        _ => return column.to_data().get_slice_memory_size().unwrap_or_default(),
+    };
+    values + column.nulls().filter(|it| it.null_count() > 0).map_or(0, |it| it.len().div_ceil(8))
+}
+
 /// Appends `batch` to `out`.
 pub fn encode(batch: &RecordBatch, out: &mut Vec<u8>) {
     // Growing would copy the columns that are already there.
-    let bytes = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or(0) + column.len() / 8 + 512;
+    let bytes = |column: &ArrayRef| column_bytes(column) + column.len() / 8 + 512;
     out.reserve(batch.columns().iter().map(bytes).sum());
     let mut writer = StreamWriter::try_new(out, batch.schema_ref()).expect("a flat schema");
     writer.write(batch).and_then(|()| writer.finish()).expect("writing to memory");

@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use seamline_core::memory::{Account, Reservation};
-use seamline_core::{Error, Result};
+use seamline_core::{Error, Result, batches};
 use seamline_sql::Field;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -132,6 +132,5 @@ impl Rows {
 }
 
 fn reserve(batch: &RecordBatch) -> Result<Reservation> {
-    let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-    Reservation::new(sizes.sum::<Result<_, _>>()?)
+    Reservation::new(batches::bytes_of(batch))
 }

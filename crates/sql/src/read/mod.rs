@@ -18,7 +18,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::DataFusionError;
@@ -39,6 +39,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use seamline_core::batches::bytes_of;
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::{Error, Result, SqlState};
 use tokio::sync::mpsc;
@@ -197,8 +198,7 @@ async fn first_rows(batches: &mut Batches) -> Vec<Result<RecordBatch>> {
     while bytes < HELD_BACK_BYTES
         && let Some(batch) = batches.next().await
     {
-        let used = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or(HELD_BACK_BYTES);
-        let of_values = |batch: &RecordBatch| batch.num_rows() + batch.columns().iter().map(used).sum::<usize>();
+        let of_values = |batch: &RecordBatch| batch.num_rows() + bytes_of(batch);
         bytes += size_of_val(&batch) + batch.as_ref().map_or(HELD_BACK_BYTES, of_values);
         first.push(batch);
     }
