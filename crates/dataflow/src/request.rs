@@ -54,6 +54,11 @@ pub(crate) enum Reply {
 pub trait Caller: Send + Sync {
     /// Has the worker at this peer address [`serve`] the request.
     async fn call(&self, address: &PeerAddress, request: Request) -> Result<Response>;
+
+    /// Whether a call to this address stays within the process.
+    fn is_local(&self, _address: &PeerAddress) -> bool {
+        false
+    }
 }
 
 /// Answers a request, on the threads that suit it.

@@ -32,7 +32,8 @@ use crate::{Caller, Host, Request, serve};
 /// The most rows in a batch that a read returns.
 const BATCH_ROWS: usize = 8192;
 
-/// The selected rows of a relation at `commit`, whose catalog is `catalog`: one stream for each worker that has any.
+/// The selected rows of a relation at `commit`, whose catalog is `catalog`: one stream for each worker that has any,
+/// and this worker's first.
 pub async fn read(
     host: &Host,
     caller: &Arc<dyn Caller>,
@@ -67,7 +68,9 @@ pub fn read_unchecked(
             .try_flatten()
             .boxed()
     };
-    owners(&selector, commit).into_iter().map(stream_of).collect()
+    let mut owners = Vec::from_iter(owners(&selector, commit));
+    owners.sort_by_key(|&owner| !caller.is_local(&commit.members[owner].address));
+    owners.into_iter().map(stream_of).collect()
 }
 
 /// About `rows` random rows of a relation at `commit`. One worker is asked, and others only if it has too few.

@@ -139,10 +139,14 @@ impl Calls {
 #[async_trait]
 impl Caller for Calls {
     async fn call(&self, address: &PeerAddress, request: Request) -> Result<Response> {
-        if *address == self.own_address {
+        if self.is_local(address) {
             return seamline_dataflow::serve(&self.host, request).await;
         }
         self.ask(address, Call::Dataflow(Box::new(request))).await
+    }
+
+    fn is_local(&self, address: &PeerAddress) -> bool {
+        *address == self.own_address
     }
 }
 

@@ -179,8 +179,7 @@ impl Query {
     async fn open(self: Arc<Self>, sources: Sources, size: Arc<BatchSize>, effort: Effort) -> Result<Batches> {
         if let Some(streams) = sources.open(&self.rel).await? {
             let batches = stream::select_all(streams).boxed();
-            let computes = matches!(&self.rel, Rel::Project(_, columns) if columns.iter().any(|it| it.1.size() > 0));
-            return Ok(if computes { spawn(effort.draw(batches)) } else { batches });
+            return Ok(if scan::only_copies(&self.rel) { batches } else { spawn(effort.draw(batches)) });
         }
         let plan = lower::lower(&self.rel, &sources, &size).await.map_err(translate)?;
         let partitions = if self.rel.extent().0 > MAX_PARALLEL_OPERATORS { 1 } else { size.partitions() };

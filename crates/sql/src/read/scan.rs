@@ -1,9 +1,12 @@
-//! The leaves of a read: a source, with the tests and the projection right above it. Many reads are no more than that.
+//! The leaves of a read: a source, with the tests, the projection and any `LIMIT` right above it.
+//!
+//! Many reads are no more than that. They never reach DataFusion, whose planning would take longer than all the rest.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use futures::{StreamExt, stream};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::compute::filter_record_batch;
+use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Read, Snapshot};
@@ -50,12 +53,68 @@ fn series(start: i64, stop: i64, step: i64) -> Batches {
         .boxed()
 }
 
+/// An evaluator of `value`, on batches whose columns have these ids.
+fn evaluator(mut value: Scalar, ids: &[Id]) -> Evaluator {
+    let position = |var: Var| Some(Var { id: ids.iter().position(|&id| id == var.id)? as Id, ..var }.into());
+    value.replace(&|part| position(part.as_var()?));
+    Evaluator::new(value)
+}
+
+/// The rows that pass all `tests`, of batches whose columns have these ids.
+fn filter(streams: Vec<Batches>, ids: &[Id], tests: &[Scalar]) -> Vec<Batches> {
+    let Some(test) = Scalar::all(tests.to_vec()).map(|test| evaluator(test, ids)) else { return streams };
+    let passing = stream::select_all(streams).map(move |batch| {
+        let batch = batch?;
+        Ok(filter_record_batch(&batch, test.evaluate(batch.columns(), batch.num_rows())?.as_boolean())?)
+    });
+    vec![passing.boxed()]
+}
+
+/// All batches of `streams`, of which only the first is asked for the first batch. That one is this worker's own.
+fn nearest_first(mut streams: Vec<Batches>) -> Batches {
+    let batches = async move {
+        let nearest = (!streams.is_empty()).then(|| streams.remove(0));
+        let mut rest = stream::select_all(nearest);
+        let first = rest.next().await;
+        rest.extend(streams);
+        stream::iter(first).chain(rest)
+    };
+    stream::once(batches).flatten().boxed()
+}
+
+/// Up to `count` rows, after the first `offset`. Its input is dropped as soon as it has those.
+fn limit(batches: Batches, offset: u64, count: u64) -> Batches {
+    let next = async |(batches, offset, count): (Option<Batches>, u64, u64)| {
+        let Some(mut batches) = batches else { return Ok(None) };
+        let Some(batch) = batches.try_next().await? else { return Ok(None) };
+        let skipped = offset.min(batch.num_rows() as u64);
+        let taken = count.min(batch.num_rows() as u64 - skipped);
+        let rest = ((taken < count).then_some(batches), offset - skipped, count - taken);
+        Ok(Some((batch.slice(skipped as usize, taken as usize), rest)))
+    };
+    let batches = stream::try_unfold(((count > 0).then_some(batches), offset, count), next);
+    // An empty slice would still hold its batch's buffers.
+    batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).boxed()
+}
+
+/// Whether `rel` is a leaf that evaluates no expression on the thread that takes its rows.
+pub fn only_copies(rel: &Rel) -> bool {
+    match rel {
+        Rel::Scan(..) | Rel::Values(..) => true,
+        Rel::Filter(input, tests) => {
+            matches!(**input, Rel::Scan(Source::Relation(..), _)) && !tests.iter().any(Scalar::is_volatile)
+        }
+        Rel::Project(input, columns) => {
+            !matches!(**input, Rel::Project(..)) && columns.iter().all(|it| it.1.size() == 0) && only_copies(input)
+        }
+        Rel::Sort { input, order, limit: Some(_), .. } => order.is_empty() && only_copies(input),
+        _ => false,
+    }
+}
+
 /// Computes `columns` from batches whose columns have these ids.
 fn project(streams: Vec<Batches>, ids: &[Id], columns: Vec<(Var, Scalar)>) -> Vec<Batches> {
-    let position = |var: Var| Some(Var { id: ids.iter().position(|&id| id == var.id)? as Id, ..var }.into());
-    let mut values: Vec<Scalar> = columns.into_iter().map(|column| column.1).collect();
-    values.iter_mut().for_each(|value| value.replace(&|part| position(part.as_var()?)));
-    let values = Arc::new(Vec::from_iter(values.into_iter().map(Evaluator::new)));
+    let values = Arc::new(Vec::from_iter(columns.into_iter().map(|(_, value)| evaluator(value, ids))));
     let streams = streams.into_iter().map(|stream| {
         let values = values.clone();
         stream.map(move |batch| {
@@ -96,15 +155,22 @@ impl Sources {
                 let selection = selection(relation, scanned, tests)?;
                 self.snapshot.read(Read { relation: *id, selection, columns: indices }).await?
             }
-            (Rel::Scan(Source::System(view), scanned), []) => {
+            (Rel::Scan(Source::System(view), scanned), _) => {
                 let wanted: Vec<_> = scanned.iter().map(|&(_, index)| index).collect();
-                picked(&view.read(&*self.cluster, &*self.snapshot, &wanted).await?, scanned)
+                filter(picked(&view.read(&*self.cluster, &*self.snapshot, &wanted).await?, scanned), &ids, tests)
             }
             (Rel::Scan(Source::Catalog(table), scanned), []) => picked(&table.read(self.snapshot.catalog())?, scanned),
             (&Rel::Scan(Source::Series { start, stop, step }, _), []) => vec![series(start, stop, step)],
             (Rel::Values(vars, rows), []) => {
                 let column = |(index, var): (usize, &Var)| Scalar::gather(var.ty, rows.iter().map(|row| &row[index]));
                 once(batch_of(metered(|| vars.iter().enumerate().map(column).collect::<Result<_>>())??, rows.len()))
+            }
+            (Rel::Sort { input, order, offset, limit: Some(count), .. }, []) if order.is_empty() => {
+                let Some(streams) = Box::pin(self.open(input)).await? else { return Ok(None) };
+                // Few rows may pass a filter, so then all workers search at once.
+                let is_filtered = [&**input].into_iter().chain(input.inputs()).any(|it| matches!(it, Rel::Filter(..)));
+                let batches = if is_filtered { stream::select_all(streams).boxed() } else { nearest_first(streams) };
+                vec![limit(batches, *offset, *count)]
             }
             _ => return Ok(None),
         };
