@@ -35,6 +35,9 @@ pub async fn unreadable(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, String>
         [SqlState::NOT_READY, SqlState::DATA_EXCEPTION].contains(&error.state).then_some((id, error.message))
     };
     let mut errors = BTreeMap::from_iter(join_all(tables(snapshot).map(probe)).await.into_iter().flatten());
+    if errors.is_empty() {
+        return errors;
+    }
     for (id, view) in snapshot.catalog().in_dependency_order() {
         let inherited = view.upstream().iter().find_map(|upstream| errors.get(upstream)).cloned();
         errors.extend(inherited.map(|error| (id, error)));

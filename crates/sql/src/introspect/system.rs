@@ -1,15 +1,16 @@
-//! The views in the schema `seamline`. They are small, so their rows are made as text and read like any other input.
+//! The views in the schema `seamline`. Most are small, so their rows are made as text and read like any other input.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::Int64Type;
 use futures::{TryStreamExt, stream};
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::{
-    Cluster, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
+    Cluster, CommitStatus, Costs, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
 };
 use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
@@ -164,11 +165,10 @@ impl SystemView {
             Self::Views => {
                 let wants_costs = wanted.iter().any(|&column| column >= self.columns().len() - COST_COLUMNS);
                 let costs = if wants_costs { cluster.costs().await } else { Arc::default() };
-                let mut errors = unreadable(snapshot).await;
-                let views = cluster.status().await?.views.into_iter();
-                views.map(|status| view(errors.remove(&status.id), status, &costs)).collect()
+                let errors = unreadable(snapshot).await;
+                return Ok(views(&cluster.status().await?.views, &errors, &costs));
             }
-            Self::Indexes => indexes(snapshot.catalog(), &*cluster.costs().await),
+            Self::Indexes => return Ok(indexes(snapshot.catalog(), &*cluster.costs().await)),
             Self::Dependencies => dependencies(snapshot.catalog()),
             Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
             Self::Sources => sources(snapshot, &cluster.status().await?, wanted).await,
@@ -196,29 +196,44 @@ fn text(value: impl ToString) -> Option<String> {
     Some(value.to_string().replace('\0', "\\0"))
 }
 
-fn view(source_error: Option<String>, view: ViewStatus, costs: &Costs) -> Row {
-    let row = [
-        text(view.name),
-        text(view.state.name()),
-        text(view.rows_scanned),
-        text(view.rows_total),
-        view.eta_seconds.and_then(text),
-        view.throttled_by,
-        if let ViewState::Failed(error) = view.state { text(error.message) } else { source_error },
-        text(view.is_trailing),
-        view.staleness.and_then(|age| text(age.as_secs_f64())),
+fn texts<'a>(values: impl Iterator<Item = Option<&'a str>>) -> ArrayRef {
+    let escaped = |value: &'a str| if value.contains('\0') { text(value).map(Cow::from) } else { Some(value.into()) };
+    Arc::new(StringArray::from_iter(values.map(|value| escaped(value?))))
+}
+
+/// The columns of `seamline.views`. It is polled and has hundreds of rows, so they aren't made as text.
+fn views(views: &[ViewStatus], source_errors: &BTreeMap<RelationId, String>, costs: &Costs) -> Vec<ArrayRef> {
+    let errors = views.iter().map(|view| match &view.state {
+        ViewState::Failed(error) => Some(error.message.as_str()),
+        _ => source_errors.get(&view.id).map(String::as_str),
+    });
+    let columns = [
+        texts(views.iter().map(|view| Some(view.name.as_str()))),
+        texts(views.iter().map(|view| Some(view.state.name()))),
+        Arc::new(Int64Array::from_iter_values(views.iter().map(|view| view.rows_scanned as i64))),
+        Arc::new(Int64Array::from_iter_values(views.iter().map(|view| view.rows_total as i64))),
+        Arc::new(Float64Array::from_iter(views.iter().map(|view| view.eta_seconds))),
+        texts(views.iter().map(|view| view.throttled_by.as_deref())),
+        texts(errors),
+        Arc::new(BooleanArray::from_iter(views.iter().map(|view| Some(view.is_trailing)))),
+        Arc::new(Float64Array::from_iter(views.iter().map(|view| Some(view.staleness?.as_secs_f64())))),
     ];
-    row.into_iter().chain(cost(costs, view.id)).collect()
+    columns.into_iter().chain(costs_of(views.iter().map(|view| view.id), costs)).collect()
 }
 
-fn cost(costs: &Costs, id: RelationId) -> [Option<String>; COST_COLUMNS] {
-    let Some(Cost { spent, bytes }) = costs.get(&id) else { return Default::default() };
-    [text(format_args!("{:.6}", spent.total.as_secs_f64())), text(format_args!("{:.6}", spent.cores)), text(bytes)]
+fn costs_of(relations: impl Iterator<Item = RelationId>, costs: &Costs) -> [ArrayRef; COST_COLUMNS] {
+    let (costs, rounded) = (Vec::from_iter(relations.map(|id| costs.get(&id))), |it: f64| (it * 1e6).round() / 1e6);
+    [
+        Arc::new(Float64Array::from_iter(costs.iter().map(|&cost| Some(rounded(cost?.spent.total.as_secs_f64()))))),
+        Arc::new(Float64Array::from_iter(costs.iter().map(|&cost| Some(rounded(cost?.spent.cores))))),
+        Arc::new(Int64Array::from_iter(costs.iter().map(|&cost| Some(cost?.bytes as i64)))),
+    ]
 }
 
-fn indexes(catalog: &Catalog, costs: &Costs) -> Vec<Row> {
-    let indexes = catalog.iter().filter(|(_, relation)| relation.index().is_some());
-    indexes.map(|(id, index)| [text(catalog.describe(index))].into_iter().chain(cost(costs, id)).collect()).collect()
+fn indexes(catalog: &Catalog, costs: &Costs) -> Vec<ArrayRef> {
+    let indexes = || catalog.iter().filter(|(_, relation)| relation.index().is_some());
+    let names: ArrayRef = Arc::new(StringArray::from_iter(indexes().map(|(_, index)| text(catalog.describe(index)))));
+    [names].into_iter().chain(costs_of(indexes().map(|(id, _)| id), costs)).collect()
 }
 
 /// A row for each relation and each other that it reads, or one if there is none. Each comes after those.

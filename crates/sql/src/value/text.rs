@@ -256,7 +256,13 @@ fn parse_bytes(text: &str) -> Result<Vec<u8>> {
 }
 
 /// The shortest digits that read back, with an exponent if it is below -4 or at least `plain_digits`.
-fn print_float<T: Float + FromStr + LowerExp>(value: T, plain_digits: i32, out: &mut String) {
+fn print_float<T: Float + FromStr + LowerExp + Display>(value: T, plain_digits: i32, out: &mut String) {
+    // Well within the range that has no exponent, Rust prints a whole number or a long fraction as PostgreSQL does.
+    let size = value.abs().to_f64().unwrap_or(f64::NAN);
+    if size < 10f64.powi(plain_digits - 1) && (size.fract() == 0.0 || size >= 2e-4 && has_long_fraction(value)) {
+        let _ = write!(out, "{value}");
+        return;
+    }
     let scientific = shortest(value.abs());
     let Some((digits, exponent)) = scientific.split_once('e') else {
         return out.push_str(&Numeric::Special(value.to_f64().unwrap_or(f64::NAN)).to_string());
@@ -273,11 +279,17 @@ fn print_float<T: Float + FromStr + LowerExp>(value: T, plain_digits: i32, out: 
     };
 }
 
+/// Whether a float has over 30 binary places.
+fn has_long_fraction(value: impl Float) -> bool {
+    let (mantissa, exponent, _) = value.integer_decode();
+    i32::from(exponent) + (mantissa.trailing_zeros() as i32) < -30
+}
+
 /// Rust's shortest digits are PostgreSQL's, but for two cases that need a float with a short fraction. PostgreSQL
 /// breaks a tie in the last digit to even, and won't print a number that lies just halfway to the next float.
 fn shortest<T: Float + FromStr + LowerExp>(value: T) -> String {
     let (plain, (mantissa, exponent, _)) = (format!("{value:e}"), value.integer_decode());
-    if !value.is_normal() || i32::from(exponent) + (mantissa.trailing_zeros() as i32) < -30 {
+    if !value.is_normal() || has_long_fraction(value) {
         return plain;
     }
     let is_halfway = |text: &str| {

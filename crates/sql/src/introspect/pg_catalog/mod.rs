@@ -27,10 +27,20 @@ static TABLES: LazyLock<Vec<CatalogTable>> = LazyLock::new(|| {
     tables.collect()
 });
 
+/// Each with its schema and its name.
+static VIEWS: LazyLock<Vec<((String, String), &NewView)>> = LazyLock::new(|| {
+    let views = STATEMENTS.iter().filter_map(|statement| match statement {
+        Syntax::CreateView(view) => Some((split(&view.name), view)),
+        _ => None,
+    });
+    views.collect()
+});
+
 /// Parses the definitions of `pg_catalog` now. Otherwise the first statement that names a relation would, and their
 /// megabyte would count toward its memory.
 pub fn load_pg_catalog() {
     LazyLock::force(&TABLES);
+    LazyLock::force(&VIEWS);
 }
 
 /// A table of `pg_catalog`.
@@ -64,8 +74,5 @@ fn split(name: &ObjectName) -> (String, String) {
 
 /// The view with this name in `pg_catalog` or `information_schema`.
 pub fn view(schema: &str, name: &str) -> Option<&'static NewView> {
-    STATEMENTS.iter().find_map(|statement| match statement {
-        Syntax::CreateView(view) if split(&view.name) == (schema.into(), name.into()) => Some(view),
-        _ => None,
-    })
+    VIEWS.iter().find(|(own, _)| own.1 == name && own.0 == schema).map(|(_, view)| *view)
 }
