@@ -17,6 +17,7 @@ mod grid;
 mod inbox;
 mod inflow;
 mod lease;
+mod offsets;
 mod peers;
 mod prefetch;
 mod prepared;

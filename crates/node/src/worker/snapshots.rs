@@ -35,6 +35,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use super::TIMEOUT;
+use super::offsets::LatestOffsets;
 use crate::network::unavailable;
 
 const QUEUED_ASKERS: usize = 1024;
@@ -52,6 +53,7 @@ pub(super) struct Snapshots {
     pub(super) hears_leader: AtomicBool,
     /// How many pins there are on each.
     pins: Mutex<BTreeMap<Wanted, usize>>,
+    offsets: LatestOffsets,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,8 +77,8 @@ impl Snapshots {
 
     pub(super) fn start(log: CommitLog, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
         let (askers, asking) = mpsc::channel(QUEUED_ASKERS);
-        let (heard, hears_leader, pins) = Default::default();
-        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins });
+        let (heard, hears_leader, pins, offsets) = Default::default();
+        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins, offsets });
         tokio::spawn(this.clone().answer(asking));
         this
     }
@@ -282,9 +284,16 @@ impl Snapshot for Pinned {
 
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
         let (snapshots, epoch) = (&self.pin.snapshots, self.commit.epoch);
-        let reading = seamline_dataflow::read(&snapshots.host, &snapshots.caller, &self.commit, &self.catalog, read);
-        let streams = reading.or_else(|error| snapshots.judge(epoch, error)).await?;
-        Ok(streams.into_iter().map(|stream| self.pinning(stream)).collect())
+        let lists_offsets =
+            read.relation == RelationId::OFFSETS && read.selection.filter.is_none() && read.selection.pins.is_empty();
+        let listed_columns = lists_offsets.then(|| read.columns.clone());
+        let reading = seamline_dataflow::read(&snapshots.host, &snapshots.caller, &self.commit, &self.catalog, read)
+            .or_else(|error| snapshots.judge(epoch, error))
+            .map_ok(|streams| streams.into_iter().map(|stream| self.pinning(stream)).collect());
+        match listed_columns {
+            Some(columns) => snapshots.offsets.at(&self.commit, columns, reading).await,
+            None => reading.await,
+        }
     }
 
     async fn read_unchecked(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
