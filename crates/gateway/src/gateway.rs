@@ -38,6 +38,7 @@ impl Gateway {
         vault: Vault,
         memory_bytes: u64,
     ) -> Arc<Self> {
+        seamline_sql::load_pg_catalog();
         let (gate, progress) = (Gate::new(cluster.clone(), admin_password), Arc::default());
         let sessions = Arc::new(Registry::default());
         cluster.publish_sessions(sessions.clone());

@@ -1,6 +1,7 @@
 //! Keeps one statement's trouble, be it a panic, a long computation or its memory, from the rest of the node.
 
 use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use seamline_core::cancel::Cancel;
@@ -13,12 +14,32 @@ use tokio::time::{Instant, sleep, timeout};
 const RELEASE_TIME: Duration = Duration::from_secs(1);
 /// The same for those of a long read, which get a core only when one is left over.
 const BACKGROUND_RELEASE_TIME: Duration = Duration::from_secs(20);
+/// How long work may keep a thread that serves sockets. At its next checkpoint after that, it starts again on another.
+const MAX_INLINE_TIME: Duration = Duration::from_millis(2);
 
 /// Does `work` off the threads that serve sockets. Dropping the future stops it, even within an expression.
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let (cancel, _guard) = Cancel::on_drop();
     let account = Account::current();
     joined(tokio::task::spawn_blocking(move || account.call(|| cancel.call(|| metered(work)))??).await)
+}
+
+/// The same for `work` that can be repeated. If it `looks_small` it is first tried on this thread, as waking another and being
+/// woken by it take longer than most statements' parsing or planning.
+pub async fn compute_nearby<T: Send + 'static>(
+    looks_small: bool,
+    work: impl Fn() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if looks_small {
+        tokio::task::coop::consume_budget().await;
+        let deadline = Instant::now() + MAX_INLINE_TIME;
+        let in_time = move |_| if Instant::now() < deadline { Ok(()) } else { Err(SqlState::POSTPONED.error("")) };
+        let tried = catch_unwind(AssertUnwindSafe(|| Cancel::when(in_time).call(|| metered(&work))));
+        if let Ok(outcome) = tried.map_err(panicked)? {
+            return outcome?;
+        }
+    }
+    compute(work).await
 }
 
 /// Waits until a client's account has stayed overdrawn although its statements were stopped. So it is what the client keeps

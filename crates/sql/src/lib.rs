@@ -26,7 +26,7 @@ pub use effect::Effect;
 pub use introspect::pg_catalog::load_pg_catalog;
 pub use introspect::sources::{Rejected, rejected, unreadable};
 pub use parse::{Control, TransactionMode};
-pub use parsed::{Description, Parsed, error_check, parse};
+pub use parsed::{Description, Parsed, SHORT_TEXT_BYTES, error_check, parse};
 pub use read::{Effort, Field, Query, limit_reads, move_long_reads};
 pub use scalar::SqlCompiler;
 pub use statement::claim::Claim;

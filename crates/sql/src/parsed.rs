@@ -7,6 +7,7 @@ use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::Result;
 use seamline_core::binding::Binding;
+use seamline_core::ipc::column_bytes;
 
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};
@@ -19,6 +20,9 @@ use crate::value::{CHARACTER_OID, CHARACTERS_OID, Type};
 
 /// The most bytes of a statement that `pg_stat_activity` shows, as in PostgreSQL.
 const MAX_PUBLIC_BYTES: usize = 1024;
+
+/// The most bytes of a text, with its parameters, that is likely to be parsed and planned in microseconds.
+pub const SHORT_TEXT_BYTES: usize = 1024;
 
 /// Splits a text into statements and parses them all.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
@@ -111,6 +115,12 @@ impl Parsed {
     /// Its command tag, without any counts.
     pub fn tag(&self) -> &'static str {
         self.tag
+    }
+
+    /// Whether it is a query of at most [`SHORT_TEXT_BYTES`], with these parameters.
+    pub fn is_short_query(&self, parameters: &[(Type, ArrayRef)]) -> bool {
+        let parameter_bytes: usize = parameters.iter().map(|(_, value)| column_bytes(value)).sum();
+        matches!(*self.syntax, Syntax::Query(_)) && self.text.len() + parameter_bytes <= SHORT_TEXT_BYTES
     }
 
     /// Whether it has a query with a `FROM` that names anything.

@@ -273,6 +273,7 @@ impl Session {
             self.recent = None;
             return self.control(control, tag, interrupt).await;
         }
+        let is_short = parsed.is_short_query(&parameters);
         let (Planned { statement, binding }, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
         let (is_held, is_in_block) = (self.holds_changes(), self.holds_changes() && self.block() == Block::Open);
         // A pipeline of inserts shares one snapshot.
@@ -280,6 +281,13 @@ impl Session {
             self.recent = None;
         }
         match statement {
+            // Moving to the threads of queries would take longer than starting it.
+            Statement::Query(query) if is_short && query.only_copies() && query.effects().is_empty() => {
+                let fields = query.fields().to_vec();
+                let batches = interrupt.guard(query.run(self.cluster.clone(), snapshot)).await?;
+                let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
+                return Ok(Response::Rows(Rows::new(fields, batches, expires)));
+            }
             Statement::Query(_) | Statement::Explain(_) | Statement::Subscribe(_) | Statement::Verify(_) => {
                 return Ok(Response::Rows(self.read(statement, snapshot, interrupt).await?));
             }
@@ -616,8 +624,18 @@ impl Session {
         &mut self,
         catalog: Arc<Catalog>,
         snapshot: &dyn Snapshot,
-        work: impl FnOnce(&Context) -> Result<T> + Send + 'static,
+        work: impl Fn(&Context) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        compute(self.with_context(catalog, snapshot, work)?).await
+    }
+
+    /// The same work, ready to be done on any thread.
+    fn with_context<T, F: Fn(&Context) -> Result<T>>(
+        &mut self,
+        catalog: Arc<Catalog>,
+        snapshot: &dyn Snapshot,
+        work: F,
+    ) -> Result<impl Fn() -> Result<T> + use<T, F>> {
         self.login.require(&catalog, Role::Reader)?;
         let (epoch, epoch_time) = (snapshot.epoch(), snapshot.time());
         let (settings, now) = (self.settings.clone(), self.transaction().now(snapshot));
@@ -625,10 +643,7 @@ impl Session {
         let setting =
             move |name: &str| mode.get(&*name.to_lowercase()).copied().or(settings.get(name).ok()).map(String::from);
         let (user, pid) = (self.login.name().to_owned(), self.registration.pid);
-        compute(move || {
-            work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting, user: &user, pid })
-        })
-        .await
+        Ok(move || work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting, user: &user, pid }))
     }
 
     /// Starts a query where it, and the tasks that it spawns, can't hold up any socket.

@@ -22,6 +22,7 @@ use seamline_sql::{Context, Parsed, Statement, Statistics, error_check};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Parameter, Planned, Session};
+use crate::guard::compute_nearby;
 
 /// How long to wait for news of a commit before asking the log, as a worker that is cut off hears none.
 const QUIET: Duration = Duration::from_secs(1);
@@ -66,7 +67,8 @@ impl Session {
         loop {
             let snapshot = self.snapshot().await?;
             let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
-            let planned = self.in_context(catalog.clone(), &*snapshot, planning(None)).await;
+            let work = self.with_context(catalog.clone(), &*snapshot, planning(None));
+            let planned = async { compute_nearby(parsed.is_short_query(&parameters), work?).await }.await;
             // An error too, such as that a table is missing, is an answer from the snapshot.
             if !planned.as_ref().is_ok_and(|planned| planned.statement.reads_only_status())
                 && !self.confirm_snapshot(&*snapshot).await?

@@ -58,7 +58,6 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
     let cache = identity.dir.join("cache");
     seamline_sql::limit_reads(resources.memory as usize / 3, &identity.dir.join("spill"), resources.cache)
         .context("can't make a folder for reads to spill to")?;
-    seamline_sql::load_pg_catalog();
     let tuning = Tuning::within(resources.memory, threads);
     let vault = Vault::new(&[&environment.secret, &identity.access.password_key()?]).for_store(bucket.clone());
     let store = Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?;

@@ -20,6 +20,7 @@ use std::time::SystemTime;
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition};
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::{Binding, Premise};
+use seamline_core::cancel::checkpoint;
 use seamline_core::catalog::name::{PUBLIC, qualify, split};
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
@@ -39,7 +40,7 @@ use crate::effect::Effect;
 use crate::error::{INVALID_COLUMN_REFERENCE, locate, too_complex, unsupported};
 use crate::parse::{Syntax, fold};
 use crate::read::{Field, Query};
-use crate::rel::{Aggregate, Broadcasts, JoinPlanner, Rel, Ties, Window};
+use crate::rel::{Aggregate, Broadcasts, JoinPlanner, PLANNING_STEP_WORK, Rel, Ties, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::explain::Explain;
@@ -456,6 +457,7 @@ impl<'a> Binder<'a> {
         if self.depth == MAX_DEPTH {
             return Err(too_complex());
         }
+        checkpoint(PLANNING_STEP_WORK);
         self.depth += 1;
         let bound = bind(self)?;
         self.depth -= 1;
@@ -467,6 +469,9 @@ impl<'a> Binder<'a> {
     }
 }
 
+/// The most steps that one checkpoint announces. Its units are also taken for bytes that are about to be allocated.
+const MAX_COUNTED_STEPS: usize = 32;
+
 /// The same query, unless it has grown too large.
 fn bounded(rel: Rel) -> Result<Rel> {
     check_extent(&rel, 0).map(|()| rel)
@@ -475,12 +480,15 @@ fn bounded(rel: Rel) -> Result<Rel> {
 /// Fails unless a query has room for this many `more` operators above it.
 fn check_extent(rel: &Rel, more: usize) -> Result<()> {
     let (size, depth) = rel.extent();
+    checkpoint(size.min(MAX_COUNTED_STEPS) * PLANNING_STEP_WORK);
     if size + more > MAX_OPERATORS || depth + more > MAX_DEPTH { Err(too_complex()) } else { Ok(()) }
 }
 
 /// The same expression, unless it has grown too large, as those that repeat an operand can.
 fn bounded_value(value: Value) -> Result<Value> {
-    if matches!(&value, Value::Typed(scalar) if scalar.size() > MAX_CALLS) { Err(too_complex()) } else { Ok(value) }
+    let size = if let Value::Typed(scalar) = &value { scalar.size() } else { 0 };
+    checkpoint(size.min(MAX_COUNTED_STEPS) * PLANNING_STEP_WORK);
+    if size > MAX_CALLS { Err(too_complex()) } else { Ok(value) }
 }
 
 /// The columns of a relation that a new query sees, each with its index.

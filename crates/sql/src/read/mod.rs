@@ -51,7 +51,7 @@ use self::scan::Sources;
 pub(crate) use self::scan::selection;
 use crate::effect::Effect;
 use crate::error::OUT_OF_MEMORY;
-use crate::rel::Rel;
+use crate::rel::{Rel, Source};
 use crate::value::Type;
 
 /// A read with more operators is not split. Each part of each has an equal claim on memory, and all would get too little.
@@ -149,6 +149,12 @@ impl Query {
     /// Whether it reads one materialized view, which its catalog has as a plain one, and meets every error that the view has.
     pub fn computes_whole_view(&self) -> bool {
         self.rel.computes_whole_view()
+    }
+
+    /// Whether it only copies rows of one table or view. Starting it then takes time in proportion to its text, and spawns no task.
+    pub fn only_copies(&self) -> bool {
+        let source = std::iter::successors(Some(&self.rel), |rel| rel.inputs().pop()).last();
+        scan::only_copies(&self.rel) && matches!(source, Some(Rel::Scan(Source::Relation(..), _)))
     }
 
     /// Starts it. Dropping the stream cancels it.

@@ -44,6 +44,9 @@ use crate::introspect::system::SystemView;
 use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Unit, Var, WindowFunction};
 use crate::value::Type;
 
+/// The work of binding one node or costing one join, in the units of a cancellation's checkpoints: about a microsecond.
+pub const PLANNING_STEP_WORK: usize = 1024;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Rel {
     /// Rows of expressions that read no column.

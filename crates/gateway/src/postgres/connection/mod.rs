@@ -20,7 +20,7 @@ use pgwire::messages::startup::ParameterStatus;
 use seamline_core::login::Login;
 use seamline_core::memory::{Account, measured};
 use seamline_core::{Result, SqlState};
-use seamline_sql::{Claim, CopyIn, Parsed};
+use seamline_sql::{Claim, CopyIn, Parsed, SHORT_TEXT_BYTES};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -30,7 +30,7 @@ use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
-use crate::guard::{compute, panicked};
+use crate::guard::{compute, compute_nearby, panicked};
 use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
@@ -240,7 +240,7 @@ impl<'a> Connection<'a> {
         let claim = self.session.held_claim().unwrap_or(&mut own);
         let parsing = async {
             claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
-            compute(move || Ok(measured(|| seamline_sql::parse(&sql)))).await
+            compute_nearby(sql.len() <= SHORT_TEXT_BYTES, move || Ok(measured(|| seamline_sql::parse(&sql)))).await
         };
         let mut parsing = std::pin::pin!(parsing);
         let (statements, bytes) = match tokio::time::timeout(PARSE_GRACE, &mut parsing).await {

@@ -3,8 +3,11 @@
 
 use std::rc::Rc;
 
+use seamline_core::cancel::checkpoint;
+
 use super::cost::{Candidate, CostModel};
 use super::graph::{Graph, Set};
+use crate::rel::PLANNING_STEP_WORK;
 
 /// The most parts that are searched exhaustively, which is about 20,000 ways to split their subsets.
 const MAX_EXHAUSTIVE: usize = 9;
@@ -27,8 +30,10 @@ fn search(
     mut parts: Vec<Rc<Candidate>>,
     may_join: &dyn Fn(Set, Set) -> bool,
 ) -> Option<Rc<Candidate>> {
-    let join =
-        |left: &Rc<Candidate>, right: &Rc<Candidate>| may_join(left.set, right.set).then(|| model.join(left, right))?;
+    let join = |left: &Rc<Candidate>, right: &Rc<Candidate>| {
+        checkpoint(PLANNING_STEP_WORK);
+        may_join(left.set, right.set).then(|| model.join(left, right))?
+    };
     while parts.len() > MAX_EXHAUSTIVE {
         let pairs = parts.iter().flat_map(|left| parts.iter().map(move |right| (left, right)));
         let joins = pairs.filter(|(left, right)| left.set != right.set).filter_map(|(left, right)| join(left, right));
