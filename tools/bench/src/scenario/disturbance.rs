@@ -35,6 +35,10 @@ pub(crate) enum Disturbance {
     KillNeighbours,
     /// The leader is killed
     KillLeader,
+    /// A worker hangs, with its connections open
+    Silence,
+    /// The leader does
+    SilenceLeader,
     /// All workers in one zone of three are killed
     KillZone,
     /// A worker runs at half speed for 45 s
@@ -117,10 +121,9 @@ impl Disturbance {
             Self::Kill => kill(vec![&workers[2]]).await.map(drop),
             Self::KillNeighbours => kill(vec![&workers[0], &workers[1]]).await.map(drop),
             Self::KillZone => kill(workers[2..].iter().step_by(ZONES).collect()).await.map(drop),
-            Self::KillLeader => {
-                let leaders = run.cluster.query("SELECT name FROM seamline.nodes WHERE is_leader").await?;
-                processes.stop(text(leaders.first().context("no leader")?, 0)?, libc::SIGKILL).await.map(drop)
-            }
+            Self::KillLeader => processes.stop(&leader(run).await?, libc::SIGKILL).await.map(drop),
+            Self::Silence => hang(processes, &workers[2]).await,
+            Self::SilenceLeader => hang(processes, &leader(run).await?).await,
             Self::HalfSpeed => slow_down(processes, &workers[2], 2).await,
             Self::FifthSpeed => slow_down(processes, &workers[2], 5).await,
             Self::Join => {
@@ -141,6 +144,18 @@ impl Disturbance {
             }
         }
     }
+}
+
+async fn leader(run: &Run) -> Result<String> {
+    let leaders = run.cluster.query("SELECT name FROM seamline.nodes WHERE is_leader").await?;
+    Ok(text(leaders.first().context("no leader")?, 0)?.to_owned())
+}
+
+/// Freezes a node, and kills it once the cluster has long done without it.
+async fn hang(processes: &Processes, name: &str) -> Result<()> {
+    processes.silence(name)?;
+    sleep(3 * PROMISE).await;
+    processes.stop(name, libc::SIGKILL).await.map(drop)
 }
 
 /// Lets a worker run for only one part in so many of the time, for [`SLOW_FOR`].
