@@ -1,6 +1,7 @@
 //! What a leader and the other nodes say to each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::AddAssign;
 use std::time::Duration;
 
 use seamline_core::cluster::{Command, Outcome, Status};
@@ -55,6 +56,8 @@ pub enum ToLeader {
     Suspicions(Vec<Suspicion>),
     /// The answer to a [`FromLeader::Probe`]: how long that took to pass, or why it has failed.
     Probed(Probe, Result<Duration, String>),
+    /// A measure of its speed.
+    Reading(Reading),
     /// A link between it and this process has fallen silent.
     Silence(Incarnation),
     /// The answer to a [`FromLeader::Check`], for each of those peers.
@@ -69,6 +72,58 @@ pub enum ToLeader {
     Drain,
     /// How far it has the partitions of a [`FromLeader::Warm`] in its cache. It says so after each fetch that shows anything.
     Warmed(Ticket, Warmth),
+}
+
+/// What a worker has measured of its own speed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reading {
+    /// The share of the time for which its process has lately not run at all.
+    Pauses {
+        /// In the best of the last few periods.
+        least: f64,
+        /// In the worst.
+        most: f64,
+    },
+    /// An upload that a commit waits for is overdue, though none has failed.
+    Upload {
+        /// How long it has taken so far.
+        age: Duration,
+        /// The size of all uploads in flight, which share its path.
+        bytes: u64,
+    },
+    /// The large frames that it has received from each peer since the last such reading.
+    Received(BTreeMap<Incarnation, Transfer>),
+}
+
+/// Bytes that have crossed a link.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Transfer {
+    /// How many.
+    pub bytes: u64,
+    /// How long they took to arrive, once their messages had begun to.
+    pub time: Duration,
+}
+
+impl Transfer {
+    /// In bytes per second.
+    pub(crate) fn rate(self) -> f64 {
+        self.bytes as f64 / self.time.as_secs_f64()
+    }
+}
+
+impl AddAssign for Transfer {
+    fn add_assign(&mut self, other: Self) {
+        (self.bytes, self.time) = (self.bytes + other.bytes, self.time + other.time);
+    }
+}
+
+/// A worker's requests to the store from one commit's upload to the next.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoreWait {
+    /// The time in which any was in flight.
+    pub time: Duration,
+    /// What one took on average.
+    pub latency: Duration,
 }
 
 /// How far a worker's cache of the partitions that it is to gain can be relied on.
@@ -87,6 +142,8 @@ pub enum Probe {
     Ping,
     /// To store an object of so many bytes, and read it back.
     Object(usize),
+    /// The same, to show how long another worker's uploads should take. Nobody is judged by failing it.
+    Throughput(usize),
     /// To read the commit log.
     Log,
     /// To use the disk of its cache.
@@ -110,7 +167,11 @@ impl Probe {
 
     /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that suspicions are shared.
     pub fn object(bytes: u64) -> Self {
-        Self::Object((bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two())
+        Self::Object(Self::object_bytes(bytes))
+    }
+
+    pub(crate) fn object_bytes(bytes: u64) -> usize {
+        (bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two()
     }
 }
 
@@ -142,7 +203,7 @@ pub enum Progress {
     /// What the first member has learned by the end of a data epoch. All members come to about the same figures.
     Paced(Pace),
     /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
-    Uploaded(Upload),
+    Uploaded(Upload, StoreWait),
     /// It needs this of the given epoch or a later one, and would rather not wait for the timer.
     Needs(Need, Epoch),
     /// Why it can't reach this table's source, or that it can again.

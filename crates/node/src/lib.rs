@@ -17,7 +17,7 @@ use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
 
 pub use coordinator::Coordinator;
-pub use network::{Connection, Credentials, Network, Silences, Tcp, Tls};
+pub use network::{Connection, Credentials, Network, Silences, Tcp, Tls, Transfers};
 pub use seamline_control::Settings;
 pub use worker::Worker;
 
@@ -43,6 +43,8 @@ pub struct Environment {
     pub credentials: Arc<Credentials>,
     /// Starts at its default.
     pub silences: Silences,
+    /// Starts at its default.
+    pub transfers: Transfers,
     /// Left at its default, except by a simulation.
     pub hooks: Hooks,
 }
@@ -58,6 +60,8 @@ pub struct Hooks {
     pub one_slot_queues: bool,
     /// Has frames go by way of relays even in a small cluster. All nodes must agree on it.
     pub relays_among_few: bool,
+    /// Has even the smallest frames count as [`Transfers`].
+    pub times_small_frames: bool,
 }
 
 /// See [`Hooks::observer`].

@@ -41,7 +41,7 @@ pub use batch::loose::Loose;
 pub use batch::partitioner::RadixPartitioner;
 pub use batch::sorted::Sorted;
 pub use block::Block;
-pub use bucket::{Bucket, Note, folder_at, forget_store};
+pub use bucket::{Bucket, Note, RequestTimes, folder_at, forget_store};
 pub use bundle::{Bundle, Bundler, Grouping};
 pub use executor::{Class, Executor, Pool, Threads};
 pub use layout::Layout;

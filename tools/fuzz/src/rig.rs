@@ -91,6 +91,7 @@ impl Rig {
                 secret: Vec::new(),
                 credentials: Default::default(),
                 silences: Default::default(),
+                transfers: Default::default(),
                 hooks: Default::default(),
             }
         };

@@ -107,6 +107,8 @@ struct Running {
 
 pub struct Cluster {
     pub world: &'static World,
+    /// See [`Hooks::times_small_frames`].
+    pub times_small_frames: bool,
     shape: Shape,
     running: BTreeMap<Name, Running>,
     /// When each node that is down comes back. One that has been drained doesn't.
@@ -125,6 +127,7 @@ impl Cluster {
         let world = World::new(if shape.one_slot_queues { 2 << 10 } else { 1 << 20 });
         Self {
             world,
+            times_small_frames: false,
             shape,
             running: BTreeMap::new(),
             restarts,
@@ -242,6 +245,7 @@ impl Cluster {
             })),
             one_slot_queues: shape.one_slot_queues,
             relays_among_few: self.has_relays(),
+            times_small_frames: self.times_small_frames,
         });
         let (mut worker, mut main) = (None, None);
         if !COORDINATORS.contains(&name) {

@@ -18,7 +18,8 @@
 //! one in five is extended. Instead they have long keys, and clients that truncate, alter, rename, load, refresh and
 //! replace what views read. From [`UPGRADED`] on, all nodes also restart now and then as a later release, and
 //! producers send other rows under old offsets. The seeds in [`ZONED`] don't evolve. Their workers have zones, and they end
-//! with a slow worker and the loss of a zone.
+//! with a slow worker and the loss of a zone. In those that are also in [`FAIL_SLOW`], its processor, its uploads or its links are
+//! slow, after those of all workers have been.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -50,6 +51,7 @@ const AIMED: u64 = 3_000_000;
 const PARTIAL: u64 = 4_000_000;
 const EVOLVING: u64 = 5_000_000;
 const ZONED: Range<u64> = 6_000_000..7_000_000;
+const FAIL_SLOW: Range<u64> = 6_500_000..7_000_000;
 const UPGRADED: u64 = 8_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
@@ -116,6 +118,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
         is_partial: (PARTIAL..EVOLVING).contains(&seed),
         is_evolving: seed >= EVOLVING && !ZONED.contains(&seed),
         is_zoned: ZONED.contains(&seed),
+        fails_slowly: FAIL_SLOW.contains(&seed),
     });
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
     ExitCode::SUCCESS

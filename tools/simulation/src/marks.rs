@@ -39,13 +39,13 @@ marks! {
 
     WritersHeldBack BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 
-    ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects
+    ObjectDeleted OrphanDeleted DeletedInPart ReadOfLongReplacedObjects
 
     DiallingCut CommonNodeBlamed MisfitCame WentAstray LogRestored LogRebuilt
 
     LargePacketDropped ObjectRefused Crawled HalfSoundWorkerLeftOut
 
-    StragglerRelieved ZoneLost
+    StragglerRelieved ZoneLost LeftOutForPauses LeftOutForUploads LeftOutForLinks
 
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill

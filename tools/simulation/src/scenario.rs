@@ -67,6 +67,7 @@ pub struct Variant {
     pub is_evolving: bool,
     pub is_upgraded: bool,
     pub is_zoned: bool,
+    pub fails_slowly: bool,
 }
 
 struct Scenario {
@@ -77,7 +78,9 @@ struct Scenario {
     causes: Option<Causes>,
 }
 
-pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving, is_upgraded, is_zoned }: Variant) {
+pub fn run(variant: Variant) {
+    let Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving, is_upgraded, is_zoned, fails_slowly } =
+        variant;
     let mut cluster = Cluster::random(is_governed, is_extended && !is_evolving && dice::chance(0.3));
     let mut workload = WORKLOAD.to_vec();
     if is_evolving {
@@ -89,14 +92,16 @@ pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving
     if is_zoned {
         cluster.spread_over_zones();
     }
+    cluster.times_small_frames = fails_slowly;
     let nemesis = Nemesis::random(is_extended);
     let nemesis = if is_partial { nemesis.partial() } else { nemesis };
     cluster.world.audit().ledger.reuses_offsets = is_upgraded;
     cluster.world.audit().ledger.prepares_writes = is_upgraded;
     let nemesis = if is_upgraded { nemesis.upgrading() } else { nemesis };
     let mut nemesis = if is_aimed { nemesis.aimed() } else { nemesis };
-    let mut scenario =
-        Scenario { cluster, workload, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };
+    // Where small frames are timed, a link that lags is narrow.
+    let causes = (nemesis.is_gentle() && !fails_slowly).then(Causes::default);
+    let mut scenario = Scenario { cluster, workload, sessions: Vec::new(), causes };
     scenario.storm(&mut nemesis);
     scenario.calm();
     if scenario.causes.take().is_some() && Mark::GenerationReplaced.count() + Mark::LeaderReplaced.count() == 0 {
@@ -106,7 +111,11 @@ pub fn run(Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving
         scenario.restore_old_log();
     }
     if is_zoned && scenario.cluster.workers().len() > 1 {
-        scenario.straggle();
+        if fails_slowly {
+            scenario.fail_slowly()
+        } else {
+            scenario.straggle()
+        }
         scenario.lose_a_zone();
     } else if is_partial && scenario.cluster.workers().len() > 1 {
         scenario.impair_for_good();

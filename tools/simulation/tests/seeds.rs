@@ -32,6 +32,8 @@ const ONLY_EVOLVING: &[&str] = &[
 const ONLY_UPGRADED: &[&str] = &["Upgraded", "ViewPinned", "RebuiltForUpgrade"];
 /// What only those from 6,000,000 to 7,000,000 are.
 const ONLY_ZONED: &[&str] = &["StragglerRelieved", "ZoneLost"];
+/// What only those from 6,500,000 to 7,000,000 are.
+const ONLY_FAILING_SLOWLY: &[&str] = &["LeftOutForPauses", "LeftOutForUploads", "LeftOutForLinks"];
 /// What the evolving seeds bring about too seldom for the suite's forty to be sure of it.
 const SELDOM: &[&str] = &["SwappedUnderTrailingReader", "SwappedUnderSeededReader"];
 
@@ -66,6 +68,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let zoned = String::from_utf8(simulate(&["6000000..6000020"]).stdout).unwrap();
     let is_only_zoned = |line: &&str| is_among(ONLY_ZONED, line);
     let lines = lines.filter(|line| !is_only_zoned(line)).chain(zoned.lines().filter(is_only_zoned));
+    let slow = String::from_utf8(simulate(&["6500000..6500020"]).stdout).unwrap();
+    let is_only_slow = |line: &&str| is_among(ONLY_FAILING_SLOWLY, line);
+    let lines = lines.filter(|line| !is_only_slow(line)).chain(slow.lines().filter(is_only_slow));
     let upgraded = String::from_utf8(simulate(&["8000000..8000060"]).stdout).unwrap();
     let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));
@@ -98,16 +103,12 @@ fn a_view_is_built_although_the_cache_is_cramped() {
     simulate(&["5640141", "--quiet"]);
 }
 
-/// A known issue. One of two workers is taken for a straggler.
 #[test]
-#[should_panic(expected = "a recovery without cause")]
 fn a_store_that_is_slow_for_all_costs_no_worker_its_share() {
     simulate(&["710057", "--quiet"]);
 }
 
-/// A known issue. Stragglers are judged only at commits.
 #[test]
-#[should_panic(expected = "commits have stopped")]
 fn a_straggler_that_lets_no_epoch_end_is_relieved() {
     simulate(&["6410010", "--quiet"]);
 }

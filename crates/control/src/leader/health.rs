@@ -9,7 +9,8 @@
 //!
 //! Invariant: a worker is *quarantined* only if it has failed a probe for seconds on end, in the middle of which a witness
 //! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. A quarantined worker then
-//! *owes* that probe, and stays out until it has passed it. A newcomer owes one of each kind.
+//! *owes* that probe, and stays out until it has passed it. A newcomer owes one of each kind. The one other cause of a quarantine is
+//! that a worker [fails slowly](super::fail_slow).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -134,6 +135,18 @@ impl Health {
     /// Forgets what a member owes. It has been taken for lack of a fit worker, and is judged afresh.
     pub(crate) fn pardon(&mut self, worker: LinkId) {
         self.workers.entry(worker).and_modify(|record| (record.owed, record.quarantined) = Default::default());
+    }
+
+    /// Leaves a worker out `until` then at least, although it owes no probe.
+    pub(crate) fn quarantine(&mut self, worker: LinkId, until: Duration, why: String) {
+        self.workers.entry(worker).and_modify(|record| record.quarantined = Some((until, why)));
+    }
+
+    /// Keeps a worker that is left out so for some seconds more.
+    pub(crate) fn prolong_quarantine(&mut self, worker: LinkId, now: Duration) {
+        if let Some((until, _)) = self.workers.get_mut(&worker).and_then(|record| record.quarantined.as_mut()) {
+            *until = (now + GRACE).max(*until);
+        }
     }
 
     pub(crate) fn suspected(&mut self, worker: LinkId, mut suspicions: Vec<Suspicion>, now: Duration) {

@@ -8,12 +8,14 @@
 //! that. So no two generations share a number, and nobody is told of anything that a crash could undo.
 
 mod cadence;
+mod fail_slow;
 mod generation;
 mod handover;
 mod health;
 mod placement;
 mod reachability;
 mod recovery;
+mod relief;
 mod roster;
 mod stall;
 
@@ -28,13 +30,14 @@ use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownershi
 
 use crate::builds::Builds;
 use crate::catalog::commands;
+use crate::leader::fail_slow::FailSlow;
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
-use crate::leader::placement::{Placer, Reweighing};
+use crate::leader::placement::Placer;
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
 use crate::leader::stall::{Awaited, Stall, late_members};
-use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
+use crate::message::{FromLeader, Introduction, Probe, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
 /// How often the roster is looked over.
@@ -85,6 +88,7 @@ pub struct Leader {
     silent: BTreeSet<String>,
     handover: Handover,
     placer: Placer,
+    fail_slow: FailSlow,
     /// That of the last generation that has ended.
     recovery: Recovery,
     /// As it was last reported.
@@ -132,6 +136,7 @@ impl Leader {
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
             silent: BTreeSet::new(),
             handover: Handover::default(),
+            fail_slow: FailSlow::default(),
             recovery: Recovery::default(),
             pace: Pace::default(),
             rebalance_at: None,
@@ -202,7 +207,11 @@ impl Leader {
 
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
-        self.roster.health.note_late(late_members(self.live().and_then(LiveGeneration::awaited), now), now);
+        let late = late_members(self.live().and_then(LiveGeneration::awaited), now);
+        if !late.is_empty() {
+            self.relieve_at_once(now);
+        }
+        self.roster.health.note_late(late, now);
         // No generation can start while the log has a commit to decide, and by then the worker may be well again.
         let is_deciding = self.live().is_some_and(|live| live.proposed_at().is_some());
         let quarantined = if is_deciding { Vec::new() } else { self.roster.exclude_quarantined(now) };
@@ -350,6 +359,7 @@ impl Leader {
     fn lost(&mut self, now: Duration, link: LinkId) {
         self.refused.remove(&link);
         self.roster.remove(link, now);
+        self.fail_slow.remove(link);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
         if let Phase::Running(live) = &mut self.phase {
             live.lost(link);
@@ -363,6 +373,8 @@ impl Leader {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Suspicions(suspicions) => self.roster.health.suspected(link, suspicions, now),
+            ToLeader::Reading(reading) => out.extend(self.take_reading(now, link, reading)),
+            ToLeader::Probed(Probe::Throughput(_), outcome) => self.fail_slow.witnessed(link, outcome.ok(), now),
             ToLeader::Probed(probe, outcome) => self.roster.health.probed(link, probe, outcome, now),
             ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),
             ToLeader::Checked(outcomes) => {
@@ -399,9 +411,10 @@ impl Leader {
                 match progress {
                     Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
                     Progress::Paced(pace) => self.pace = pace,
-                    Progress::Uploaded(upload) => {
+                    Progress::Uploaded(upload, store_wait) => {
+                        self.roster.nodes.entry(link).and_modify(|node| node.store_wait = store_wait);
                         out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)));
-                        self.reweigh(now, out);
+                        self.relieve_after_commit(now, out);
                     }
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
@@ -413,27 +426,6 @@ impl Leader {
                         self.failed(link, &why);
                     }
                 }
-            }
-        }
-    }
-
-    /// Acts on the members' times for a commit that has just been proposed.
-    ///
-    /// A straggler sheds partitions as in a failover, from that commit: to wait for another would take as long again. It gets them
-    /// back by a handover.
-    fn reweigh(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let Phase::Running(live) = &mut self.phase else { return };
-        let Some(times) = live.worker_times().filter(|_| self.settings.second_homes && live.can_end_unnoticed()) else {
-            return;
-        };
-        for change in self.placer.stragglers.observe(now, (&live.terms.names(), &live.terms.ownership), &times) {
-            self.handover.end();
-            match change {
-                Reweighing::Lowered(why) => {
-                    out.push(Action::Warn(why));
-                    live.abandon();
-                }
-                Reweighing::Raised => self.rebalance_at = Some(now),
             }
         }
     }
@@ -507,6 +499,7 @@ impl Leader {
             out.extend(homes.map(|(link, partitions)| Action::Send(vec![*link], FromLeader::SecondHome(partitions))));
         }
         self.attempts += 1;
+        self.fail_slow.clear_transfers();
         self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);

@@ -11,7 +11,7 @@ use seamline_core::{Epoch, Generation, Incarnation, PeerAddress, Scanner};
 
 use crate::leader::health::Health;
 use crate::leader::reachability::Reachability;
-use crate::message::{Dials, FromLeader, Introduction, Role};
+use crate::message::{Dials, FromLeader, Introduction, Role, StoreWait};
 use crate::{Action, LinkId, Reads};
 
 /// How long the reads of a worker that has lost its link are still protected from garbage collection.
@@ -21,6 +21,8 @@ pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
+    /// As of its last upload.
+    pub(crate) store_wait: StoreWait,
     pub(crate) draining: bool,
     /// The last commit that answered a `FLUSH` while it was no member.
     pub(crate) missed_flush: Epoch,
@@ -77,6 +79,7 @@ impl Roster {
             introduction,
             reads: Reads::default(),
             trouble: None,
+            store_wait: StoreWait::default(),
             draining: false,
             missed_flush: Epoch::default(),
             first_generation: None,
@@ -98,6 +101,11 @@ impl Roster {
 
     pub(crate) fn names(&self, links: &[LinkId]) -> Vec<&str> {
         links.iter().map(|link| self.nodes[link].introduction.name.as_str()).collect()
+    }
+
+    pub(crate) fn processes(&self, links: &[LinkId]) -> Vec<(LinkId, Incarnation)> {
+        let process = |link| Some((link, self.nodes.get(&link)?.introduction.addresses.peer.incarnation));
+        links.iter().copied().filter_map(process).collect()
     }
 
     pub(crate) fn find(&self, name: &str) -> Option<(LinkId, &Node)> {

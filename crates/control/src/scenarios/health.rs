@@ -11,7 +11,7 @@ fn read(sequence: u64) -> Probe {
     Probe::Read(ObjectName { generation: Generation(1), writer: 0, sequence })
 }
 
-fn of_three() -> Story {
+pub(super) fn of_three() -> Story {
     let mut story = Story::running(true);
     story.connect("c").wait(1_000).skip();
     story
@@ -33,12 +33,12 @@ impl Story {
     }
 
     /// No epoch ends from now on, and a commit is overdue.
-    fn hang(&mut self) -> &mut Self {
+    pub(super) fn hang(&mut self) -> &mut Self {
         self.stall(|event| RAN(event) || UPLOADS(event)).wait(2_000)
     }
 
     /// A node's state and error in `seamline.nodes`.
-    fn row(&mut self, name: &str) -> String {
+    pub(super) fn row(&mut self, name: &str) -> String {
         let status = self.say("a", ToLeader::Status(0)).status.take().unwrap();
         let node = status.nodes.into_iter().find(|node| node.name == name).unwrap();
         format!("{}: {}", node.state, node.error.unwrap_or_default())

@@ -3,6 +3,7 @@
 
 mod admission;
 mod barriers;
+mod fail_slow;
 mod failures;
 mod health;
 mod indexes;
@@ -33,7 +34,7 @@ const NOWHERE: Extent =
 
 const RAN: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Progress(_, Progress::Ran(..))));
 const UPLOADS: fn(&Event) -> bool =
-    |event| matches!(event, Event::Heard(_, ToLeader::Progress(_, Progress::Uploaded(_))));
+    |event| matches!(event, Event::Heard(_, ToLeader::Progress(_, Progress::Uploaded(..))));
 const LOG: fn(&Event) -> bool = |event| matches!(event, Event::Published(_));
 
 struct Story {
@@ -445,7 +446,7 @@ impl Story {
                 changelog_segments: Vec::new(),
                 next_sequence: 0,
             };
-            news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload))));
+            news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload, Default::default()))));
         }
         news.into_iter().map(|(link, news)| Event::Heard(link, ToLeader::Progress(self.generation, news))).collect()
     }

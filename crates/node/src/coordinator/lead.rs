@@ -291,7 +291,7 @@ async fn hear(
     while let Ok(message) = receiver.recv().await {
         if let ToLeader::Progress(generation, Progress::Failed(reason)) = &message {
             tracing::warn!("{name} can't go on with generation {generation}: {reason}");
-        } else if let ToLeader::Progress(_, Progress::Uploaded(upload)) = &message {
+        } else if let ToLeader::Progress(_, Progress::Uploaded(upload, _)) = &message {
             lookups.begin(upload);
         }
         events.send((Event::Heard(id, message), None)).await.ok()?;

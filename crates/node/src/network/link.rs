@@ -10,18 +10,19 @@
 //! Messages are encoded and decoded by their callers. The task behind a link only moves bytes.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seamline_control::message::Transfer;
 use seamline_core::{Error, Result, SqlState};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Connection, unavailable};
@@ -80,6 +81,11 @@ impl Link {
         Self { sender, receiver: Receiver(incoming) }
     }
 
+    /// Has `note` told of each piece that arrives of a message of `min_bytes` or more.
+    pub(super) fn time_arrivals(&self, min_bytes: usize, note: impl Fn(Transfer) + Send + Sync + 'static) {
+        let _ = self.sender.silence.meter.set(Meter { min_bytes, note: Box::new(note) });
+    }
+
     /// Sends a message of many packets, and waits for the other end's. A path that is merely slow may take as long as it
     /// needs, and one that drops large packets falls silent.
     pub(crate) async fn swap_large_messages(&mut self) -> Result<()> {
@@ -117,6 +123,14 @@ struct Silence {
     gives_up_sooner: AtomicBool,
     /// The waits in a row that have brought nothing.
     waits: AtomicU32,
+    /// Is told of the waits within messages.
+    meter: OnceLock<Meter>,
+}
+
+/// See [`Link::time_arrivals`].
+struct Meter {
+    min_bytes: usize,
+    note: Box<dyn Fn(Transfer) + Send + Sync>,
 }
 
 #[derive(Clone)]
@@ -219,13 +233,14 @@ async fn read_messages(
     silence: &Silence,
 ) -> io::Result<()> {
     loop {
-        let head = read(&mut reader, HEADER_BYTES, silence).await?;
+        let head = read(&mut reader, HEADER_BYTES, silence, None).await?;
         let [len, checksum] = [0, 1].map(|field| u32::from_le_bytes(head.as_chunks().0[field]));
         if head != header(len, checksum).as_flattened() || len as usize > MAX_MESSAGE_BYTES {
             return Err(garbled());
         }
         if len > 0 {
-            let message = read(&mut reader, len as usize, silence).await?;
+            let meter = silence.meter.get().filter(|meter| len as usize >= meter.min_bytes);
+            let message = read(&mut reader, len as usize, silence, meter).await?;
             if crc32fast::hash(&message) != checksum {
                 return Err(garbled());
             }
@@ -240,14 +255,24 @@ fn garbled() -> io::Error {
     io::ErrorKind::InvalidData.into()
 }
 
-async fn read(reader: &mut (impl AsyncRead + Unpin), len: usize, silence: &Silence) -> io::Result<Vec<u8>> {
+async fn read(
+    reader: &mut (impl AsyncRead + Unpin),
+    len: usize,
+    silence: &Silence,
+    meter: Option<&Meter>,
+) -> io::Result<Vec<u8>> {
     let (mut reader, mut bytes, mut missed) = (reader.take(len as u64), Vec::with_capacity(len), 0);
     while bytes.len() < len {
+        let (began, had) = (Instant::now(), bytes.len());
         missed = match timeout(WAIT, reader.read_buf(&mut bytes)).await {
             Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(read) => read.map(|_| 0)?,
             Err(_) => missed + 1,
         };
+        if let Some(meter) = meter.filter(|_| missed == 0) {
+            // A longer gap is a lost packet or a pause, which says nothing of the link's rate.
+            (meter.note)(Transfer { bytes: (bytes.len() - had) as u64, time: began.elapsed().min(HEARTBEAT) });
+        }
         silence.waits.store(missed, Ordering::Relaxed);
         if missed
             >= if silence.gives_up_sooner.load(Ordering::Relaxed) { SILENT_WAITS_AT_THE_LEADER } else { SILENT_WAITS }

@@ -10,7 +10,7 @@ mod tcp;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use seamline_control::message::Introduction;
+use seamline_control::message::{Introduction, Transfer};
 use seamline_core::{Error, Generation, Incarnation, PeerAddress, RelationId, Result, SqlState, Timeline, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -35,6 +35,8 @@ pub use tcp::{Tcp, Tls};
 
 /// How long connecting and the handshake may take.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A smaller frame arrives all at once, and shows nothing of its link's rate.
+const MIN_TIMED_FRAME_BYTES: usize = 16 << 10;
 
 /// Bytes in both directions.
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -96,7 +98,26 @@ impl Silences {
     }
 }
 
+/// The frames that have lately come from each peer.
+#[derive(Clone, Default)]
+pub struct Transfers(Arc<Mutex<BTreeMap<Incarnation, Transfer>>>);
+
+impl Transfers {
+    pub(crate) fn take(&self) -> BTreeMap<Incarnation, Transfer> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
 impl Environment {
+    /// Has what arrives from `peer` counted among the [`Transfers`], if the link is for frames.
+    fn time_frames(&self, link: &Link, peer: Incarnation, purpose: &Purpose) {
+        if let Purpose::Exchange(..) = purpose {
+            let transfers = self.transfers.clone();
+            let min_bytes = if self.hooks.times_small_frames { 0 } else { MIN_TIMED_FRAME_BYTES };
+            link.time_arrivals(min_bytes, move |piece| *transfers.0.lock().entry(peer).or_default() += piece);
+        }
+    }
+
     /// Whether any node that shares this one's secret answers at `host_port`.
     pub(crate) async fn reaches(&self, host_port: &str) -> bool {
         let me = self.credentials.present();
@@ -123,6 +144,7 @@ impl Environment {
         });
         let dialed = AbortOnDropHandle::new(dialing).await.map_err(io::Error::other).flatten();
         let link = dialed.map_err(|error| unavailable(format!("can't connect to {address}: {error}")))?;
+        self.time_frames(&link, address.incarnation, &purpose);
         link.sender.send(&purpose).await?;
         Ok(link)
     }
@@ -148,6 +170,7 @@ impl Environment {
         }
         let (mut link, other) = opened.ok()?;
         let purpose = link.receiver.recv().await.ok()?;
+        self.time_frames(&link, other.incarnation, &purpose);
         (other.is_peer_of(&me) || matches!(purpose, Purpose::Follow(..))).then_some((purpose, link))
     }
 

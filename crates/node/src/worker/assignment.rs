@@ -22,6 +22,7 @@ use super::exchange::{Arrivals, Arriving, Mesh};
 use super::inbox::Inbox;
 use super::prepared::Prepared;
 use super::producers::Producers;
+use super::readings::StoreWaits;
 use super::reporter::Reporter;
 use super::{Calls, Shared};
 use crate::network::{Lane, Link, Purpose, Sender};
@@ -162,6 +163,7 @@ impl WorkerAssignment {
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
         mut lacks_reserve: bool,
     ) -> Result<Infallible> {
+        let store_waits = Arc::new(StoreWaits::from_now(host.store.bucket().clone()));
         let (mut last, mut has_taken_in) = (self.terms.epoch(), false);
         dataflow.resume_pace(&self.terms.pace);
         self.inbox.set_quotas(dataflow.quotas());
@@ -212,11 +214,10 @@ impl WorkerAssignment {
             }
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {
-                let leader = self.leader.clone();
-                self.spawn(
-                    &host.foreground,
-                    async move { upload.await.map(|it| leader.report(Progress::Uploaded(it))) },
-                );
+                let (leader, store_waits) = (self.leader.clone(), store_waits.clone());
+                self.spawn(&host.foreground, async move {
+                    upload.await.map(|it| leader.report(Progress::Uploaded(it, store_waits.take())))
+                });
             }
         }
     }

@@ -23,6 +23,7 @@ mod prefetch;
 mod prepared;
 mod probes;
 mod producers;
+mod readings;
 mod reporter;
 mod sessions;
 mod snapshots;

@@ -37,7 +37,7 @@ impl Shared {
         let (store, began) = (&self.host.store, Instant::now());
         let outcome = match probe {
             Probe::Ping => store.bucket().ping(timeout).await,
-            Probe::Object(bytes) => {
+            Probe::Object(bytes) | Probe::Throughput(bytes) => {
                 // An object never changes, so each size has a name of its own.
                 let object = ObjectName::of_probe(self.me.addresses.peer.incarnation.0 ^ bytes as u64);
                 store.bucket().round_trip(object, bytes, timeout).await

@@ -194,6 +194,7 @@ impl Rig {
             secret: Vec::new(),
             credentials: Default::default(),
             silences: Default::default(),
+            transfers: Default::default(),
             hooks: Default::default(),
         }
     }

@@ -107,6 +107,7 @@ impl Identity {
             secret,
             credentials: Default::default(),
             silences: Default::default(),
+            transfers: Default::default(),
             hooks: Default::default(),
         };
         tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");

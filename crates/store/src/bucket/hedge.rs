@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Bucket, PLACEHOLDER, PROBE, unavailable};
+use super::{Bucket, PLACEHOLDER, PROBE, RequestTimes, unavailable};
 use crate::budget::ByteBudget;
 
 /// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
@@ -207,7 +207,8 @@ impl Bucket {
             }
         };
         let signs = [&first.progress, &hedge.progress];
-        let _watched = self.watch.begin(());
+        let is_urgent = direction == Direction::Upload && matches!(self.priority, Priority::Foreground);
+        let _watched = (self.watch.begin(()), self.timing.begin(), is_urgent.then(|| self.urgent_uploads.begin(())));
         let answer = tokio::select! {
             biased;
             answer = make(&first) => answer,
@@ -217,6 +218,21 @@ impl Bucket {
         let failure = answer.as_ref().err().filter(|error| !matches!(error, object_store::Error::NotFound { .. }));
         self.watch.ended(bytes, failure.map(|error| unavailable(error).message));
         answer
+    }
+
+    /// The times of its real requests.
+    pub fn request_times(&self) -> RequestTimes {
+        self.timing.read()
+    }
+
+    /// The age of an upload that keeps a commit waiting, and the bytes of all uploads in flight, if its path may be to blame. It isn't
+    /// for a folder, nor while the store refuses requests.
+    pub fn overdue_upload(&self) -> Option<(Duration, u64)> {
+        let (age, ()) = self.urgent_uploads.overdue()?;
+        let is_refused = self.has_failed_within(age) || self.throttles.0[Direction::Upload as usize].is_on();
+        let classes = self.traffic[Direction::Upload as usize].classes.iter();
+        let bytes = classes.map(|class| class.bytes_in_flight.load(Ordering::Relaxed)).sum();
+        (self.folder.is_none() && !is_refused).then_some((age, bytes))
     }
 
     /// Returns once a request of `bytes`, whose attempts have these `signs` of progress, is to fail.

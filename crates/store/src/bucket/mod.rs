@@ -19,6 +19,7 @@ mod probe;
 mod reserve;
 mod served;
 mod throttle;
+mod timing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -46,6 +47,8 @@ use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic, u
 pub use self::served::{Note, forget_store};
 use self::served::{Served, term_label};
 use self::throttle::Throttles;
+pub use self::timing::RequestTimes;
+use self::timing::Timing;
 use crate::budget::ByteBudget;
 use crate::format::{self, Document, tagged};
 use crate::watch::Watch;
@@ -94,6 +97,9 @@ pub struct Bucket {
     /// The last read of an object that was throttled or broken off: when, of which, and the error.
     last_failed_read: Arc<Mutex<Option<(Instant, ObjectName, String)>>>,
     watch: Arc<Watch>,
+    /// The uploads that commits wait for.
+    urgent_uploads: Arc<Watch>,
+    timing: Arc<Timing>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
     /// See [`Self::rely_on`].
@@ -128,6 +134,8 @@ impl Bucket {
             last_failure: Arc::default(),
             last_failed_read: Arc::default(),
             watch: Arc::default(),
+            urgent_uploads: Arc::default(),
+            timing: Arc::default(),
             cluster: Arc::default(),
             term: Arc::default(),
             served: None,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{FAILOVER, Scenario, TIMEOUT};
 use crate::marks::Mark;
+use crate::names::Name;
 use crate::world::Trouble;
 use crate::{clock, dice};
 
@@ -31,6 +32,51 @@ impl Scenario {
         world.heal();
         self.await_even_shares();
         Mark::StragglerRelieved.hit();
+    }
+
+    /// Slowness that all workers share leaves none out. One that alone is so slow is left out in seconds, never has its whole
+    /// share while that lasts, and then gets it back.
+    pub(super) fn fail_slowly(&mut self) {
+        let (world, workers) = (self.cluster.world, self.cluster.workers());
+        let (trouble, mark) = dice::pick(&[
+            (Trouble::Throttled as fn(Name) -> Trouble, Mark::LeftOutForPauses),
+            (Trouble::SlowUploads, Mark::LeftOutForUploads),
+            (Trouble::NarrowLinks, Mark::LeftOutForLinks),
+        ]);
+        let (victim, members) =
+            (dice::pick(&workers), || world.audit().latest().expect("a commit").commit.members.len());
+        let is_throttled = trouble(victim) == Trouble::Throttled(victim);
+        let afflict = |slow: &[Name]| {
+            slow.iter().for_each(|&worker| world.afflict(trouble(worker), EVER));
+            // Work takes no time here, so pauses alone would make no commit late.
+            for &worker in workers.iter().filter(|_| is_throttled) {
+                world.afflict(Trouble::SlowUploads(worker), EVER);
+            }
+        };
+        self.await_even_shares();
+        afflict(&workers);
+        self.work_for(FAILOVER, |_| {});
+        world.heal();
+        self.work_for(FAILOVER / 2, |_| {
+            assert_eq!(members(), workers.len(), "a worker is left out for what slows all")
+        });
+
+        self.await_even_shares();
+        let full_share = world.share_of(victim);
+        afflict(&[victim]);
+        let deadline = clock::now() + TIMEOUT / 2;
+        while world.share_of(victim) > 0.0 {
+            assert!(clock::now() < deadline, "a worker that fails slowly stays in");
+            assert_eq!(members(), workers.len(), "a sound worker is left out");
+            self.work_for(FAILOVER / 2, |_| {});
+        }
+        self.work_for(TIMEOUT / 2, |_| {
+            let share = world.share_of(victim);
+            assert!(share == 0.0 || share < full_share && !is_throttled, "a worker that still fails slowly is back");
+        });
+        world.heal();
+        self.await_even_shares();
+        mark.hit();
     }
 
     pub(super) fn lose_a_zone(&mut self) {

@@ -51,6 +51,9 @@ impl ObjectStore for Objects {
         if is_real_work && world.has(Trouble::Straggling(self.0.name)) {
             tokio::time::sleep(STRAGGLING_UPLOAD.mul_f64(world.share_of(self.0.name))).await;
         }
+        if name(&path).is_some() && world.has(Trouble::SlowUploads(self.0.name)) {
+            tokio::time::sleep(dice::millis(1_700..1_900)).await;
+        }
         let goes_astray = world.ails(Service::Bucket, self.0.name, Ailment::Astray);
         let put = move || {
             if goes_astray {
@@ -101,7 +104,14 @@ impl ObjectStore for Objects {
         let delete = move |paths: Vec<Path>| async move {
             let objects = Vec::from_iter(paths.iter().filter_map(name));
             objects.iter().for_each(|&object| world.audit().deletion_begun(this.0.actor(), object));
+            // S3 answers for each key, and may have failed at any of them.
+            let is_flaky = paths.len() > 1 && world.ails(Service::Bucket, this.0.name, Ailment::Flaky);
+            let fails_partway = is_flaky && dice::chance(0.3);
             let delete_one = move |path: Path| {
+                if fails_partway && dice::chance(0.5) {
+                    Mark::DeletedInPart.hit();
+                    return Err(Error::Generic { store: "simulated", source: "this key is not deleted".into() });
+                }
                 name(&path).into_iter().for_each(|object| world.audit().object_deleted(object));
                 entry_number(&path).into_iter().for_each(|number| world.audit().copy_deleted(number));
                 at_once(world.objects.delete(&path)).map(|()| path)

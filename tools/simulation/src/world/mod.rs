@@ -50,6 +50,12 @@ pub enum Trouble {
     Crawling(Name),
     /// The worker's uploads take seconds, in proportion to its share of the partitions.
     Straggling(Name),
+    /// The worker runs for only a fifth of the time, as under a quota.
+    Throttled(Name),
+    /// Each object takes the worker seconds to upload, even a probe.
+    SlowUploads(Name),
+    /// Few bytes a second get to the worker from other workers.
+    NarrowLinks(Name),
     /// The node doesn't run.
     Paused(Name),
     /// The worker's background threads hardly run.

@@ -21,6 +21,8 @@ use crate::names::{COORDINATORS, NO_ROUTE};
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 /// The most that [`Trouble::SmallPackets`] lets through at once.
 const SMALL_BYTES: usize = 1400;
+/// What [`Trouble::NarrowLinks`] lets through at once, and how often.
+const TRICKLE: (usize, Duration) = (25, Duration::from_millis(100));
 
 /// One process's ends of connections.
 #[derive(Default)]
@@ -107,7 +109,8 @@ impl Pipe {
         change(&mut flow);
         if !std::mem::replace(&mut flow.is_travelling, true) {
             let is_lagging = self.from.world.has(Trouble::Lagging(self.from.name));
-            self.clone().travel(dice::millis(if is_lagging { 1..300 } else { 1..3 }));
+            let delay = if self.is_narrow() { TRICKLE.1 } else { Duration::ZERO };
+            self.clone().travel(delay + dice::millis(if is_lagging { 1..300 } else { 1..3 }));
         }
     }
 
@@ -119,9 +122,18 @@ impl Pipe {
                 return self.travel(RETRANSMIT_AFTER);
             }
             let flow = &mut *self.flow.lock();
-            (flow.arrived, flow.close_has_arrived, flow.is_travelling) = (flow.bytes.len(), flow.is_closed, false);
+            if self.is_narrow() && flow.bytes.len() > flow.arrived + TRICKLE.0 {
+                flow.arrived += TRICKLE.0;
+                self.clone().travel(TRICKLE.1);
+            } else {
+                (flow.arrived, flow.close_has_arrived, flow.is_travelling) = (flow.bytes.len(), flow.is_closed, false);
+            }
             wake(&mut flow.reader, self.to);
         });
+    }
+
+    fn is_narrow(&self) -> bool {
+        self.to.world.has(Trouble::NarrowLinks(self.to.name)) && !COORDINATORS.contains(&self.from.name)
     }
 
     fn is_too_large(&self) -> bool {

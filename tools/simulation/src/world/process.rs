@@ -77,6 +77,7 @@ impl Process {
             secret: Vec::new(),
             credentials: Arc::new(Credentials::new(Incarnation(dice::within(0..u64::MAX)))),
             silences: Default::default(),
+            transfers: Default::default(),
             hooks,
         }
     }
@@ -86,7 +87,7 @@ impl Process {
         let mut due = Vec::new();
         for Self { node, foreground, background } in processes {
             let is = |trouble: fn(Name) -> Trouble| node.world.has(trouble(node.name));
-            if is(Trouble::Paused) {
+            if is(Trouble::Paused) || is(Trouble::Throttled) && clock::now().as_millis() % 200 >= 40 {
                 [foreground, background].into_iter().for_each(|threads| threads.was_paused = true);
                 continue;
             }

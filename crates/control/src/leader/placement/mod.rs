@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 
 use seamline_core::{Ownership, Partition, WorkerIndex};
 
-pub(crate) use self::stragglers::Reweighing;
 use self::stragglers::{FULL_WEIGHT, Stragglers, Weight};
+pub(crate) use self::stragglers::{Reweighing, excuse_store_waits};
 use self::zones::Zone;
 
 /// The part by which shares may be off while there is a straggler. It sheds partitions as in a failover, which is no more exact.

@@ -2,7 +2,8 @@
 //! a smaller share of the partitions, until it has time to spare again.
 //!
 //! A worker's *time* is what it takes for a commit: its epochs, less their waits for peers, and its upload. A straggler's is over
-//! a [`limit`] in commit after commit.
+//! a [`limit`] in commit after commit, be that for its machine or for its partitions. One whose machine is shown to be at fault is
+//! [left out](crate::leader::fail_slow) instead.
 //!
 //! **Why shares don't go back and forth.** A worker's time grows at most in proportion to its share, as some of it is fixed. Weight
 //! is given back only as far as that proportion leaves the time at [`TARGET`] of the limit. So at a steady speed nobody becomes a
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Members;
+use crate::message::StoreWait;
 
 /// A worker's due of the partitions, in percent of that of a worker at full speed.
 pub(super) type Weight = usize;
@@ -63,6 +65,21 @@ fn limit(median: Duration) -> Duration {
     median.mul_f64(SLOWNESS).max(HARMLESS_TIME)
 }
 
+/// Shortens the `times` that are above the median by what the store would have made any worker wait for the same requests. A worker
+/// that merely has more of them to make is no slower, and a smaller share would not make them fewer.
+pub(crate) fn excuse_store_waits(times: &mut [Option<Duration>], waits: &[StoreWait]) {
+    let median = |mut all: Vec<Duration>| {
+        all.sort();
+        all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    };
+    let usual_time = median(times.iter().flatten().copied().collect());
+    let usual_latency = median(waits.iter().map(|wait| wait.latency).collect()).mul_f64(SLOWNESS);
+    for (time, wait) in times.iter_mut().zip(waits).filter_map(|(time, wait)| Some((time.as_mut()?, wait))) {
+        let excused = wait.time.mul_f64(usual_latency.div_duration_f64(wait.latency).min(1.0));
+        *time = time.saturating_sub(excused).max(usual_time.min(*time));
+    }
+}
+
 impl Stragglers {
     pub(super) fn weight(&self, name: &str) -> Weight {
         self.records.get(name).map_or(FULL_WEIGHT, |record| record.weight)
@@ -72,6 +89,16 @@ impl Stragglers {
     pub(crate) fn describe(&self, name: &str) -> Option<String> {
         let weight = self.weight(name);
         (weight < FULL_WEIGHT).then(|| format!("it is slower than the others, and is due {weight}% of a share"))
+    }
+
+    pub(crate) fn is_straggler(&self, name: &str) -> bool {
+        self.weight(name) < FULL_WEIGHT
+    }
+
+    /// Gives a worker the least weight, from which it has to earn more.
+    pub(crate) fn put_on_trial(&mut self, name: &str) {
+        let record = self.records.entry(name.to_owned()).or_default();
+        *record = Record { weight: MIN_WEIGHT, probation: record.probation, ..Record::default() };
     }
 
     pub(super) fn forget(&mut self, name: &str) {

@@ -1,0 +1,246 @@
+//! Finds *fail-slow* workers: those that pass every [probe](super::health), but whose processor, path to the store or links to
+//! peers are much slower than the others'. Much of an epoch's cost doesn't shrink with a worker's share, so such a one is left out.
+//!
+//! > A worker is left out only for its speed, which is its time for the same work as another's, and never for how much it has to do.
+//!
+//! So a hot key, a large write, or a store that is slow for all leaves nobody out. Workers send their [`Reading`]s by the clock, so a
+//! verdict waits for no epoch to end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::Incarnation;
+
+use crate::message::{FromLeader, Probe, Reading, Transfer};
+use crate::{Action, LinkId};
+
+/// How many times slower a worker must be for its epoch to be given up. A quicker one ends it sooner than the others could redo it.
+const SEVERE: f64 = 3.0;
+/// How many times quicker epochs must become without a worker, although the others then have its share to do.
+const MIN_GAIN: f64 = 1.25;
+/// How long a reading of pauses holds. A worker that has none sends none.
+const PAUSES_HOLD: Duration = Duration::from_secs(1);
+
+/// The time that a worker's slow uploads must add up to within [`UPLOADS_COUNT_FOR`]. A single one has been hedged twice by then.
+const SLOW_UPLOADS: Duration = Duration::from_millis(3250);
+const UPLOADS_COUNT_FOR: Duration = Duration::from_secs(10);
+/// When an outage for all ends, a real upload may end this much later than a witness's.
+const UPLOAD_SKEW: Duration = Duration::from_millis(500);
+const WITNESSES: usize = 2;
+
+/// The time that a link must have taken for one commit's frames to be suspected.
+const SLOW_TRANSFER: Duration = Duration::from_secs(2);
+/// A link is compared with those that have carried at least one part in this many of its bytes. It may be so many times slower than
+/// they are merely because its receiver has that much more to receive, and is *narrow* if it is slower than that by [`MIN_GAIN`].
+const COMPARABLE: u64 = 4;
+
+/// How long a worker stays out, at first and at most. It doubles with each relapse, as some faults show only under load.
+const MIN_PROBATION: Duration = Duration::from_secs(15);
+const MAX_PROBATION: Duration = Duration::from_secs(16 * 60);
+
+/// A generation's members.
+pub(crate) type Members<'a> = &'a [(LinkId, Incarnation)];
+
+/// A worker that is to be left out.
+pub(crate) struct Verdict {
+    pub(crate) worker: LinkId,
+    /// For operators.
+    pub(crate) why: String,
+    /// Whether its recovery shows only in real work, so that it should come back with a small share.
+    pub(crate) needs_trial: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct FailSlow {
+    workers: BTreeMap<LinkId, Record>,
+    /// What each worker has sent to each other since the last commit.
+    transfers: BTreeMap<(Incarnation, Incarnation), Transfer>,
+    /// There is one at a time, as in an outage all workers' uploads are overdue.
+    comparison: Option<Comparison>,
+}
+
+#[derive(Default)]
+struct Record {
+    /// When it last sent [`Reading::Pauses`], and their least and most.
+    pauses: Option<(Duration, f64, f64)>,
+    /// Its uploads that witnesses have outrun: when those were asked, and the age that each has reached.
+    slow_uploads: BTreeMap<Duration, Duration>,
+    /// When it was last left out, and for how long.
+    probation: Option<(Duration, Duration)>,
+}
+
+/// Witnesses store as many bytes as a suspect has in flight.
+struct Comparison {
+    suspect: LinkId,
+    asked_at: Duration,
+    /// How many times larger the suspect's uploads are than the probe, if they are.
+    scale: f64,
+    awaited: Vec<LinkId>,
+    /// When the last witness answered, and the longest that any took.
+    answered_at: Duration,
+    slowest: Duration,
+}
+
+impl FailSlow {
+    pub(crate) fn remove(&mut self, worker: LinkId) {
+        self.workers.remove(&worker);
+        self.witnessed(worker, None, Duration::ZERO);
+    }
+
+    /// Takes a worker's reading, and asks for any probes that it calls for.
+    pub(crate) fn read(
+        &mut self,
+        now: Duration,
+        (worker, process): (LinkId, Incarnation),
+        reading: Reading,
+        members: &[LinkId],
+    ) -> Option<Action> {
+        match reading {
+            Reading::Pauses { least, most } => {
+                self.workers.entry(worker).or_default().pauses = Some((now, least, most))
+            }
+            Reading::Received(transfers) => {
+                transfers.into_iter().for_each(|(from, it)| *self.transfers.entry((from, process)).or_default() += it);
+            }
+            Reading::Upload { age, bytes } => return self.upload_is_overdue(now, worker, (age, bytes), members),
+        }
+        None
+    }
+
+    fn upload_is_overdue(
+        &mut self,
+        now: Duration,
+        worker: LinkId,
+        (age, bytes): (Duration, u64),
+        members: &[LinkId],
+    ) -> Option<Action> {
+        match &self.comparison {
+            Some(it) if !it.awaited.is_empty() || now < it.answered_at + UPLOAD_SKEW => return None,
+            Some(it) if it.suspect == worker && now < it.asked_at + age => {
+                if it.slowest < UPLOADS_COUNT_FOR && age >= it.slowest.mul_f64(SEVERE * it.scale) {
+                    self.workers.entry(worker).or_default().slow_uploads.insert(it.asked_at, age);
+                }
+                return None;
+            }
+            // That suspect has yet to say whether its upload has outlasted the witnesses'.
+            Some(it) if it.suspect != worker && now < it.answered_at + SLOW_UPLOADS => return None,
+            _ => {}
+        }
+        let awaited = Vec::from_iter(members.iter().copied().filter(|it| *it != worker).take(WITNESSES));
+        if awaited.is_empty() || !members.contains(&worker) {
+            return None;
+        }
+        let probe_bytes = Probe::object_bytes(bytes);
+        self.comparison = Some(Comparison {
+            suspect: worker,
+            asked_at: now,
+            scale: (bytes as f64 / probe_bytes as f64).max(1.0),
+            awaited: awaited.clone(),
+            answered_at: now,
+            slowest: Duration::ZERO,
+        });
+        Some(Action::Send(awaited, FromLeader::Probe(Probe::Throughput(probe_bytes), UPLOADS_COUNT_FOR)))
+    }
+
+    /// Takes the time that a [`Probe::Throughput`] `took`, unless it has failed.
+    pub(crate) fn witnessed(&mut self, witness: LinkId, took: Option<Duration>, now: Duration) {
+        if let Some(it) = self.comparison.as_mut().filter(|it| it.awaited.contains(&witness)) {
+            it.awaited.retain(|other| *other != witness);
+            (it.answered_at, it.slowest) = (now, it.slowest.max(took.unwrap_or(UPLOADS_COUNT_FOR)));
+        }
+    }
+
+    /// Begins the count of transfers anew, as a commit has been proposed or a generation has started.
+    pub(crate) fn clear_transfers(&mut self) {
+        self.transfers.clear();
+    }
+
+    /// The longest that any link of a worker's has taken since then.
+    pub(crate) fn transfer_time(&self, process: Incarnation) -> Duration {
+        let own = self.transfers.iter().filter(|((from, to), _)| [from, to].contains(&&process));
+        own.map(|(_, transfer)| transfer.time).max().unwrap_or_default()
+    }
+
+    /// A member that is so slow that nobody should wait for it.
+    pub(crate) fn find_severe(&mut self, now: Duration, members: Members) -> Option<Verdict> {
+        (self.find_paused(now, members, SEVERE))
+            .or_else(|| self.find_slow_uploader(now, members))
+            .or_else(|| self.find_narrow(members))
+    }
+
+    /// A member without which epochs would be quicker.
+    pub(crate) fn find_mild(&self, now: Duration, members: Members) -> Option<Verdict> {
+        self.find_paused(now, members, MIN_GAIN * members.len() as f64 / (members.len() - 1) as f64)
+    }
+
+    /// Whether a worker that is left out would still slow the `members` down.
+    pub(crate) fn is_still_paused(&self, now: Duration, worker: LinkId, members: Members) -> bool {
+        self.slowness(now, worker, self.usual_pauses(now, members)) >= MIN_GAIN
+    }
+
+    /// Notes that a worker is left out, and returns for how long.
+    pub(crate) fn begin_probation(&mut self, now: Duration, worker: LinkId) -> Duration {
+        let record = self.workers.entry(worker).or_default();
+        let relapse = record.probation.filter(|&(at, time)| now < at + time + MAX_PROBATION);
+        let time = relapse.map_or(MIN_PROBATION, |(_, time)| MAX_PROBATION.min(2 * time));
+        record.probation = Some((now, time));
+        record.slow_uploads.clear();
+        time
+    }
+
+    fn pauses(&self, now: Duration, worker: LinkId) -> (f64, f64) {
+        let pauses = self.workers.get(&worker).and_then(|record| record.pauses);
+        pauses.filter(|(at, ..)| now < *at + PAUSES_HOLD).map_or((0.0, 0.0), |(_, least, most)| (least, most))
+    }
+
+    /// The most that the median member has lately been paused.
+    fn usual_pauses(&self, now: Duration, members: Members) -> f64 {
+        let mut all = Vec::from_iter(members.iter().map(|(member, _)| self.pauses(now, *member).1));
+        all.sort_by(f64::total_cmp);
+        all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+    }
+
+    /// How many times longer pauses make a worker take at best, than one that has the `usual` ones.
+    fn slowness(&self, now: Duration, worker: LinkId, usual: f64) -> f64 {
+        (1.0 - usual) / (1.0 - self.pauses(now, worker).0)
+    }
+
+    fn find_paused(&self, now: Duration, members: Members, slowness: f64) -> Option<Verdict> {
+        let usual = self.usual_pauses(now, members);
+        let &(worker, _) = members.iter().find(|(member, _)| self.slowness(now, *member, usual) >= slowness)?;
+        let why = format!("its process gets no processor for {:.0}% of the time", 100.0 * self.pauses(now, worker).0);
+        Some(Verdict { worker, why, needs_trial: false })
+    }
+
+    fn find_slow_uploader(&mut self, now: Duration, members: Members) -> Option<Verdict> {
+        members.iter().find_map(|&(worker, _)| {
+            let uploads = &mut self.workers.get_mut(&worker)?.slow_uploads;
+            uploads.retain(|asked_at, age| now < *asked_at + *age + UPLOADS_COUNT_FOR);
+            let why = || "its uploads to the store take far longer than the others' of the same size".into();
+            (uploads.values().sum::<Duration>() >= SLOW_UPLOADS).then(|| Verdict {
+                worker,
+                why: why(),
+                needs_trial: true,
+            })
+        })
+    }
+
+    /// A slow link has two ends. The blame goes to one of them if the other has a quick link, and it has none.
+    fn find_narrow(&self, members: Members) -> Option<Verdict> {
+        let mut slow = self.transfers.iter().filter(|(_, transfer)| transfer.time >= SLOW_TRANSFER);
+        slow.find_map(|(&(sender, receiver), slow)| {
+            let quick = self.transfers.iter().filter(|(_, other)| {
+                other.bytes * COMPARABLE >= slow.bytes && other.rate() >= slow.rate() * COMPARABLE as f64 * MIN_GAIN
+            });
+            let sends_quickly = quick.clone().any(|((from, _), _)| *from == sender);
+            let blamed = match (sends_quickly, quick.clone().any(|((_, to), _)| *to == receiver)) {
+                (true, false) => receiver,
+                (false, true) => sender,
+                _ => return None,
+            };
+            let &(worker, _) = members.iter().find(|(_, process)| *process == blamed)?;
+            let why = format!("its link to a peer carries only {:.0} kB a second", slow.rate() / 1e3);
+            Some(Verdict { worker, why, needs_trial: true })
+        })
+    }
+}
