@@ -618,7 +618,7 @@ def test_a_damaged_manifest_costs_no_more_than_what_it_lists(launch):
     cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
     # The last that a worker names for a commit is its manifest, and the last one of all may not have been committed.
     objects = (cluster.folder / "store/objects").glob("*-0-*[0-9]")
-    for manifest in sorted(objects, key=lambda path: [int(number) for number in re.findall(r"\d+", path.name)])[-2:]:
+    for manifest in sorted(objects, key=lambda path: [int(number) for number in re.findall(r"\d+", path.name)[-3:]])[-2:]:
         truncate(manifest)
     shutil.rmtree(worker.dir)
     worker.pid = cluster.spawn_node(worker.argv, worker.name).pid

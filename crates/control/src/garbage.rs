@@ -28,7 +28,7 @@ impl Holdings {
         let mut released = Vec::new();
         for ((now, then), writer) in self.0.iter().zip(&earlier.0).zip(0..) {
             let new =
-                (then.next_sequence..now.next_sequence).map(|sequence| ObjectName { generation, writer, sequence });
+                (then.next_sequence..now.next_sequence).map(|sequence| ObjectName::new(generation, writer, sequence));
             let held = BTreeSet::from_iter(&now.held);
             released.extend(then.held.iter().copied().chain(new).filter(|object| !held.contains(object)));
         }

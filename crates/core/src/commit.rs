@@ -3,8 +3,10 @@
 //! Rows, source offsets and scan positions hang from the members' manifests, and readiness from the catalog. As a
 //! single record names them all, no crash can make them disagree.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 use std::time::SystemTime;
 
@@ -13,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Uptime;
 use crate::{Catalog, Epoch, Generation, Lineage, Overrun, Ownership, PeerAddress, RelationId};
 
-/// The name of an immutable object in the bucket. No name is ever used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// The name of an immutable object in the bucket. Its three numbers alone identify it, and are never used twice.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ObjectName {
     /// The generation that wrote it.
     pub generation: Generation,
@@ -22,6 +24,10 @@ pub struct ObjectName {
     pub writer: u32,
     /// Rises with each object of that writer.
     pub sequence: u64,
+    /// Whether it is spelt with a hash in front, as it is from format 26 on. S3 limits the requests to each range of names, and takes
+    /// minutes to split a busy one. Names that began with their generation would all fall into one new range after each recovery.
+    #[serde(default)]
+    has_prefix: bool,
 }
 
 impl ObjectName {
@@ -32,14 +38,62 @@ impl ObjectName {
     /// The writer of [earlier commits' records](Trailing::records), which is the coordinator too.
     pub const RECORDER: u32 = u32::MAX - 3;
 
+    /// The name of a new object.
+    pub const fn new(generation: Generation, writer: u32, sequence: u64) -> Self {
+        Self { generation, writer, sequence, has_prefix: true }
+    }
+
     /// The name of an object that only shows that a node can store one. It is garbage from the start.
     pub fn of_probe(sequence: u64) -> Self {
-        Self { generation: Generation(0), writer: u32::MAX - 2, sequence }
+        Self::new(Generation(0), u32::MAX - 2, sequence).without_prefix()
+    }
+
+    /// The same name, spelt with its three numbers alone.
+    pub fn without_prefix(self) -> Self {
+        Self { has_prefix: false, ..self }
+    }
+
+    fn numbers(self) -> (Generation, u32, u64) {
+        (self.generation, self.writer, self.sequence)
+    }
+
+    /// A part of the stored format. Each writer goes through all thousand prefixes, in strides that keep it apart from the others.
+    fn prefix(self) -> u64 {
+        (self.generation.0 % 1000 * 271 + u64::from(self.writer) * 413 + self.sequence % 1000 * 619) % 1000
+    }
+}
+
+impl PartialEq for ObjectName {
+    fn eq(&self, other: &Self) -> bool {
+        self.numbers() == other.numbers()
+    }
+}
+
+impl Eq for ObjectName {}
+
+impl PartialOrd for ObjectName {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for ObjectName {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.numbers().cmp(&other.numbers())
+    }
+}
+
+impl Hash for ObjectName {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.numbers().hash(state);
     }
 }
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.has_prefix {
+            write!(f, "{:03}-", self.prefix())?;
+        }
         write!(f, "{}-{}-{}", self.generation, self.writer, self.sequence)
     }
 }
@@ -48,9 +102,18 @@ impl FromStr for ObjectName {
     type Err = std::num::ParseIntError;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        let mut parts = name.splitn(3, '-');
+        let has_prefix = name.matches('-').count() == 3;
+        let mut parts = name.splitn(3 + usize::from(has_prefix), '-');
         let mut next = || parts.next().unwrap_or_default();
-        Ok(Self { generation: Generation(next().parse()?), writer: next().parse()?, sequence: next().parse()? })
+        if has_prefix {
+            next().parse::<u16>()?;
+        }
+        Ok(Self {
+            generation: Generation(next().parse()?),
+            writer: next().parse()?,
+            sequence: next().parse()?,
+            has_prefix,
+        })
     }
 }
 

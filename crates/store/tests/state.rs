@@ -372,7 +372,10 @@ async fn a_damaged_cache_is_refilled_and_a_damaged_object_is_an_error() {
     cached.iter().for_each(|file| damage(&file.path()));
     assert_eq!(committed(&reopen(folder.path(), u64::MAX), &upload).await.unwrap(), model);
 
-    cached.iter().for_each(|file| damage(&folder.path().join("bucket/objects").join(file.file_name())));
+    for file in &cached {
+        let object = upload.held.iter().find(|it| file.file_name() == *it.without_prefix().to_string()).unwrap();
+        damage(&folder.path().join(format!("bucket/objects/{object}")));
+    }
     assert_eq!(committed(&reopen(folder.path(), u64::MAX), &upload).await.unwrap(), model, "the cache went unused");
 
     std::fs::remove_dir_all(folder.path().join("cache")).unwrap();

@@ -8,7 +8,7 @@ const NEVER: u64 = 1_000_000;
 const OBJECT: Probe = Probe::ONE_OF_EACH[1];
 
 fn read(sequence: u64) -> Probe {
-    Probe::Read(ObjectName { generation: Generation(1), writer: 0, sequence })
+    Probe::Read(ObjectName::new(Generation(1), 0, sequence))
 }
 
 pub(super) fn of_three() -> Story {

@@ -29,8 +29,7 @@ use seamline_core::{
 use super::message::{Dials, Need, Probe, Progress, Role, Warmth};
 use super::*;
 
-const NOWHERE: Extent =
-    Extent { object: ObjectName { generation: Generation(0), writer: 0, sequence: 0 }, offset: 0, len: 0, checksum: 0 };
+const NOWHERE: Extent = Extent { object: ObjectName::new(Generation(0), 0, 0), offset: 0, len: 0, checksum: 0 };
 
 const RAN: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Progress(_, Progress::Ran(..))));
 const UPLOADS: fn(&Event) -> bool =

@@ -203,7 +203,7 @@ impl Cluster {
     pub async fn forge(&mut self, definition: Definition) {
         let (commit, catalog, _) = self.committed.as_mut().unwrap();
         catalog.apply(&definition);
-        let name = ObjectName { generation: self.generation, writer: ObjectName::COORDINATOR, sequence: u64::MAX };
+        let name = ObjectName::new(self.generation, ObjectName::COORDINATOR, u64::MAX);
         commit.catalog = Catalogs::default().write(&Bucket::new(self.objects.clone()), name, catalog).await.unwrap();
     }
 
@@ -225,7 +225,7 @@ impl Cluster {
         let Some((epoch, catalog, tables, uploads, mut trailing)) = self.uploading.take() else { return };
         let bucket = Bucket::new(self.objects.clone());
         if let Some((last, ..)) = self.committed.as_ref().filter(|(last, ..)| trailing.lacks(last)) {
-            let name = ObjectName { generation: self.generation, writer: ObjectName::RECORDER, sequence: epoch.0 };
+            let name = ObjectName::new(self.generation, ObjectName::RECORDER, epoch.0);
             trailing.add(last, bucket.put_document(name, last).await.unwrap());
         }
         let member = |(worker, upload): (usize, Upload)| Member {
@@ -234,7 +234,7 @@ impl Cluster {
             manifest: upload.manifest,
             failing: upload.failing,
         };
-        let name = ObjectName { generation: self.generation, writer: ObjectName::COORDINATOR, sequence: epoch.0 };
+        let name = ObjectName::new(self.generation, ObjectName::COORDINATOR, epoch.0);
         let position = Position { timeline: Timeline(1), epoch };
         let commit = Commit {
             generation: self.generation,

@@ -191,7 +191,7 @@ impl Coordinator {
             return last.commit.as_ref().expect("the first commit has a new catalog").catalog.clone();
         };
         let Proposal { generation, epoch, .. } = *proposal;
-        let name = ObjectName { generation, writer: ObjectName::COORDINATOR, sequence: epoch.0 };
+        let name = ObjectName::new(generation, ObjectName::COORDINATOR, epoch.0);
         let catalog = planner.complete(catalog, &*self.compiler);
         loop {
             match catalogs.write(&self.bucket, name, &catalog).await {
@@ -205,7 +205,7 @@ impl Coordinator {
     /// Copies the record of the `last` commit to the bucket, for a `proposal` at which views have begun to trail.
     async fn store_record(&self, last: &Commit, proposal: &Proposal) -> Extent {
         let Proposal { generation, epoch, .. } = *proposal;
-        let name = ObjectName { generation, writer: ObjectName::RECORDER, sequence: epoch.0 };
+        let name = ObjectName::new(generation, ObjectName::RECORDER, epoch.0);
         loop {
             match self.bucket.put_document(name, last).await {
                 Ok(record) => return record,

@@ -103,7 +103,7 @@ impl SourceWriter for AssignedWriter {
         static COUNT: AtomicU64 = AtomicU64::new(0);
         let sequence = COUNT.fetch_add(1, Ordering::Relaxed) * self.assignment.terms.workers.len() as u64
             + self.assignment.me as u64;
-        ObjectName { generation: self.assignment.terms.generation, writer: ObjectName::CONNECTOR, sequence }
+        ObjectName::new(self.assignment.terms.generation, ObjectName::CONNECTOR, sequence)
     }
 
     fn hasten(&self) {

@@ -328,7 +328,7 @@ mod tests {
 
     use super::*;
 
-    const OBJECT: ObjectName = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
+    const OBJECT: ObjectName = ObjectName::new(Generation(1), 0, 0);
 
     #[tokio::test(start_paused = true)]
     async fn three_reads_that_are_wrong_in_the_same_way_are_not_yet_damage() {

@@ -360,7 +360,7 @@ mod tests {
         let mut slowest = Duration::ZERO;
         for sequence in 0..300 {
             let began = Instant::now();
-            bucket.put(ObjectName { generation: Generation(1), writer: 0, sequence }, "".into()).await.unwrap();
+            bucket.put(ObjectName::new(Generation(1), 0, sequence), "".into()).await.unwrap();
             slowest = slowest.max(began.elapsed());
         }
         assert!((400..500).contains(&slowest.as_millis()), "{slowest:?}");

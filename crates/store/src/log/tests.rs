@@ -179,7 +179,7 @@ async fn a_commits_objects_are_found_although_the_store_never_answers_for_all_at
     let folder = TempDir::new().unwrap();
     let bucket = crate::Bucket::open(folder.path().to_str().unwrap()).unwrap();
     let (mirror, last) = (Mirror::new(CommitLog::in_memory(), bucket.clone()), committing(5, 5));
-    let objects = [0, 1].map(|sequence| ObjectName { generation: Generation(1), writer: 0, sequence });
+    let objects = [0, 1].map(|sequence| ObjectName::new(Generation(1), 0, sequence));
     // A link to itself is an error, and not a missing file.
     let make_fail = |object: ObjectName| {
         std::os::unix::fs::symlink(object.to_string(), folder.path().join("link")).unwrap();

@@ -56,8 +56,7 @@ fn start(bucket: &Bucket, folder: &Path) -> Store {
 /// Stores the rows as one run, in segments of `segment_rows`.
 async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows: usize, block_bytes: usize) -> Trace {
     let sequence = store.bucket().list().await.unwrap().len() as u64;
-    let (object, mut bytes, mut run) =
-        (ObjectName { generation: Generation(1), writer: 0, sequence }, Vec::new(), Run::default());
+    let (object, mut bytes, mut run) = (ObjectName::new(Generation(1), 0, sequence), Vec::new(), Run::default());
     for start in (0..sorted.len()).step_by(segment_rows) {
         let segment =
             Segment::pack(layout, &sorted.slice(start..sorted.len().min(start + segment_rows)), block_bytes).unwrap();
@@ -407,7 +406,7 @@ async fn a_rank_or_the_neighbours_of_a_row_in_a_large_key_cost_a_few_reads() {
 #[test]
 fn a_segment_is_stored_as_it_always_was() {
     let (layout, sorted) = rows(URLS, &Vec::from_iter(0..1_000), 1);
-    let object = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
+    let object = ObjectName::new(Generation(1), 0, 0);
     let (stored, _) = Segment::pack(&layout, &sorted, 10_000).unwrap().append_to(object, &mut Vec::new());
     assert_eq!(stored.extent.checksum, 1_690_457_798, "the format has changed, so its version must be raised");
 }

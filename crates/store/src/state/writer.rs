@@ -70,7 +70,7 @@ impl Names {
 
 impl Objects {
     pub fn new(store: Store, generation: Generation, worker: WorkerIndex, sizes: Sizes, background: &Pool) -> Self {
-        let next = ObjectName { generation, writer: worker as u32, sequence: 0 };
+        let next = ObjectName::new(generation, worker as u32, 0);
         Self {
             store,
             sizes,

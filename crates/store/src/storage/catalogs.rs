@@ -89,7 +89,7 @@ mod tests {
                 4 => Definition::Drop(RelationId(sequence as u32 / 2)),
                 _ => Definition::Create(catalog.next_id(), table),
             });
-            let name = ObjectName { generation: Generation(1), writer: 0, sequence };
+            let name = ObjectName::new(Generation(1), 0, sequence);
             let layers = writer.write(&bucket, name, &catalog).await.unwrap();
             assert_eq!(*follower.read(&bucket, &layers).await.unwrap(), catalog);
             assert_eq!(*Catalogs::default().read(&bucket, &layers).await.unwrap(), catalog);

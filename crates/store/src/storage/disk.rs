@@ -34,7 +34,7 @@ const COLD_PART: u64 = 8;
 /// The most files that are kept open between reads.
 const MAX_OPEN_FILES: usize = 128;
 /// The file that a probe writes. No object has this name.
-const PROBE: ObjectName = ObjectName { generation: Generation(0), writer: 0, sequence: 0 };
+const PROBE: ObjectName = ObjectName::new(Generation(0), 0, 0);
 const PROBE_BYTES: usize = 4096;
 
 pub(crate) struct DiskCache {
@@ -118,7 +118,7 @@ impl DiskCache {
     pub fn read_ahead(&self, extents: Vec<Extent>) {
         let Some(folder) = self.folder.clone() else { return };
         let advise = move |extent: Extent| {
-            let file = File::open(folder.join(extent.object.to_string())).ok()?;
+            let file = File::open(folder.join(extent.object.without_prefix().to_string())).ok()?;
             fadvise(file, extent.offset, NonZeroU64::new(extent.len), Advice::WillNeed).ok()
         };
         if has_threads() {
@@ -260,7 +260,7 @@ impl DiskCache {
     }
 
     fn path(&self, name: ObjectName) -> Option<PathBuf> {
-        self.folder.as_ref().map(|folder| folder.join(name.to_string()))
+        self.folder.as_ref().map(|folder| folder.join(name.without_prefix().to_string()))
     }
 }
 
@@ -343,7 +343,7 @@ mod tests {
     use super::*;
 
     fn name(sequence: u64) -> ObjectName {
-        ObjectName { generation: Generation(1), writer: 0, sequence }
+        ObjectName::new(Generation(1), 0, sequence)
     }
 
     /// Adds objects of one byte each, and returns all that the cache then has.

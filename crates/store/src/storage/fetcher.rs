@@ -161,7 +161,7 @@ mod tests {
         let (layout, mut segments) = (Layout::new(vec![DataType::Int64], &[0], &[]), Vec::new());
         let segment = Segment::pack(&layout, &Sorted::new(&layout, &rows, 1), usize::MAX).unwrap();
         for sequence in 0..20 {
-            let (object, mut bytes) = (ObjectName { generation: Generation(1), writer: 0, sequence }, Vec::new());
+            let (object, mut bytes) = (ObjectName::new(Generation(1), 0, sequence), Vec::new());
             segments.extend((0..50).flat_map(|_| [segment.append_to(object, &mut bytes).0; 2]));
             bucket.put(object, bytes.into()).await.unwrap();
         }

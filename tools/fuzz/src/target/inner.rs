@@ -136,7 +136,7 @@ fn entry(mut bytes: Vec<u8>) -> Result<Entry> {
 
 /// It is stored beside the cluster's own objects, to which it may point.
 pub async fn document(rig: &Rig, input: &Input) -> String {
-    let (bytes, object) = (input.concat(), ObjectName { generation: Generation(u64::MAX), writer: 0, sequence: 0 });
+    let (bytes, object) = (input.concat(), ObjectName::new(Generation(u64::MAX), 0, 0));
     let extent = Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) };
     rig.objects.put(&path(object), bytes.into()).await.expect("writing to memory");
     let store = Store::new(Bucket::new(rig.objects.clone()), None).expect("no folder is needed");
