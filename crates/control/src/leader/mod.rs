@@ -44,7 +44,7 @@ use crate::{Action, Event, LinkId, Now, Reads, Settings};
 const TICK: Duration = Duration::from_millis(100);
 /// How long a new leader waits for the last commit's members, from when the first worker connects.
 const WAIT_AT_TAKEOVER: Duration = Duration::from_secs(3);
-/// How long a lost worker has to come back, before its partitions go to the others.
+/// How long a lost worker has to come back, before its partitions go to the others; unless the leader [fails over at once](Leader::fails_over_at_once).
 const WAIT_AFTER_LOSS: Duration = Duration::from_millis(500);
 /// How long a command waits for a generation to run in.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
@@ -60,8 +60,10 @@ enum Phase {
         since: Option<Duration>,
         wait: Duration,
     },
+    /// It `is_early` if that wait has been cut short.
     Raising {
         since: Duration,
+        is_early: bool,
     },
     Running(Box<LiveGeneration>),
 }
@@ -248,7 +250,7 @@ impl Leader {
         // A leader that is cut off from the log, or from all workers, keeps quiet, so that a standby takes over.
         let writing_since = match &self.phase {
             Phase::Gathering { .. } => None,
-            Phase::Raising { since } => Some(*since),
+            Phase::Raising { since, .. } => Some(*since),
             Phase::Running(live) => live.proposed_at(),
         };
         if writing_since.is_none_or(|since| now < since + LOG_TIMEOUT) && !candidates.is_empty() {
@@ -259,7 +261,7 @@ impl Leader {
     fn describe_stall(&self, now: Duration) -> Option<String> {
         let awaited = match &self.phase {
             Phase::Gathering { since, .. } => (since.unwrap_or_default(), Awaited::Workers),
-            Phase::Raising { since } => (*since, Awaited::Log),
+            Phase::Raising { since, .. } => (*since, Awaited::Log),
             Phase::Running(live) => live.awaited()?,
         };
         self.stall.describe(awaited, &self.roster, now)
@@ -463,9 +465,19 @@ impl Leader {
         (successors, ownership)
     }
 
+    /// Whether to wait for no lost member: the cluster is busy, and the survivors have all partitions in their caches.
+    fn fails_over_at_once(&self) -> bool {
+        let Some(commit) = self.commit.as_ref().filter(|_| self.recovery.is_busy()) else { return false };
+        let members = Vec::from_iter(commit.members.iter().map(|member| member.name.as_str()));
+        let mut survivors = self.roster.names(&self.roster.candidates());
+        survivors.retain(|name| members.contains(name));
+        2 * survivors.len() > members.len() && self.placer.fail_over((&members, &commit.ownership), &survivors).is_some()
+    }
+
     fn raised(&mut self, now: Duration, out: &mut Vec<Action>) {
         let candidates = self.roster.candidates();
-        if candidates.is_empty() {
+        let was_too_early = matches!(self.phase, Phase::Raising { is_early: true, .. }) && !self.fails_over_at_once();
+        if candidates.is_empty() || was_too_early {
             self.phase = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
             return;
         }
@@ -542,6 +554,7 @@ impl Leader {
             }
             self.builds.retain(&self.catalog);
         }
+        let at_once = matches!(self.phase, Phase::Gathering { .. }) && self.fails_over_at_once();
         match &mut self.phase {
             Phase::Running(live) if live.goes_on() => {
                 let mut waiting = take(&mut self.commands).into_iter();
@@ -567,9 +580,9 @@ impl Leader {
                     }
                     None => candidates >= self.settings.expected_workers,
                 };
-                if gathered && waited >= TICK * self.attempts.min(20) {
+                if (gathered || at_once) && waited >= TICK * self.attempts.min(20) {
                     self.generation = Generation(self.generation.0 + 1);
-                    self.phase = Phase::Raising { since: now.elapsed };
+                    self.phase = Phase::Raising { since: now.elapsed, is_early: !gathered };
                     out.push(Action::Raise(self.generation));
                 }
             }

@@ -26,7 +26,7 @@ pub(crate) struct Recovery {
 impl Recovery {
     /// That of the next generation, which starts `now`.
     pub(crate) fn next(&self, now: Duration) -> Self {
-        let time = if self.data_epoch_took < SHORT_DATA_EPOCH { Duration::ZERO } else { MAX_RECOVERY };
+        let time = if self.is_busy() { MAX_RECOVERY } else { Duration::ZERO };
         Self { data_epoch_took: self.data_epoch_took, has_taken_data: false, until: now + time }
     }
 
@@ -36,6 +36,11 @@ impl Recovery {
             self.until = Duration::ZERO;
         }
         (self.data_epoch_took, self.has_taken_data) = (took, true);
+    }
+
+    /// Whether a backlog takes the cluster long to clear, so that it has no time to lose.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.data_epoch_took >= SHORT_DATA_EPOCH
     }
 
     pub(crate) fn has_taken_data(&self) -> bool {

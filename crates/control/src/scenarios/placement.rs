@@ -35,6 +35,14 @@ fn a_first_data_epoch_that_resent_batches_have_called_for_is_committed_at_once()
     assert_eq!(story.data_epochs, [1, 3]);
 }
 
+#[test]
+fn a_busy_cluster_waits_for_no_lost_worker_whose_partitions_are_warm_elsewhere() {
+    for (milliseconds, owners) in [(10, ""), (800, "aaabbb")] {
+        let mut story = super::health::of_three();
+        assert_eq!(starts(story.live(5, false, |_| milliseconds).lose("c")), owners);
+    }
+}
+
 /// Has worker `b` take 4 s for each of so many uploads.
 fn slow_uploads(story: &mut Story, count: usize) -> &mut Story {
     let of_b = |event: &Event| UPLOADS(event) && matches!(event, Event::Heard(LinkId(1), _));
