@@ -225,7 +225,8 @@ impl FailSlow {
         })
     }
 
-    /// A slow link has two ends. The blame goes to one of them if the other has a quick link, and it has none.
+    /// A slow link has two ends. The blame goes to one of them if the other has a quick link, and it has none. Two workers have
+    /// only its other direction to compare it with, and either may go.
     fn find_narrow(&self, members: Members) -> Option<Verdict> {
         let mut slow = self.transfers.iter().filter(|(_, transfer)| transfer.time >= SLOW_TRANSFER);
         slow.find_map(|(&(sender, receiver), slow)| {
@@ -236,6 +237,7 @@ impl FailSlow {
             let blamed = match (sends_quickly, quick.clone().any(|((_, to), _)| *to == receiver)) {
                 (true, false) => receiver,
                 (false, true) => sender,
+                (false, false) if members.len() == 2 && quick.count() > 0 => receiver,
                 _ => return None,
             };
             let &(worker, _) = members.iter().find(|(_, process)| *process == blamed)?;

@@ -471,7 +471,8 @@ impl Leader {
         let members = Vec::from_iter(commit.members.iter().map(|member| member.name.as_str()));
         let mut survivors = self.roster.names(&self.roster.candidates());
         survivors.retain(|name| members.contains(name));
-        2 * survivors.len() > members.len() && self.placer.fail_over((&members, &commit.ownership), &survivors).is_some()
+        2 * survivors.len() > members.len()
+            && self.placer.fail_over((&members, &commit.ownership), &survivors).is_some()
     }
 
     fn raised(&mut self, now: Duration, out: &mut Vec<Action>) {

@@ -70,7 +70,8 @@ impl Leader {
         let probation = self.fail_slow.begin_probation(now, worker);
         self.roster.health.quarantine(worker, now + probation, why);
         if needs_trial && self.settings.second_homes {
-            self.placer.stragglers.put_on_trial(&self.roster.nodes[&worker].introduction.name);
+            let name = &self.roster.nodes[&worker].introduction.name;
+            self.placer.stragglers.put_on_trial(name, (&live.terms.names(), &live.terms.ownership));
         }
         self.handover.end();
         live.abandon();

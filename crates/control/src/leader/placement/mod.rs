@@ -94,7 +94,7 @@ impl Placer {
         let tolerance = if total_weight < FULL_WEIGHT * weights.len() { STRAGGLER_TOLERANCE } else { 0.0 };
         shares(members).into_iter().zip(weights).all(|(share, weight)| {
             let due = (partitions * weight) as f64 / total_weight as f64;
-            (share as f64 - due).abs() < 1.0 + due * tolerance
+            (share as f64 - due).abs() < 1.0 + due * tolerance && (share > 0 || due < 1.0)
         })
     }
 

@@ -95,10 +95,11 @@ impl Stragglers {
         self.weight(name) < FULL_WEIGHT
     }
 
-    /// Gives a worker the least weight, from which it has to earn more.
-    pub(crate) fn put_on_trial(&mut self, name: &str) {
+    /// Gives one of the `members` the least weight that is due a partition, from which it has to earn more.
+    pub(crate) fn put_on_trial(&mut self, name: &str, (members, ownership): Members) {
+        let weight = (FULL_WEIGHT * members.len()).div_ceil(ownership.partition_count()).clamp(MIN_WEIGHT, FULL_WEIGHT);
         let record = self.records.entry(name.to_owned()).or_default();
-        *record = Record { weight: MIN_WEIGHT, probation: record.probation, ..Record::default() };
+        *record = Record { weight, probation: record.probation, ..Record::default() };
     }
 
     pub(super) fn forget(&mut self, name: &str) {
@@ -125,7 +126,7 @@ impl Stragglers {
                 continue;
             };
             let weight_for = |partitions: f64| partitions.max(1.0) * FULL_WEIGHT as f64 / its_share as f64;
-            let fit_to_take = |allowed: Duration| weight_for(share as f64 * allowed.div_duration_f64(time));
+            let fit_to_take = |allowed: Duration| weight_for(share.max(1) as f64 * allowed.div_duration_f64(time));
             if time > limit(median) {
                 let record = self.records.entry(name.to_owned()).or_default();
                 if record.was_slow(now, SLOWNESS * time.div_duration_f64(limit(median)), fit_to_take(median)) {
