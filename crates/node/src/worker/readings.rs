@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seamline_control::message::{Reading, StoreWait, ToLeader};
 use seamline_store::{Bucket, RequestTimes};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
 use crate::network::Sender;
@@ -20,6 +20,8 @@ const PERIOD: Duration = Duration::from_millis(300);
 const PERIODS: usize = 3;
 /// The length of each sleep, and of the shortest pause that counts.
 const SLEEP: Duration = Duration::from_millis(20);
+/// The length of each sleep until one has met a pause. It divides no usual period of a quota.
+const IDLE_SLEEP: Duration = Duration::from_millis(157);
 
 impl Shared {
     /// Sends the leader its readings, whenever there is something to read.
@@ -27,7 +29,7 @@ impl Shared {
         let mut pauses = [0.0; PERIODS];
         loop {
             pauses.rotate_left(1);
-            pauses[PERIODS - 1] = paused_share().await;
+            pauses[PERIODS - 1] = paused_share(pauses != [0.0; PERIODS]).await;
             let (least, most) = (pauses.into_iter().fold(1.0, f64::min), pauses.into_iter().fold(0.0, f64::max));
             let received = self.environment.transfers.take();
             let readings = [
@@ -61,11 +63,11 @@ impl StoreWaits {
 }
 
 /// Sleeps through a [`PERIOD`], and returns the share of it that the process was paused for.
-async fn paused_share() -> f64 {
+async fn paused_share(has_lately_paused: bool) -> f64 {
     let (began, mut paused) = (Instant::now(), Duration::ZERO);
     while began.elapsed() < PERIOD {
-        let due = Instant::now() + SLEEP;
-        sleep(SLEEP).await;
+        let due = Instant::now() + if has_lately_paused || !paused.is_zero() { SLEEP } else { IDLE_SLEEP };
+        sleep_until(due).await;
         paused += Some(due.elapsed()).filter(|late| *late >= SLEEP).unwrap_or_default();
     }
     paused.div_duration_f64(began.elapsed())
