@@ -94,7 +94,7 @@ impl FailSlow {
         (worker, process): (LinkId, Incarnation),
         reading: Reading,
         members: &[LinkId],
-    ) -> Option<Action> {
+    ) -> Vec<Action> {
         match reading {
             Reading::Pauses { least, most } => {
                 self.workers.entry(worker).or_default().pauses = Some((now, least, most))
@@ -104,7 +104,7 @@ impl FailSlow {
             }
             Reading::Upload { age, bytes } => return self.upload_is_overdue(now, worker, (age, bytes), members),
         }
-        None
+        Vec::new()
     }
 
     fn upload_is_overdue(
@@ -113,22 +113,22 @@ impl FailSlow {
         worker: LinkId,
         (age, bytes): (Duration, u64),
         members: &[LinkId],
-    ) -> Option<Action> {
+    ) -> Vec<Action> {
         match &self.comparison {
-            Some(it) if !it.awaited.is_empty() || now < it.answered_at + UPLOAD_SKEW => return None,
+            Some(it) if !it.awaited.is_empty() || now < it.answered_at + UPLOAD_SKEW => return Vec::new(),
             Some(it) if it.suspect == worker && now < it.asked_at + age => {
                 if it.slowest < UPLOADS_COUNT_FOR && age >= it.slowest.mul_f64(SEVERE * it.scale) {
                     self.workers.entry(worker).or_default().slow_uploads.insert(it.asked_at, age);
                 }
-                return None;
+                return Vec::new();
             }
             // That suspect has yet to say whether its upload has outlasted the witnesses'.
-            Some(it) if it.suspect != worker && now < it.answered_at + SLOW_UPLOADS => return None,
+            Some(it) if it.suspect != worker && now < it.answered_at + SLOW_UPLOADS => return Vec::new(),
             _ => {}
         }
         let awaited = Vec::from_iter(members.iter().copied().filter(|it| *it != worker).take(WITNESSES));
         if awaited.is_empty() || !members.contains(&worker) {
-            return None;
+            return Vec::new();
         }
         let probe_bytes = Probe::object_bytes(bytes);
         self.comparison = Some(Comparison {
@@ -139,7 +139,8 @@ impl FailSlow {
             answered_at: now,
             slowest: Duration::ZERO,
         });
-        Some(Action::Send(awaited, FromLeader::Probe(Probe::Throughput(probe_bytes), UPLOADS_COUNT_FOR)))
+        let probe = || FromLeader::Probe(Probe::Throughput(probe_bytes), UPLOADS_COUNT_FOR);
+        awaited.into_iter().map(|witness| Action::Send(vec![witness], probe())).collect()
     }
 
     /// Takes the time that a [`Probe::Throughput`] `took`, unless it has failed.

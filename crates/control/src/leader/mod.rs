@@ -375,7 +375,7 @@ impl Leader {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Suspicions(suspicions) => self.roster.health.suspected(link, suspicions, now),
-            ToLeader::Reading(reading) => out.extend(self.take_reading(now, link, reading)),
+            ToLeader::Reading(reading) => self.take_reading(now, link, reading, out),
             ToLeader::Probed(Probe::Throughput(_), outcome) => self.fail_slow.witnessed(link, outcome.ok(), now),
             ToLeader::Probed(probe, outcome) => self.roster.health.probed(link, probe, outcome, now),
             ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),

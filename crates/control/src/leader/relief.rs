@@ -10,15 +10,14 @@ use crate::message::Reading;
 use crate::{Action, LinkId};
 
 impl Leader {
-    pub(super) fn take_reading(&mut self, now: Duration, worker: LinkId, reading: Reading) -> Option<Action> {
-        let Phase::Running(live) = &self.phase else { return None };
-        let probe = self.fail_slow.read(now, self.roster.processes(&[worker])[0], reading, &live.links);
+    pub(super) fn take_reading(&mut self, now: Duration, worker: LinkId, reading: Reading, out: &mut Vec<Action>) {
+        let Phase::Running(live) = &self.phase else { return };
+        out.extend(self.fail_slow.read(now, self.roster.processes(&[worker])[0], reading, &live.links));
         if self.roster.health.is_quarantined(worker)
             && self.fail_slow.is_still_paused(now, worker, &self.roster.processes(&live.links))
         {
             self.roster.health.prolong_quarantine(worker, now);
         }
-        probe
     }
 
     /// Gives up a commit that is late, if a member is too slow to be waited for.
