@@ -164,6 +164,12 @@ impl Cadence {
         self.must_commit = true;
     }
 
+    /// Has a commit made at once, which takes in no data ahead of its time if the settings allow that.
+    pub(crate) fn hurry_commit(&mut self) {
+        self.ask(Need::Commit, self.next_epoch());
+        self.must_commit |= self.held || !self.settings.early_commit;
+    }
+
     /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the data epoch if it was one.
     pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<DataEpoch>) {
         let (took, was_data_epoch) = (now - self.last.at, self.last_data_epoch == self.last.epoch);

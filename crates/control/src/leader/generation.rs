@@ -256,8 +256,13 @@ impl LiveGeneration {
     /// A pause begins with a commit, whose runs the new owners can then fetch.
     pub(crate) fn pause_merges(&mut self, are_paused: bool) {
         if !replace(&mut self.pauses_merges, are_paused) && are_paused {
-            self.cadence.force_commit();
+            self.commit_for_a_handover();
         }
+    }
+
+    /// A busy cluster would pay a data epoch's fixed cost for each such commit, and start the next generation without rest.
+    fn commit_for_a_handover(&mut self) {
+        if self.recovery.is_busy() { self.cadence.hurry_commit() } else { self.cadence.force_commit() }
     }
 
     pub(crate) fn next_epoch(&self) -> Epoch {
@@ -268,11 +273,11 @@ impl LiveGeneration {
         self.cadence.held
     }
 
-    /// Ends the generation with a commit, so that nothing is lost.
+    /// Ends the generation with a commit, so that no work is lost.
     pub(crate) fn close(&mut self) {
-        if self.course == Course::Open {
+        if self.goes_on() {
             self.course = Course::Closing;
-            self.cadence.force_commit();
+            self.commit_for_a_handover();
         }
     }
 
