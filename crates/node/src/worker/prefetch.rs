@@ -75,9 +75,14 @@ impl Shared {
                     None
                 }
             };
+            // A newcomer has nothing else to do, and would otherwise read all this within its first epoch.
+            if warmth.is_some() && self.assignment().is_err() {
+                prefetcher.preload(QUICK).await;
+            }
             warmth.into_iter().for_each(|warmth| leader.post(&ToLeader::Warmed(ticket, warmth)));
+            // Merges may be pausing until it is warm as of the next commit.
             if warmth.is_some() {
-                sleep(PAUSE).await;
+                let _ = timeout(PAUSE, self.announced.notified()).await;
             }
         }
     }

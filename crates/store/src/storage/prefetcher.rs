@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Catalog, Commit, Extent, ObjectName, Partition, PeerAddress, Result};
 use tokio::time::Instant;
 
+use crate::segment::Stored;
 use crate::storage::disk::Spared;
 use crate::{Manifest, Store};
 
@@ -28,6 +29,8 @@ pub struct Prefetcher {
     spared: BTreeMap<ObjectName, Spared>,
     /// The manifests of the last fetch. While they live, only what has changed is fetched of the next.
     manifests: Vec<Arc<Manifest>>,
+    /// The segments that it wanted, those of small runs first.
+    wanted: Vec<Stored>,
 }
 
 /// The bytes that one fetch was to have in the cache, and those of them that were not there.
@@ -45,7 +48,18 @@ pub struct Fetched {
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        Self { store, spared: BTreeMap::new(), manifests: Vec::new() }
+        Self { store, spared: BTreeMap::new(), manifests: Vec::new(), wanted: Vec::new() }
+    }
+
+    /// Fills the free part of the memory cache with what the last fetch wanted, for `max_time` at most.
+    pub async fn preload(&self, max_time: Duration) {
+        let began = Instant::now();
+        for &segment in &self.wanted {
+            if began.elapsed() >= max_time || !self.store.preload(segment).await {
+                break;
+            }
+            tokio::task::coop::consume_budget().await;
+        }
     }
 
     /// Fetches what `partitions` have at a commit. The unfinished views of its `catalog` are left out, as no epoch waits for those.
@@ -79,9 +93,11 @@ impl Prefetcher {
 
         let (mut free_bytes, mut spared, mut cold) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
         let (mut cold_bytes, mut left_bytes, mut by_owner) = (0, 0, BTreeMap::<_, Vec<_>>::new());
+        self.wanted.clear();
         for (extent, entry, owner) in runs.into_iter().flatten() {
             let Some(left) = free_bytes.checked_sub(extent.len) else { break };
             free_bytes = left;
+            self.wanted.extend(entry.segment());
             spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
             if store.is_local(entry) {
                 continue;

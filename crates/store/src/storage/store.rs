@@ -414,6 +414,16 @@ impl Store {
         try_join_all(fetches).await.map(drop)
     }
 
+    /// Copies a segment from the disk cache to the memory cache, if that lacks it. False if there is no room.
+    pub(crate) async fn preload(&self, segment: Stored) -> bool {
+        if !self.memory.is_full() && !self.memory.contains(segment.root().extent) {
+            let bytes = self.disk.read(&[segment.extent]).await.pop().flatten();
+            let parts = bytes.and_then(|bytes| segment.open(&bytes).ok());
+            parts.into_iter().flatten().for_each(|(extent, part)| self.keep(extent, part));
+        }
+        !self.memory.is_full()
+    }
+
     /// Puts a part in the memory cache.
     pub(crate) fn keep(&self, extent: Extent, part: Part) {
         self.memory.insert(extent, part);
