@@ -252,7 +252,7 @@ async fn a_full_disk_cache_fetches_a_block_and_not_its_segment() {
     let root = store.cached(segment.root(), Access::Scan).unwrap();
     let store = store.caching_at_most(1 << 20);
     store.keep(segment.root().extent, root);
-    std::fs::remove_file(folder.path().join(segment.extent.object.to_string())).unwrap();
+    std::fs::remove_file(folder.path().join(segment.extent.object.without_prefix().to_string())).unwrap();
 
     assert_eq!(trace.lookup(&store, &rows(PLAIN, &[777], 1).1.keys(&all.0)).await.unwrap().keys, [0]);
     assert!((1..2_000).contains(&(store.stats().bucket_bytes - segment.extent.len)), "{:?}", store.stats());
