@@ -202,6 +202,8 @@ pub enum Progress {
     Ran(Epoch, EpochReport),
     /// What the first member has learned by the end of a data epoch. All members come to about the same figures.
     Paced(Pace),
+    /// It has admitted a producer's first batch of the generation.
+    ProducerResumed,
     /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
     Uploaded(Upload, StoreWait),
     /// It needs this of the given epoch or a later one, and would rather not wait for the timer.

@@ -126,6 +126,8 @@ pub struct EpochReport {
     pub busy_time: Duration,
     /// Whether a request of its to the store has lately failed. Its times then include retries.
     pub is_retrying: bool,
+    /// If it was a data epoch, how many producers have sent to this worker, as their home, since the last.
+    pub producer_count: usize,
 }
 
 impl EpochReport {

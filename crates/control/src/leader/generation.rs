@@ -210,7 +210,13 @@ impl LiveGeneration {
     }
 
     pub(crate) fn deadline(&self) -> Option<Duration> {
-        self.cadence.deadline().filter(|_| self.goes_on())
+        self.cadence.deadline().filter(|_| self.goes_on()).map(|due| due.max(self.not_before()))
+    }
+
+    /// The earliest that the next barrier may go. The first, which only puts the ownership on record, waits for nothing.
+    fn not_before(&self) -> Duration {
+        let is_first = self.next_epoch() == self.terms.epoch().next();
+        self.recovery.awaits_producers_until().filter(|_| !is_first).unwrap_or_default()
     }
 
     /// Since when the log has had a commit to decide.
@@ -523,7 +529,7 @@ impl LiveGeneration {
             if !self.recovery.has_taken_data() {
                 self.cadence.ask(Need::Commit, epoch);
             }
-            self.recovery.observe(took, data_epoch.period);
+            self.recovery.observe(took, data_epoch.period, reports.iter().map(|it| it.producer_count).sum());
         }
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
@@ -665,7 +671,7 @@ impl LiveGeneration {
 
     /// The barrier that is due, if one is. `time` is by the leader's steady clock.
     pub(crate) fn barrier(&mut self, now: Now, time: SystemTime, roster: &Roster) -> Option<Action> {
-        if !self.goes_on() {
+        if !self.goes_on() || now.elapsed < self.not_before() {
             return None;
         }
         let DueBarrier { epoch, commit, data_epoch } = self.cadence.next(now.elapsed)?;

@@ -418,6 +418,7 @@ impl Leader {
                         out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)));
                         self.relieve_after_commit(now, out);
                     }
+                    Progress::ProducerResumed => live.recovery.producer_resumed(),
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),

@@ -4,6 +4,9 @@
 //! > A change that can wait does so until the cluster has had time to spare.
 //!
 //! A cluster that is overloaded never has, and a join is what it needs. So the wait has an end.
+//!
+//! Views are as stale as their stalest table. A producer that just missed a busy cluster's first data epoch would keep them so until
+//! the second had ended. So the first waits, briefly, for as many producers as the last one had.
 
 use std::time::Duration;
 
@@ -11,6 +14,8 @@ use std::time::Duration;
 const MAX_RECOVERY: Duration = Duration::from_secs(15);
 /// Data epochs that are shorter than this take a new generation's backlog in their stride.
 const SHORT_DATA_EPOCH: Duration = Duration::from_millis(250);
+/// The longest that a generation waits for producers to reconnect.
+const MAX_PRODUCER_WAIT: Duration = Duration::from_millis(750);
 /// The most of the time that data epochs take in a cluster that has caught up.
 const MAX_LOAD: f64 = 0.75;
 
@@ -21,21 +26,36 @@ pub(crate) struct Recovery {
     /// Whether that was in the present one.
     has_taken_data: bool,
     until: Duration,
+    /// How many producers that data epoch had, and how many have resumed in the present generation.
+    producer_count: usize,
+    resumed_count: usize,
+    began_at: Duration,
 }
 
 impl Recovery {
     /// That of the next generation, which starts `now`.
     pub(crate) fn next(&self, now: Duration) -> Self {
         let time = if self.is_busy() { MAX_RECOVERY } else { Duration::ZERO };
-        Self { data_epoch_took: self.data_epoch_took, has_taken_data: false, until: now + time }
+        Self { has_taken_data: false, until: now + time, resumed_count: 0, began_at: now, ..*self }
     }
 
     /// Notes a data epoch that `took` so long, and began a `period` after the last.
-    pub(crate) fn observe(&mut self, took: Duration, period: Duration) {
+    pub(crate) fn observe(&mut self, took: Duration, period: Duration, producer_count: usize) {
+        self.producer_count = producer_count;
         if self.has_taken_data && took.max(self.data_epoch_took) <= period.mul_f64(MAX_LOAD) {
             self.until = Duration::ZERO;
         }
         (self.data_epoch_took, self.has_taken_data) = (took, true);
+    }
+
+    pub(crate) fn producer_resumed(&mut self) {
+        self.resumed_count += 1;
+    }
+
+    /// Until when barriers wait for producers, if any is still missing.
+    pub(crate) fn awaits_producers_until(&self) -> Option<Duration> {
+        let is_any_missing = self.is_busy() && !self.has_taken_data && self.resumed_count < self.producer_count;
+        is_any_missing.then_some(self.began_at + MAX_PRODUCER_WAIT)
     }
 
     /// Whether a backlog takes the cluster long to clear, so that it has no time to lose.

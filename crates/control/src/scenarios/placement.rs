@@ -43,6 +43,28 @@ fn a_busy_cluster_waits_for_no_lost_worker_whose_partitions_are_warm_elsewhere()
     }
 }
 
+#[test]
+fn a_busy_clusters_first_data_epoch_waits_for_its_producers_but_not_for_long() {
+    for resumed_count in [3, 4] {
+        let mut story = Story::running(true);
+        story.symptoms(|_, report| report.producer_count = 2).live(5, false, |_| 800).lose("b").resume().connect("b");
+        let before = story.data_epochs.len();
+        assert_eq!(story.wait(500).data_epochs.len(), before);
+        (0..resumed_count).for_each(|_| _ = story.report("a", Progress::ProducerResumed));
+        assert_eq!(story.data_epochs.len() > before, resumed_count == 4);
+        assert_eq!(story.wait(250).data_epochs.len(), before + 1);
+    }
+}
+
+#[test]
+fn a_busy_cluster_hands_over_between_two_of_its_regular_data_epochs() {
+    let mut story = recovering();
+    story.live(9, false, |_| 800).resume();
+    let before = story.data_epochs.len();
+    assert_eq!(starts(story.connect("c").wait(100)), "aaccbb");
+    assert_eq!(story.data_epochs.len(), before);
+}
+
 /// Has worker `b` take 4 s for each of so many uploads.
 fn slow_uploads(story: &mut Story, count: usize) -> &mut Story {
     let of_b = |event: &Event| UPLOADS(event) && matches!(event, Event::Heard(LinkId(1), _));

@@ -204,6 +204,7 @@ impl WorkerAssignment {
             self.inbox.set_congested(lacks_reserve || barrier.congested || sealed.report.is_congested());
             sealed.report.busy_time = began.elapsed().saturating_sub(mesh.take_time());
             sealed.report.is_retrying = host.store.bucket().has_failed_within(began.elapsed() + RETRYING);
+            sealed.report.producer_count = if barrier.data_epoch { self.producers.take_active_count() } else { 0 };
             sealed.report.time = Some(self.clock.read());
             *self.scans.lock() = Some(dataflow.scans());
             if !barrier.definitions.is_empty() {

@@ -18,6 +18,7 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
+use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Digest, Producer, StreamBatch};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Put, Write};
@@ -54,6 +55,12 @@ pub(super) struct Producers {
 }
 
 impl Producers {
+    /// How many have sent anything since the last call.
+    pub(super) fn take_active_count(&self) -> usize {
+        let mut positions = self.positions.lock();
+        positions.values_mut().filter_map(|it| it.has_sent.as_mut()).map(std::mem::take).filter(|it| *it).count()
+    }
+
     /// Waits while batches arrive back to back, as those do that are resent after a recovery.
     pub(super) async fn await_resends(&self) {
         let (deadline, mut seen) = (Instant::now() + MAX_RESEND_WAIT, 0);
@@ -79,6 +86,8 @@ struct Position {
     newest_stream: StreamId,
     /// The last offset admitted.
     offset: Offset,
+    /// Whether a batch has been admitted since producers were last counted. None until the first.
+    has_sent: Option<bool>,
 }
 
 /// What a home answers: `Opened` with the last offset admitted, `Admitted` to each batch, and later `Acknowledged` to each that it took.
@@ -152,10 +161,10 @@ impl Shared {
         let snapshot = confirm_home(&self.snapshots, &assignment).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
         let offset = digests::committed_offset(&*snapshot, key.0, &key.1).await?;
-        let Position { newest_stream: newest, offset: page } =
+        let Position { newest_stream: newest, offset: page, .. } =
             (assignment.producers.positions.lock().entry(key.clone()))
                 .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
-                .or_insert(Position { newest_stream: stream, offset })
+                .or_insert(Position { newest_stream: stream, offset, has_sent: None })
                 .clone();
         if newest > stream && newest.number < stream.number {
             let reason = format!("another stream of producer \"{}\" was opened while this one was held up", key.1);
@@ -303,6 +312,9 @@ impl AtHome {
         writes.extend(digest.and_then(|digest| digests::advance(*table, name, offset, digest)).map(Write::Put));
         let offsets = vec![(*table, name.clone(), offset.clone())];
         let pending = assignment.inbox.admit_batch(capacity, Batch { writes, offsets });
+        if positions.get_mut(&self.key).is_some_and(|position| position.has_sent.replace(true).is_none()) {
+            assignment.leader.report(Progress::ProducerResumed);
+        }
         drop(positions);
         assignment.producers.batch_count.fetch_add(1, Ordering::Relaxed);
 
