@@ -486,7 +486,6 @@ def test_a_newcomer_whose_fetches_clog_its_path_to_the_bucket_joins_and_stays(st
     assert cluster.logged("starts from epoch") == generations
 
 
-@known_issue("a worker whose path to the bucket is too narrow for its share passes enough of its small probes to stay in", strict=False)
 def test_a_worker_that_is_much_slower_than_the_others_costs_no_freshness(stack, launch):
     bucket = stack.enter_context(Bucket())
     cluster, path = launch(**bucket.flags(), barrier_interval="250ms"), stack.enter_context(Relay(bucket.port))

@@ -118,7 +118,6 @@ def test_a_worker_whose_path_drops_large_packets_is_left_out(launch):
 
 
 @pytest.mark.timed
-@known_issue("a worker whose links to its peers are narrow passes their checks, and holds up all commits", strict=False)
 def test_a_worker_whose_link_to_its_peers_is_narrow_is_left_out(launch):
     """It receives 400 kB a second, and its share of the write is 7 MB."""
     cluster = launch()
