@@ -30,7 +30,7 @@ struct Samples {
     live_bytes: Vec<f64>,
     /// The cores that the views' flows take, at each sample.
     views_cores: Vec<f64>,
-    /// The files and the bytes in the store's folder at each sample, if the cluster is our own.
+    /// The files and the bytes in the store's folder at each sample, if the cluster and that folder are our own.
     folder: Vec<(u64, u64)>,
 }
 
@@ -83,8 +83,8 @@ impl Samples {
         }
         self.live_bytes.push(Storage::of(&run.cluster).await?.total_bytes() as f64);
         self.views_cores.push(number(run.cluster.query("SELECT sum(cpu_cores) FROM seamline.views").await?[0].get(0)));
-        if let Some(processes) = run.cluster.processes() {
-            self.folder.push(weigh(&processes.dir.join("store"))?);
+        if let Some(folder) = run.cluster.processes().map(|it| it.dir.join("store")).filter(|it| it.exists()) {
+            self.folder.push(weigh(&folder)?);
         }
         Ok(())
     }
