@@ -34,7 +34,7 @@ impl Scenario {
         Mark::StragglerRelieved.hit();
     }
 
-    /// Slowness that all workers share leaves none out. One that alone is so slow is left out in seconds, never has its whole
+    /// Slowness that all workers share moves nothing. One that alone is so slow is left out in seconds, never has its whole
     /// share while that lasts, and then gets it back.
     pub(super) fn fail_slowly(&mut self) {
         let (world, workers) = (self.cluster.world, self.cluster.workers());
@@ -54,12 +54,12 @@ impl Scenario {
             }
         };
         self.await_even_shares();
+        let generation = || world.audit().latest().expect("a commit").commit.generation;
+        let first = generation();
         afflict(&workers);
         self.work_for(FAILOVER, |_| {});
         world.heal();
-        self.work_for(FAILOVER / 2, |_| {
-            assert_eq!(members(), workers.len(), "a worker is left out for what slows all")
-        });
+        self.work_for(FAILOVER / 2, |_| assert_eq!(generation(), first, "partitions move for what slows all"));
 
         self.await_even_shares();
         let full_share = world.share_of(victim);
