@@ -57,6 +57,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [placement](placement.md) | Placement on a ring |
 | [generation-cost](generation-cost.md) | The cost of a generation |
 | [stragglers](stragglers.md) | Slow workers |
+| [fail-slow](fail-slow.md) | Workers that fail slowly |
 | [stored-plans](stored-plans.md) | Stored physical plans |
 | [tagged-records](tagged-records.md) | Tagged records |
 | [rebalancing](rebalancing.md) | workers that join and leave |
