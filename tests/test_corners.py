@@ -148,3 +148,16 @@ def test_show_create_keeps_the_text_of_a_view_that_a_new_column_cannot_change(cl
     query = "SELECT id, count(*) * 2 AS n FROM a GROUP BY id"
     cluster.sql("CREATE TABLE a (id int)", f"CREATE VIEW v AS {query}", ADDED)
     assert cluster.value("SHOW CREATE VIEW v") == f"CREATE VIEW v (id, n) AS\n{query}"
+
+
+def test_the_select_list_fails_on_a_row_that_only_its_own_limit_discards(oracle):
+    oracle.run("CREATE TABLE t (k int, n int)", "INSERT INTO t VALUES (1, 1), (2, 0)")
+    queries = {
+        "22012": "SELECT 1 / n FROM t ORDER BY k LIMIT 1",
+        None: "SELECT 1 / n FROM (SELECT n FROM t ORDER BY k LIMIT 1) top",
+    }
+    with oracle.cluster.connect() as ours:
+        for view, (sqlstate, query) in enumerate(queries.items()):
+            ours.execute(f"CREATE MATERIALIZED VIEW v{view} AS {query}")
+            for connection, read in (oracle.postgres, query), (ours, query), (ours, f"SELECT * FROM v{view}"):
+                assert outcome(connection, read).sqlstate == sqlstate, read
