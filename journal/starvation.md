@@ -17,7 +17,12 @@ None of the options was timed. They differ in what they promise. Only the chosen
 - **Reserve rows after a conflict.** The owners already see the loser's keys, and can already postpone a write. A write waits only for older transactions, so there is no deadlock.
   No result depends on a reservation, so it may lapse or be forgotten. Chosen. It begins at the second conflict, since a loser often has nothing to write when it runs again, and would leave its rows reserved.
 
-A stream can't wait without breaking the five seconds, so it can still starve a string that has read the rows that it keeps writing.
+At first streams never waited, and so starved any string that had read the rows that they kept writing.
+
+- **Order the string before the stream's puts,** and drop its overwritten rows (the Thomas write rule). Those puts are committed, so a reader could have seen them without the string's other rows.
+- **Hold back only the puts to the reserved keys.** A batch commits whole with its offset, so its other rows, and all later batches, would have to wait anyway.
+- **Keep the table's streams in their inboxes,** from the third conflict. Chosen. One epoch is too short, as the pause must last from the commit that the string reads to the epoch of its vote.
+  It ends after 1.5 s for the sake of the five seconds, so a slower string still starves.
 
 ## The count of a bulk statement
 

@@ -291,14 +291,32 @@ def test_a_string_updates_a_large_table_that_keeps_growing(large):
         assert string.result().sqlstate is None
 
 
-@known_issue("a string that has read its rows never commits while a stream keeps changing them", strict=False)
-def test_a_string_updates_and_reads_a_row_that_a_stream_keeps_changing(cluster):
+def test_strings_update_and_read_a_row_that_a_stream_keeps_changing(cluster):
+    """Each batch also has a row of its own, so none that was paused can be lost unseen."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (0, 0)")
+    schema = pa.schema({"id": pa.int32(), "n": pa.int32()})
+    stream, sent = Stream(cluster, "t", schema), []
+
+    def send(n):
+        stream.send_raw(pa.record_batch([[0, n], [n, n]], schema), json.dumps({"offset": n}))
+        sent.append(n)
+
+    with repeating(send):
+        until(lambda: len(rows(cluster)) > 1, "the stream runs")
+        for _ in range(3):
+            cluster.sql("UPDATE t SET n = -n WHERE id = 0 RETURNING n; SELECT pg_sleep(0.3)")
+    send(sent[-1] + 1)
+    until(lambda: rows(cluster) == [(0, sent[-1]), *((n, n) for n in sent)], "all batches have been applied")
+
+
+@known_issue("a slow string that has read its rows never commits while a stream keeps changing them", strict=False)
+def test_a_slow_string_updates_and_reads_a_row_that_a_stream_keeps_changing(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)")
     schema = pa.schema({"id": pa.int32(), "n": pa.int32()})
     stream = Stream(cluster, "t", schema)
     with repeating(lambda n: stream.send_raw(pa.record_batch([[1], [n]], schema), json.dumps({"offset": n}))):
         until(lambda: rows(cluster) != [(1, 0)], "the stream runs")
-        cluster.sql("UPDATE t SET n = -n RETURNING n; SELECT pg_sleep(0.5)")
+        cluster.sql("UPDATE t SET n = -n RETURNING n; SELECT pg_sleep(1.6)")
 
 
 @known_issue("a string is refused if it must hold more rows than fit, as for many deletions")

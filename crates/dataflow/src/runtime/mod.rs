@@ -162,6 +162,11 @@ impl Dataflow {
         Ok(dataflow)
     }
 
+    /// The tables whose streams should stay out of the next epoch, so that a starving transaction can commit.
+    pub fn paused_tables(&self) -> Vec<RelationId> {
+        self.reservations.paused_tables()
+    }
+
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);

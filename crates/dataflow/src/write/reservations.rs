@@ -2,8 +2,9 @@
 //!
 //! > A write is postponed while an older transaction has reserved any of its rows.
 //!
-//! So nothing waits in a cycle. A write without a [`Ticket`], such as a stream's, never waits. No result depends on a reservation: it may
-//! lapse, and a recovery forgets it.
+//! So nothing waits in a cycle. No result depends on a reservation: it may lapse, and a recovery forgets it.
+//!
+//! A stream's writes have no [`Ticket`], and can't be postponed. So one reservation at a time may have a [`Pause`] of its tables' streams.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,9 +22,21 @@ use crate::graph::rows_of;
 const MAX_ROWS: u64 = 4096;
 /// A session hears of a conflict at the next commit, which is known to have ended once another begins.
 const COMMITS_UNTIL_TOLD: u32 = 2;
+/// The longest that streams wait for a transaction. It adds to the staleness of their tables' views.
+const MAX_PAUSE: Duration = Duration::from_millis(1500);
+/// How often a transaction has been run again before it pauses streams. By then a reservation alone has failed it.
+const RESTARTS_BEFORE_PAUSE: u32 = 2;
 
 #[derive(Default)]
-pub(crate) struct Reservations(Mutex<BTreeMap<Ticket, Reservation>>);
+pub(crate) struct Reservations(Mutex<BTreeMap<Ticket, Reservation>>, Mutex<Option<Pause>>);
+
+/// The latest time for which streams were kept in their inboxes. They then run for at least as long.
+struct Pause {
+    ticket: Ticket,
+    tables: Vec<RelationId>,
+    began: Instant,
+    length: Option<Duration>,
+}
 
 struct Reservation {
     /// All workers know of these.
@@ -37,6 +50,17 @@ struct Reservation {
 }
 
 impl Reservations {
+    /// The tables whose streams should stay out of the next epoch.
+    pub fn paused_tables(&self) -> Vec<RelationId> {
+        let mut pause = self.1.lock();
+        let Some(pause) = pause.as_mut().filter(|it| it.length.is_none()) else { return Vec::new() };
+        if self.0.lock().contains_key(&pause.ticket) && pause.began.elapsed() < MAX_PAUSE {
+            return pause.tables.clone();
+        }
+        pause.length = Some(pause.began.elapsed());
+        Vec::new()
+    }
+
     /// Fails if a write must wait for a whole table.
     pub(super) fn check_tables(&self, write: &Write) -> Result<()> {
         let Some(ticket) = write.ticket() else { return Ok(()) };
@@ -86,6 +110,11 @@ impl Reservations {
             keys.insert(table, (key, own));
         }
         let (commits_left, since) = (COMMITS_UNTIL_TOLD, Instant::now());
+        let is_long_past = |last: &Pause| last.length.is_some_and(|length| last.began.elapsed() > 2 * length);
+        if share.postponements >= RESTARTS_BEFORE_PAUSE && self.1.lock().as_ref().is_none_or(is_long_past) {
+            let tables = tables.iter().chain(keys.keys()).copied().collect();
+            *self.1.lock() = Some(Pause { ticket, tables, began: since, length: None });
+        }
         self.0.lock().insert(ticket, Reservation { tables, keys, lifetime, commits_left, since });
         Ok(())
     }

@@ -185,7 +185,7 @@ impl WorkerAssignment {
             let own = barrier.prepared.filter(|(worker, _)| *worker == self.me);
             let prepared = own.and_then(|(_, number)| self.prepared.take(number));
             let has_prepared = prepared.is_some();
-            let writes = prepared.into_iter().chain(self.inbox.take(&barrier)).collect();
+            let writes = prepared.into_iter().chain(self.inbox.take(&barrier, &dataflow.paused_tables())).collect();
             let began = Instant::now();
             let sealed = dataflow.run_epoch(&barrier, writes).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {

@@ -100,9 +100,31 @@ struct Admitted {
     writes: Vec<Write>,
     writers: Vec<Writer>,
     permits: Vec<CapacityPermit>,
+    /// For each writer that is a stream, its table.
+    streams: Vec<Option<RelationId>>,
     offsets: BTreeMap<Key, Offset>,
     is_awaited: bool,
     is_hurried: bool,
+}
+
+impl Admitted {
+    /// Takes all but the batches of the streams into `paused` tables.
+    fn take_except(&mut self, paused: &[RelationId]) -> Self {
+        let mut all = take(self);
+        if paused.is_empty() {
+            return all;
+        }
+        self.offsets.extend(all.offsets.extract_if(.., |(table, _), _| paused.contains(table)));
+        let (mut taken, mut writes) = (Self { offsets: all.offsets, ..Self::default() }, all.writes.into_iter());
+        for ((writer, permit), stream) in all.writers.into_iter().zip(all.permits).zip(all.streams) {
+            let to = if stream.is_some_and(|table| paused.contains(&table)) { &mut *self } else { &mut taken };
+            to.writes.extend(writes.by_ref().take(writer.1));
+            to.writers.push(writer);
+            to.permits.push(permit);
+            to.streams.push(stream);
+        }
+        taken
+    }
 }
 
 impl Inbox {
@@ -191,7 +213,10 @@ impl Inbox {
     ) -> Result<Pending> {
         let mut state = self.state.lock();
         check_not_overtaken(state.as_ref(), commits)?;
-        Ok(self.admit(&mut state, capacity, vec![write], |next, epoch| self.await_commit(next, epoch)))
+        Ok(self.admit(&mut state, capacity, vec![write], |next, epoch| {
+            next.streams.push(None);
+            self.await_commit(next, epoch);
+        }))
     }
 
     /// Treats all that has been admitted as a statement is: it goes into the very next epoch, which commits early.
@@ -210,8 +235,12 @@ impl Inbox {
     /// The receipt has the outcome of the batch's first write.
     pub(super) fn admit_batch(&self, capacity: CapacityPermit, Batch { writes, offsets }: Batch) -> Pending {
         self.inflow.admit(&capacity.rows.rows);
+        let table = offsets.first().map(|&(table, ..)| table);
         let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
-        self.admit(&mut self.state.lock(), capacity, writes, |next, _| next.offsets.extend(offsets))
+        self.admit(&mut self.state.lock(), capacity, writes, |next, _| {
+            next.streams.push(table);
+            next.offsets.extend(offsets);
+        })
     }
 
     fn admit(
@@ -242,15 +271,18 @@ impl Inbox {
         }
     }
 
-    /// The writes of the barrier's epoch. Those admitted from now on are a later one's.
-    pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
+    /// The writes of the barrier's epoch. Those admitted from now on are a later one's. So are the streams into `paused` tables, unless
+    /// they could keep other writes waiting.
+    pub(super) fn take(&self, barrier: &Barrier, paused: &[RelationId]) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
         if barrier.data_epoch {
             state.held_back = self.inflow.begin_data_epoch();
         }
         let is_due = barrier.data_epoch || state.next.is_awaited && barrier.prepared.is_none();
+        let has_room = self.free_capacity.available_permits() > self.capacity / 2 && self.calls.load(Relaxed) == 0;
+        let paused = if has_room { paused } else { &[] };
         let Admitted { mut writes, writers, offsets, permits, .. } =
-            if is_due { take(&mut state.next) } else { Admitted::default() };
+            if is_due { state.next.take_except(paused) } else { Admitted::default() };
         state.taken_rows.clear();
         for &(table, rows) in permits.iter().flat_map(|capacity| &capacity.rows.rows) {
             *state.taken_rows.entry(table).or_default() += rows;
