@@ -6,7 +6,7 @@ import asyncpg
 import psycopg
 import pytest
 
-from harness import refused
+from harness import outcome, refused
 
 
 @pytest.fixture
