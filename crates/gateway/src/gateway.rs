@@ -8,6 +8,7 @@ use seamline_sql::Serials;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use crate::files::{External, Files};
 use crate::login::Gate;
 use crate::progress::Progress;
 use crate::registry::Registry;
@@ -21,6 +22,7 @@ pub struct Gateway {
     pub(crate) sessions: Arc<Registry>,
     pub(crate) serials: Arc<Serials>,
     pub(crate) vault: Vault,
+    pub(crate) files: Arc<Files>,
     /// When statements stop waiting for another cluster's sources to be detached. The first that might wait sets it.
     pub(crate) detaching_deadline: Arc<OnceLock<Instant>>,
     pub(crate) memory_bytes: u64,
@@ -36,13 +38,28 @@ impl Gateway {
         queries: Handle,
         admin_password: Option<String>,
         vault: Vault,
+        external: External,
         memory_bytes: u64,
+        threads: usize,
     ) -> Arc<Self> {
         seamline_sql::load_pg_catalog();
         let (gate, progress) = (Gate::new(cluster.clone(), admin_password), Arc::default());
         let sessions = Arc::new(Registry::default());
         cluster.publish_sessions(sessions.clone());
+        let files = Arc::new(Files::new(external, &cluster, queries.clone(), threads));
+        cluster.publish_task_runner(files.clone());
         let (serials, detaching_deadline) = Default::default();
-        Arc::new(Self { gate, progress, sessions, serials, cluster, queries, vault, detaching_deadline, memory_bytes })
+        Arc::new(Self {
+            gate,
+            progress,
+            sessions,
+            serials,
+            cluster,
+            queries,
+            vault,
+            files,
+            detaching_deadline,
+            memory_bytes,
+        })
     }
 }

@@ -12,6 +12,7 @@
 
 mod copy;
 mod counters;
+mod files;
 mod flight;
 mod gateway;
 mod guard;
@@ -25,6 +26,7 @@ mod registry;
 mod session;
 mod value;
 
+pub use files::External;
 pub use flight::serve_flight;
 pub use gateway::Gateway;
 pub use http::{serve_http, serve_signpost};

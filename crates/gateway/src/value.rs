@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, PrimitiveArray};
 use arrow::datatypes::{
-    ArrowPrimitiveType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
     TimestampMicrosecondType, UInt32Type,
 };
 use bytes::{Buf, BufMut, BytesMut};
@@ -250,4 +250,23 @@ fn write_numeric(text: &str, out: &mut BytesMut) {
     let power = whole.len().div_ceil(4) as i32 - 1 - start as i32;
     let header = [(end - start) as u16, power as u16, sign, fraction.len() as u16];
     header.iter().chain(&digits[start..end]).for_each(|&word| out.put_u16(word));
+}
+
+/// What a column whose rows share their bytes will take once each has its own. Other columns hardly grow.
+pub fn unpacked_bytes(values: &ArrayRef) -> usize {
+    match values.data_type() {
+        DataType::Null => values.len().saturating_mul(size_of::<u64>()),
+        DataType::Utf8View => values.as_string_view().lengths().map(|len| len as usize).sum(),
+        DataType::BinaryView => values.as_binary_view().lengths().map(|len| len as usize).sum(),
+        // An element takes a few bytes in a stored array, even if it is one bit here.
+        DataType::List(_) => {
+            let elements = values.as_list::<i32>().values();
+            unpacked_bytes(elements).max(elements.len().saturating_mul(size_of::<u32>()))
+        }
+        DataType::Dictionary(..) if !values.as_any_dictionary().values().is_empty() => {
+            let strings = values.as_any_dictionary().values().as_string::<i32>();
+            values.as_any_dictionary().normalized_keys().into_iter().map(|key| strings.value(key).len()).sum()
+        }
+        _ => 0,
+    }
 }

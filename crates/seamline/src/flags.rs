@@ -1,11 +1,13 @@
 //! The groups of flags that `up` takes and passes on to its nodes. Each can write itself back as arguments.
 
+use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, ValueEnum};
 use seamline_core::Ownership;
+use seamline_gateway::External;
 use seamline_node::Settings;
 
 /// A command line in the making.
@@ -69,6 +71,21 @@ fn size(text: &str) -> Result<u64, &'static str> {
     match text.parse::<ByteSize>() {
         Ok(size) if size >= ByteSize::mib(1) => Ok(size.as_u64()),
         _ => Err("give a size of 1MiB or more, such as 512MiB or 4GiB"),
+    }
+}
+
+/// Where `COPY` may read files.
+#[derive(Args)]
+pub struct ExternalPlaces {
+    /// A folder or an s3://bucket/prefix whose files COPY may read. All workers need the same. It can be repeated
+    #[arg(long, value_name = "URL", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub external: Vec<String>,
+}
+
+impl ExternalPlaces {
+    /// Fails if any overlaps a node's folder, the store or the commit log.
+    pub fn open(&self, dir: &Path, store: &str, meta: Option<&str>) -> seamline_core::Result<External> {
+        External::new(&self.external, &[&dir.to_string_lossy(), store, meta.unwrap_or(store)])
     }
 }
 

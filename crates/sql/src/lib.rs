@@ -34,7 +34,7 @@ pub use statement::explain::Explain;
 pub use statement::returning::Returning;
 pub use statement::serial::Serials;
 pub use statement::verify::Verification;
-pub use statement::write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};
+pub use statement::write::{CopyFiles, CopyFormat, CopyIn, CopyStyle, Evaluated, Insertion, Mutation, Target};
 pub use statement::{Statement, Subscription};
 pub use statistics::Statistics;
 pub use value::zone::Zone;

@@ -126,7 +126,15 @@ impl Rig {
             Worker::start(name.into(), Addresses { peer, ..Addresses::default() }, host, environment)
         });
         worker.serving().await;
-        let gateway = Gateway::new(Arc::new(worker.clone()), runtime, None, Default::default(), MEMORY_BYTES);
+        let gateway = Gateway::new(
+            Arc::new(worker.clone()),
+            runtime,
+            None,
+            Default::default(),
+            Default::default(),
+            MEMORY_BYTES,
+            1,
+        );
         Self {
             sql: Door::to(|port| serve_sql(port, gateway.clone())),
             flight: Door::to(|port| serve_flight(port, gateway.clone())),

@@ -13,6 +13,7 @@ use std::time::SystemTime;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,7 @@ pub use crate::command::{Command, Outcome};
 use crate::expr::Selection;
 use crate::subscription::ChangeFeedEvent;
 use crate::write::{Put, Write};
-use crate::{Catalog, Changes, Epoch, Generation, Lineage, RelationId, Result, Trailing};
+use crate::{Catalog, Changes, Epoch, Generation, Lineage, PeerAddress, RelationId, Result, Trailing};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -95,6 +96,14 @@ pub trait Cluster: Send + Sync {
         Ok(false)
     }
 
+    /// Lets sessions on any worker have tasks run on this one. Only the first call counts.
+    fn publish_task_runner(&self, _runner: Arc<dyn TaskRunner>) {}
+
+    /// Has a worker's [`TaskRunner`] answer a task. After an error, any part of it may have been done.
+    async fn run_task(&self, _worker: &PeerAddress, _task: Bytes) -> Result<Bytes> {
+        Err(crate::SqlState::NOT_SUPPORTED.error("this cluster runs no tasks"))
+    }
+
     /// Fails, with the reason, while this worker is left out of the cluster for a fault. Clients had better go to another.
     fn check_included(&self) -> Result<()> {
         Ok(())
@@ -104,6 +113,12 @@ pub trait Cluster: Send + Sync {
     fn cache_stats(&self) -> CacheStats {
         CacheStats::default()
     }
+}
+
+/// One worker's part in statements that all workers carry out. Its gateway provides this, and only gateways know the encoding.
+pub trait TaskRunner: Send + Sync {
+    /// Answers a task. Dropping the future stops it.
+    fn run(self: Arc<Self>, task: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 }
 
 /// One committed epoch. Its objects are kept for as long as it, or any of its streams, is.

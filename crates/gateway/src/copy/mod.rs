@@ -1,7 +1,4 @@
-//! `COPY ... FROM STDIN`: bytes in, cut anywhere, and one write out.
-//!
-//! Nothing is written until all the data has come and been found good, which makes the statement atomic. The price is
-//! that its rows are held in memory, as columns, under a [`Claim`].
+//! `COPY ... FROM` in PostgreSQL's formats: bytes in, cut anywhere, and columns out.
 
 mod records;
 mod unload;
@@ -9,16 +6,19 @@ mod unload;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use seamline_core::write::Put;
-use seamline_core::{Error, batches};
-use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle, Zone};
+use seamline_core::{Error, SqlState, batches};
+use seamline_sql::{CopyFormat, CopyIn, CopyStyle, Zone};
 
-use self::records::{Fields, Next, malformed};
+pub use self::records::malformed;
+use self::records::{Fields, Next};
 pub use self::unload::Unloader;
 use crate::value::{self, Format};
 
 /// Input is turned into columns in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
 const BATCH_ROWS: usize = 8192;
+/// The most bytes that a batch has in the columns which the data leaves out. A few bytes of data may be many rows.
+const LEFT_OUT_BYTES: usize = 1 << 20;
 
 /// The format of each value in a `COPY`.
 pub fn format_of(style: &CopyStyle) -> Format {
@@ -29,7 +29,7 @@ pub fn format_of(style: &CopyStyle) -> Format {
 #[derive(Debug)]
 pub struct BadData {
     pub error: Error,
-    /// Such as `COPY t, line 3, column c`.
+    /// Such as `COPY t, line 3, column c`; or in a file, `line 3, column c`.
     pub place: String,
 }
 
@@ -49,15 +49,16 @@ pub struct Loader {
     lines: usize,
     batches: Vec<RecordBatch>,
     bytes_held: usize,
-    /// What each row takes in the columns that the data leaves out.
-    left_out_bytes: usize,
+    batch_rows: usize,
+    is_file: bool,
 }
 
 impl Loader {
     pub fn new(copy: CopyIn, zone: Zone) -> Self {
         Self {
             awaits_header: copy.style.header || copy.style.format == CopyFormat::Binary,
-            left_out_bytes: copy.target.left_out_bytes(),
+            batch_rows: (LEFT_OUT_BYTES / copy.target.left_out_bytes().max(1)).clamp(1, BATCH_ROWS),
+            is_file: false,
             copy,
             zone,
             input: Vec::new(),
@@ -70,6 +71,14 @@ impl Loader {
         }
     }
 
+    /// The same, for what follows so many lines of a file. No data may follow an end marker there, as other pieces would load it.
+    pub fn for_file(self, lines: usize) -> Self {
+        match lines {
+            0 => Self { is_file: true, ..self },
+            _ => Self { is_file: true, lines, awaits_header: false, newline: Some(b'\n'), ..self },
+        }
+    }
+
     /// The memory that the rows so far take.
     pub fn bytes(&self) -> usize {
         self.bytes_held + self.input.len()
@@ -77,44 +86,47 @@ impl Loader {
 
     /// Takes more of the data, and says whether it is time to [`Self::convert`].
     pub fn push(&mut self, data: &[u8]) -> bool {
-        if !self.ended {
+        if !self.ended || self.is_file {
             self.input.extend_from_slice(data);
         }
         self.input.len() >= self.convert_at
     }
 
-    /// Turns the records that have come into columns.
-    pub fn convert(self) -> Result<Self, BadData> {
-        self.convert_all(false)
-    }
-
-    /// All the rows, once there is no more data.
-    pub fn finish(self) -> Result<Put, BadData> {
-        let loaded = self.convert_all(true)?;
-        if !loaded.input.is_empty() {
-            return Err(loaded.bad(0, None, malformed("unexpected end of COPY data")));
-        }
-        let rows = concat_batches(loaded.batches[0].schema_ref(), &loaded.batches);
-        let rows = rows.map_err(|error| loaded.bad(0, None, error.into()))?;
-        Ok(Put { binding: loaded.copy.target.binding, ..Put::new(loaded.copy.target.table, rows) })
-    }
-
-    fn convert_all(mut self, is_last: bool) -> Result<Self, BadData> {
+    /// Turns the records that have come into columns, until those take `max_bytes`. Says whether that has stopped it.
+    /// If the input `is_last`, no more will come.
+    pub fn convert(&mut self, is_last: bool, max_bytes: usize) -> Result<bool, BadData> {
         let input = std::mem::take(&mut self.input);
-        let mut rest = &input[..];
-        while self.convert_batch(&mut rest, is_last)? == BATCH_ROWS {}
+        let (mut rest, mut is_full) = (&input[..], false);
+        while !is_full && !self.ended && self.convert_batch(&mut rest, is_last)? == self.batch_rows {
+            is_full = self.bytes_held >= max_bytes;
+        }
         self.input = rest.to_vec();
         self.convert_at = PIECE_BYTES.max(2 * rest.len());
-        Ok(self)
+        match rest {
+            [_, ..] if self.ended => Err(self.bad(0, None, malformed(r"data follows the end-of-copy marker \."))),
+            [_, ..] if is_last && !is_full => Err(self.bad(0, None, malformed("unexpected end of COPY data"))),
+            _ => Ok(is_full || !is_last && self.bytes_held >= max_bytes),
+        }
+    }
+
+    /// Takes out the rows that have been converted.
+    pub fn take(&mut self) -> Result<Put, Error> {
+        self.batches.push(self.columns(&Fields::default(), 0).map_err(|bad| bad.error)?);
+        let rows = concat_batches(self.batches[0].schema_ref(), &self.batches)?;
+        (self.batches, self.bytes_held) = Default::default();
+        Ok(Put { binding: self.copy.target.binding.clone(), ..Put::new(self.copy.target.table, rows) })
+    }
+
+    /// The error for a record that has no end in sight.
+    pub fn too_long(&self) -> BadData {
+        let message = "the record is longer than an eighth of a worker's --memory; it may lack a closing quote";
+        self.bad(0, None, SqlState::LIMIT_EXCEEDED.error(message))
     }
 
     /// Takes a batch's worth of whole records from `input`, and returns how many.
     fn convert_batch(&mut self, input: &mut &[u8], is_last: bool) -> Result<usize, BadData> {
         let (mut fields, mut rows) = (Fields::default(), 0);
         let cut = self.cut(input, is_last, &mut fields, &mut rows);
-        // A few bytes of data may be many rows, with far more in the columns that they leave out.
-        let bytes = self.bytes_held + rows * self.left_out_bytes;
-        Claim::check(bytes).map_err(|error| self.bad(0, None, error))?;
         // A bad value comes before whatever stopped the cutting.
         let batch = self.columns(&fields, rows)?;
         cut.map_err(|error| self.bad(rows, None, error))?;
@@ -131,7 +143,7 @@ impl Loader {
             (*input, self.awaits_header) = (&input[len..], false);
         }
         let width = self.copy.target.columns.len();
-        while *rows < BATCH_ROWS {
+        while *rows < self.batch_rows {
             let is_first = self.lines + *rows == 0 && self.copy.style.format != CopyFormat::Binary;
             let record = input.strip_prefix(records::BYTE_ORDER_MARK).filter(|_| is_first).unwrap_or(input);
             match records::next(&self.copy.style, &mut self.newline, width, record, is_last, fields)? {
@@ -147,7 +159,9 @@ impl Loader {
                 }
                 Next::End if self.copy.style.format == CopyFormat::Binary && !is_last => break,
                 Next::End => {
-                    (*input, self.ended) = (&[], true);
+                    let is_checked = self.is_file && self.copy.style.format != CopyFormat::Binary;
+                    let rest = if is_checked { record[records::END_MARKER.len()..].trim_ascii_start() } else { &[] };
+                    (*input, self.ended) = (rest, true);
                     break;
                 }
             }
@@ -186,8 +200,11 @@ impl Loader {
     /// `row` counts from the first record that is not yet converted.
     fn bad(&self, row: usize, column: Option<usize>, error: Error) -> BadData {
         let column = column.map(|column| format!(", column {}", self.column_name(column))).unwrap_or_default();
-        let place = format!("COPY {}, line {}{column}", self.copy.target.relation.name, self.lines + row + 1);
-        BadData { error, place }
+        let place = format!("line {}{column}", self.lines + row + 1);
+        BadData {
+            error,
+            place: if self.is_file { place } else { format!("COPY {}, {place}", self.copy.target.relation.name) },
+        }
     }
 
     fn column_name(&self, column: usize) -> &str {

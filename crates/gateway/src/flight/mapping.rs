@@ -10,6 +10,7 @@ use seamline_core::write::Put;
 use seamline_sql::{Target, Type};
 
 use super::{MAX_BATCH_BYTES, invalid, too_large};
+use crate::value::unpacked_bytes;
 
 pub const DELETE: &str = "_delete";
 
@@ -98,24 +99,5 @@ impl Mapping {
         }
         let name = &self.target.relation.columns[self.target.columns[column]].name;
         self.sources[column].1.accept(&values).map_err(|error| invalid(format!("column \"{name}\": {}", error.message)))
-    }
-}
-
-/// What a column whose rows share their bytes will take once each has its own. Other columns hardly grow.
-fn unpacked_bytes(values: &ArrayRef) -> usize {
-    match values.data_type() {
-        DataType::Null => values.len().saturating_mul(size_of::<u64>()),
-        DataType::Utf8View => values.as_string_view().lengths().map(|len| len as usize).sum(),
-        DataType::BinaryView => values.as_binary_view().lengths().map(|len| len as usize).sum(),
-        // An element takes a few bytes in a stored array, even if it is one bit here.
-        DataType::List(_) => {
-            let elements = values.as_list::<i32>().values();
-            unpacked_bytes(elements).max(elements.len().saturating_mul(size_of::<u32>()))
-        }
-        DataType::Dictionary(..) if !values.as_any_dictionary().values().is_empty() => {
-            let strings = values.as_any_dictionary().values().as_string::<i32>();
-            values.as_any_dictionary().normalized_keys().into_iter().map(|key| strings.value(key).len()).sum()
-        }
-        _ => 0,
     }
 }

@@ -10,11 +10,12 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use seamline_core::binding::Binding;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::write::{Put, Write};
-use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
-use seamline_sql::Query;
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches, memory};
+use seamline_sql::{Claim, Insertion, Query, Target};
 
 use super::recovery::persist;
 use super::{Interrupt, Session};
@@ -61,7 +62,70 @@ impl Drop for Staging {
     }
 }
 
+/// The rows that one `COPY` or `INSERT` has staged.
+pub struct Load {
+    pub staging: Staging,
+    pub table: RelationId,
+    pub relation: Arc<Relation>,
+    pub binding: Binding,
+    pub has_generated_keys: bool,
+    pub rows: u64,
+}
+
+/// The bytes of rows that a session adds to a load at once. That about fills an epoch, as each part waits for the last one's commit.
+pub fn part_bytes() -> usize {
+    (memory::limit() / 80).min(32 << 20)
+}
+
 impl Session {
+    pub async fn begin_load(&mut self, target: &Target) -> Result<Load> {
+        self.check_load(target.table)?;
+        let staging = Staging::create(&self.cluster, &target.relation, self.holds_changes()).await?;
+        let Target { table, relation, binding, .. } = target.clone();
+        Ok(Load { staging, table, relation, binding, has_generated_keys: false, rows: 0 })
+    }
+
+    /// Stages rows after all earlier ones, and gives them their serial numbers.
+    pub async fn add_to_load(&mut self, load: &mut Load, put: Put) -> Result<()> {
+        let (rows, parts) = (put.rows.num_rows(), batches::charge(&put.rows, 0) / part_bytes());
+        let step = rows.div_ceil(parts.max(1)).max(1);
+        for start in (0..rows).step_by(step) {
+            let part = Put { rows: put.rows.slice(start, step.min(rows - start)), ..put.clone() };
+            self.recent = None;
+            let Write::Put(mut part) = self.with_serials(part).await? else { unreachable!("it stays a put") };
+            load.binding.merge(std::mem::take(&mut part.binding));
+            load.has_generated_keys |= !std::mem::take(&mut part.generated).is_empty();
+            load.rows += Staging::write(&*self.cluster, Write::Put(Put { table: load.staging.id, ..part })).await?;
+        }
+        Ok(())
+    }
+
+    /// Applies or holds a load, and returns its number of rows.
+    pub async fn finish_load(&mut self, load: Load, interrupt: &Interrupt) -> Result<u64> {
+        let (rows, is_held) = (load.rows, self.holds_changes());
+        interrupt.guard(self.hold_load(load)).await?;
+        if is_held { Ok(rows) } else { self.release(interrupt).await.map(|()| rows) }
+    }
+
+    /// Stages the rows of an `INSERT` that has outgrown its `claim`.
+    pub(super) async fn stage_insertion(
+        &mut self,
+        first: Put,
+        mut rest: Box<Insertion>,
+        mut claim: Claim,
+    ) -> Result<Load> {
+        let mut load = self.begin_load(&rest.target).await?;
+        self.add_to_load(&mut load, first).await?;
+        while rest.has_more() {
+            let put;
+            (put, rest, claim) =
+                self.evaluate(async move { Ok((rest.take(part_bytes(), &mut claim).await?, rest, claim)) }).await?;
+            self.add_to_load(&mut load, put).await?;
+        }
+        self.return_claim(claim);
+        Ok(load)
+    }
+
     /// Stages the rows of a `CREATE TABLE ... AS`. Returns their table, their count, and the command that completes the statement.
     pub(super) async fn stage_query(
         &mut self,
@@ -106,7 +170,7 @@ fn gathered(batches: BoxStream<'static, Result<RecordBatch>>) -> impl Stream<Ite
 }
 
 /// What a failure means for a load that has yet to touch its target: whatever became of the staging table, nothing happened.
-fn interrupted(error: Error) -> Error {
+pub fn interrupted(error: Error) -> Error {
     match error.state {
         SqlState::OUTCOME_UNKNOWN | SqlState::UNDEFINED_RELATION => lost(),
         _ => error,

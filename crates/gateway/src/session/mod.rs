@@ -5,6 +5,7 @@
 //! the `COMMIT` or the end of the request answers for it.
 
 mod control;
+mod copy_files;
 mod create_source;
 mod create_view;
 mod cursors;
@@ -34,7 +35,8 @@ use seamline_core::user::Role;
 use seamline_core::write::{Ticket, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{
-    Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Field, Parsed, Serials, Statement, Type,
+    Claim, Context, Control, CopyIn, CopyStyle, Description, Evaluated, Explain, Field, Parsed, Serials, Statement,
+    Type,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -44,12 +46,14 @@ use tokio_util::task::AbortOnDropHandle;
 use self::cursors::Cursors;
 use self::held::{Change, refusal};
 pub use self::interrupt::Interrupt;
+pub use self::load::part_bytes;
 pub use self::recount::{Place, Recounts};
 pub use self::rows::Rows;
 pub use self::settings::Settings;
 pub use self::transaction::Restart;
 use self::transaction::{Pin, Transaction, unless_refused};
 use crate::counters::COUNTERS;
+use crate::files::Files;
 use crate::gateway::Gateway;
 use crate::guard::{compute, joined};
 use crate::progress::Progress;
@@ -104,6 +108,7 @@ pub struct Session {
     progress: Arc<Progress>,
     serials: Arc<Serials>,
     vault: Vault,
+    files: Arc<Files>,
     detaching_deadline: Arc<OnceLock<tokio::time::Instant>>,
     login: Login,
     pub registration: Registration,
@@ -134,6 +139,7 @@ impl Session {
             progress: gateway.progress.clone(),
             serials: gateway.serials.clone(),
             vault: gateway.vault.clone(),
+            files: gateway.files.clone(),
             detaching_deadline: gateway.detaching_deadline.clone(),
             login,
             registration,
@@ -300,9 +306,14 @@ impl Session {
                 self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?);
             }
             Statement::Mutation(mutation) => {
-                let computing = mutation.into_write(self.cluster.clone(), snapshot, self.serials(), self.take_claim());
-                let (write, claim) = interrupt.guard(self.evaluate(computing)).await?;
-                let rows = self.write(write, claim, interrupt).await?;
+                let computing = mutation.evaluate(self.cluster.clone(), snapshot, self.serials(), self.take_claim());
+                let rows = match interrupt.guard(self.evaluate(computing)).await? {
+                    (Evaluated::Whole(write), claim) => self.write(write, claim, interrupt).await?,
+                    (Evaluated::Begun(first, rest), claim) => {
+                        let load = interrupt.guard(Box::pin(self.stage_insertion(first, rest, claim))).await?;
+                        Box::pin(self.finish_load(load, interrupt)).await?
+                    }
+                };
                 return Ok(Response::Done(counted(tag, rows)));
             }
             Statement::Returning(returning) => {
@@ -325,6 +336,9 @@ impl Session {
                 return self.write(write, claim, interrupt).await.map(|_| Response::Rows(rows));
             }
             Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
+            Statement::CopyFiles(copy) => {
+                return Ok(Response::Done(counted(tag, Box::pin(self.copy_files(copy, interrupt)).await?)));
+            }
             Statement::CreateSource { .. } if is_in_block => {
                 return Err(refusal("create a table with a connector"));
             }
@@ -428,6 +442,13 @@ impl Session {
     /// The claim on memory under which a statement is to gather its rows. [`Self::write`] takes it back.
     pub fn take_claim(&mut self) -> Claim {
         self.held_claim().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Takes back a statement's claim, if its rows have been staged instead.
+    pub fn return_claim(&mut self, claim: Claim) {
+        if let Some(held) = self.held_claim() {
+            *held = claim;
+        }
     }
 
     /// The claim of the changes that are held, if any are.

@@ -68,7 +68,7 @@ impl Fake {
     }
 
     pub fn gateway(&self) -> Arc<Gateway> {
-        Gateway::new(Arc::new(self.clone()), one_thread(), None, Default::default(), 1 << 30)
+        Gateway::new(Arc::new(self.clone()), one_thread(), None, Default::default(), Default::default(), 1 << 30, 1)
     }
 
     pub fn state(&self) -> parking_lot::MutexGuard<'_, State> {

@@ -1,4 +1,4 @@
-//! Questions to another worker, which need no generation. None but a write or a signal changes anything.
+//! Questions to another worker, which need no generation. None but a write, a task or a signal changes anything.
 //!
 //! A link carries one call at a time. So a point read never waits behind a page of a scan, and dropping a call
 //! cancels it at the other end too.
@@ -45,6 +45,8 @@ enum Call {
     Signal(i32, Signal),
     /// Answered with a `Result<Vec<Option<Bytes>>>`: what the disk cache has of these.
     OnDisk(Vec<Extent>),
+    /// For its [`TaskRunner`](seamline_core::cluster::TaskRunner). Answered with a `Result<Bytes>`.
+    Task(Bytes),
 }
 
 /// What becomes of a write that was passed on.
@@ -98,6 +100,10 @@ impl Calls {
 
     pub(super) async fn on_disk(&self, address: &PeerAddress, extents: Vec<Extent>) -> Result<Vec<Option<Bytes>>> {
         self.ask(address, Call::OnDisk(extents)).await
+    }
+
+    pub(super) async fn task(&self, address: &PeerAddress, task: Bytes) -> Result<Bytes> {
+        self.ask(address, Call::Task(task)).await
     }
 
     fn reuse(&self, address: &PeerAddress) -> Option<Link> {
@@ -161,6 +167,11 @@ impl Shared {
                 Call::Signal(pid, signal) => sender.send(&Result::<_>::Ok(self.signal_own_session(pid, signal))).await,
                 Call::OnDisk(extents) => sender.send(&Result::<_>::Ok(self.host.store.on_disk(&extents).await)).await,
                 Call::Write(write) => sender.send(&Passed::Done(self.write(write, Some(&mut link)).await)).await,
+                Call::Task(task) => tokio::select! {
+                    biased;
+                    () = sender.broken() => return Ok(()),
+                    answer = self.run_task(task) => sender.send(&answer).await,
+                },
                 Call::Dataflow(request) => tokio::select! {
                     biased;
                     () = sender.broken() => return Ok(()),
@@ -169,6 +180,10 @@ impl Shared {
             };
             sending?;
         }
+    }
+
+    pub(super) async fn run_task(&self, task: Bytes) -> Result<Bytes> {
+        self.task_runner.get().ok_or_else(recovering)?.clone().run(task).await
     }
 
     fn own_scans(&self) -> Result<Vec<PartitionScan>> {

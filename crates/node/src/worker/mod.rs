@@ -35,6 +35,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -43,10 +44,10 @@ use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
 use seamline_core::cluster::{
     CacheStats, Cluster, Command, Costs, Outcome, PartitionScan, Producer, SessionStatus, Sessions, Signal, Snapshot,
-    Status,
+    Status, TaskRunner,
 };
 use seamline_core::write::{Dml, Transaction, Write};
-use seamline_core::{Addresses, Epoch, Error, Generation, Partition, RelationId, Result, SqlState};
+use seamline_core::{Addresses, Epoch, Error, Generation, Partition, PeerAddress, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -96,6 +97,7 @@ struct Shared {
     costs: LatestCosts,
     /// Its own SQL sessions, once it has a gateway.
     sessions: OnceLock<Arc<dyn Sessions>>,
+    task_runner: OnceLock<Arc<dyn TaskRunner>>,
     /// From the news of a join or a drain, until the next change of assignment.
     warming: Mutex<Option<BoxFuture<'static, Result<()>>>>,
     /// Whether its path to the bucket has proved so slow that it fetches others' partitions from their owners.
@@ -142,6 +144,7 @@ impl Worker {
             calls,
             costs: LatestCosts::default(),
             sessions: OnceLock::new(),
+            task_runner: OnceLock::new(),
             warming: Mutex::default(),
             follows_owners: AtomicBool::new(false),
             second_home: watch::Sender::default(),
@@ -433,6 +436,18 @@ impl Cluster for Worker {
 
     fn publish_sessions(&self, sessions: Arc<dyn Sessions>) {
         let _ = self.0.sessions.set(sessions);
+    }
+
+    fn publish_task_runner(&self, runner: Arc<dyn TaskRunner>) {
+        let _ = self.0.task_runner.set(runner);
+    }
+
+    async fn run_task(&self, worker: &PeerAddress, task: Bytes) -> Result<Bytes> {
+        if *worker == self.0.me.addresses.peer {
+            self.0.run_task(task).await
+        } else {
+            self.0.calls.task(worker, task).await
+        }
     }
 
     async fn sessions(&self) -> Result<Vec<SessionStatus>> {

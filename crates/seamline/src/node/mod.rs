@@ -20,6 +20,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::access::{Access, Keys};
+use crate::flags::ExternalPlaces;
 use crate::lock;
 use crate::ports::Ports;
 
@@ -55,6 +56,8 @@ struct Identity {
     /// Where peers dial it, if not at its advertised host and its fourth port
     #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
     peer_advertise: Option<String>,
+    #[command(flatten)]
+    places: ExternalPlaces,
     #[command(flatten)]
     access: Access,
 }

@@ -40,6 +40,7 @@ const SPARE_QUERY_THREADS: usize = 4;
 
 pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Result<()> {
     process::prepare();
+    let external = identity.places.open(&identity.dir, &identity.store, identity.meta.as_deref())?;
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
@@ -96,8 +97,15 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
             vault.clone(),
             identity.dir,
         ));
-        let gateway =
-            Gateway::new(Arc::new(worker.clone()), queries.handle().clone(), admin_password, vault, resources.memory);
+        let gateway = Gateway::new(
+            Arc::new(worker.clone()),
+            queries.handle().clone(),
+            admin_password,
+            vault,
+            external,
+            resources.memory,
+            threads,
+        );
         let leave = async {
             terminate.recv().await;
             tracing::info!("handing its partitions over");

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 
 use crate::access::{Access, Keys};
-use crate::flags::{Argv, Cadence, Resources, count};
+use crate::flags::{Argv, Cadence, ExternalPlaces, Resources, count};
 use crate::lock;
 use crate::ports::{self, Ports};
 
@@ -72,6 +72,8 @@ pub struct Options {
     // on in tests and drills that restart nodes themselves. journal/testing-the-seam.md says why tests do.
     #[arg(long)]
     no_restart: bool,
+    #[command(flatten)]
+    places: ExternalPlaces,
     #[command(flatten)]
     resources: Resources,
     #[command(flatten)]
@@ -140,6 +142,8 @@ impl Options {
         let program = std::env::current_exe()?.display().to_string();
         let store = self.store(dir)?;
         let meta = self.meta.as_deref().map(location).transpose()?;
+        self.places.open(dir, &store, meta.as_deref())?;
+        let external = self.places.external.iter().map(|url| location(url)).collect::<Result<Vec<_>>>()?;
         let workers = (0..self.workers).map(|number| ("worker", number));
         let nodes = workers.chain((0..self.coordinators).map(|number| ("coordinator", number)));
         let entry = |((role, number), place): ((&str, usize), u16)| {
@@ -157,6 +161,7 @@ impl Options {
                     .optional("meta", meta.as_ref())
                     .flag("port", ports.0),
             )?;
+            let argv = external.iter().fold(argv, |argv, url| argv.flag("external", url));
             let is_worker = role == "worker";
             let zone = self.zones.map(|zones| format!("zone-{}", number % zones));
             let Argv(argv) = match is_worker {

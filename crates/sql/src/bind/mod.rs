@@ -44,7 +44,7 @@ use crate::rel::{Aggregate, Broadcasts, JoinPlanner, PLANNING_STEP_WORK, Rel, Ti
 use crate::scalar::{Id, Ids, Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::explain::Explain;
-use crate::statement::write::CopyIn;
+use crate::statement::write::{CopyFiles, CopyIn};
 use crate::statistics::Statistics;
 use crate::value::Type;
 
@@ -258,7 +258,12 @@ impl<'a> Binder<'a> {
             Syntax::Insert(insert) => self.insert(insert)?,
             Syntax::Update(update) => self.update(update)?,
             Syntax::Delete(delete) => self.delete(delete)?,
-            Syntax::Copy { table, columns, options } => {
+            Syntax::Copy { table, columns, path: Some(path), options } => {
+                let (style, mut target) = (copy::style_of_files(path, options)?, self.target(table, columns)?);
+                self.add_defaults(&mut target)?;
+                Statement::CopyFiles(CopyFiles { target, path: path.clone(), style })
+            }
+            Syntax::Copy { table, columns, path: None, options } => {
                 let (style, mut target) = (copy::style(options)?, self.target(table, columns)?);
                 self.add_defaults(&mut target)?;
                 Statement::CopyIn(CopyIn { target, style })

@@ -55,6 +55,8 @@ pub enum Syntax {
     Copy {
         table: ObjectName,
         columns: Vec<Ident>,
+        /// None for `STDIN`.
+        path: Option<String>,
         options: Vec<(String, Option<String>)>,
     },
     CreateTable {
@@ -369,7 +371,13 @@ impl<'a> Reader<'a> {
         } else {
             let (table, columns) = (self.name()?, self.column_list()?);
             if self.eat("from stdin") {
-                return Ok(Syntax::Copy { table, columns, options: self.copy_options()? });
+                return Ok(Syntax::Copy { table, columns, path: None, options: self.copy_options()? });
+            } else if matches!(
+                self.parser.peek_nth_token_ref(1).token,
+                Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_)
+            ) && self.eat("from")
+            {
+                return Ok(Syntax::Copy { table, columns, path: Some(self.value()?), options: self.copy_options()? });
             }
             let quoted = |name: &Ident| quote(&fold(name));
             let list =
@@ -379,7 +387,7 @@ impl<'a> Reader<'a> {
         };
         match self.word(0).as_deref() {
             _ if self.eat("to stdout") => Ok(Syntax::CopyOut(Box::new(query), self.copy_options()?)),
-            Some("to" | "from") => Err(unsupported("COPY with a file or a program (psql's \\copy takes a file)")),
+            Some("to" | "from") => Err(unsupported("COPY to a file, or with a program (psql's \\copy takes a file)")),
             _ => Err(self.unexpected()),
         }
     }

@@ -20,7 +20,7 @@ use seamline_core::{Catalog, Epoch, RelationId};
 use self::explain::Explain;
 use self::returning::Returning;
 use self::verify::Verification;
-use self::write::{Change, CopyIn, CopyStyle, Mutation};
+use self::write::{Change, CopyFiles, CopyIn, CopyStyle, Mutation};
 use crate::introspect::system::SystemView;
 use crate::read::{Field, Query};
 use crate::rel::{Rel, Source};
@@ -49,6 +49,8 @@ pub enum Statement {
     Returning(Box<Returning>),
     /// Take rows from the client.
     CopyIn(CopyIn),
+    /// Take rows from files.
+    CopyFiles(CopyFiles),
     /// Send the client the rows of this query or subscription, as the data of a `COPY`.
     CopyOut(Box<Statement>, CopyStyle),
     /// Follow a relation's changes.
@@ -124,7 +126,7 @@ impl Statement {
         match self {
             Self::Mutation(mutation) => written(mutation),
             Self::Returning(returning) => written(&returning.mutation),
-            Self::CopyIn(copy) => Some(copy.target.table),
+            Self::CopyIn(CopyIn { target, .. }) | Self::CopyFiles(CopyFiles { target, .. }) => Some(target.table),
             _ => None,
         }
     }
@@ -182,7 +184,9 @@ impl Statement {
         match self {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => Role::Reader,
-            Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
+            Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CopyFiles(_) | Self::CreateView(_) => {
+                Role::Writer
+            }
             Self::CreateSource { .. } | Self::CreateSink(..) | Self::CreateTableAs(..) | Self::RefreshTable(_) => {
                 Role::Admin
             }

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, new_empty_array, new_null_array};
+use arrow::array::{Array, ArrayRef, RecordBatch, new_empty_array, new_null_array};
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, ConflictUpdate, Dml, Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
+use serde::{Deserialize, Serialize};
 
 use super::serial::{Serials, is_serial};
 use crate::Claim;
@@ -21,7 +23,7 @@ use crate::value::Type;
 use crate::value::rows::string_bytes;
 
 /// A table to write to, and the columns that the writer gives.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {
     /// The table's id.
     pub table: RelationId,
@@ -84,6 +86,11 @@ impl Target {
     /// Whether the column at this index, if it is left out, is left for the epoch to fill in.
     fn lacks(&self, index: usize) -> bool {
         self.lacks_added && self.relation.was_added(index) && !self.relation.columns[index].name.is_empty()
+    }
+
+    /// Whether the writer leaves out a serial column.
+    pub fn needs_serials(&self) -> bool {
+        self.defaults.iter().any(|&(column, _)| is_serial(&self.relation.columns[column]))
     }
 
     /// The type of each of `columns`.
@@ -162,38 +169,105 @@ impl Mutation {
         serials: Arc<Serials>,
         mut claim: Claim,
     ) -> Result<(Write, Claim)> {
-        let mut write = self.without_serials(cluster.clone(), snapshot.clone(), &mut claim).await?;
+        let (target, query, on_conflict) = match self.0 {
+            Change::Dml(dml) => return Ok((Write::Dml(dml), claim)),
+            Change::Insert(target, query, on_conflict) => (target, query, on_conflict),
+        };
+        let mut insertion = Insertion::new(target, query.run(cluster.clone(), snapshot.clone()).await?);
+        let put = insertion.take(usize::MAX, &mut claim).await?;
+        let upsert = |rows, on_conflict| Write::Dml(insertion.target.dml(Action::Insert { rows, on_conflict }));
+        let mut write = match on_conflict {
+            OnConflict::Replace => Write::Put(put),
+            OnConflict::Skip => upsert(put.rows, None),
+            OnConflict::Update(update) => upsert(put.rows, Some(update)),
+        };
         serials.assign(&mut write, &*cluster, &*snapshot).await?;
         Ok((write, claim))
     }
 
-    async fn without_serials(
+    /// The same, but a plain `INSERT` may have more rows than a claim holds.
+    pub async fn evaluate(
         self,
         cluster: Arc<dyn Cluster>,
         snapshot: Arc<dyn Snapshot>,
-        claim: &mut Claim,
-    ) -> Result<Write> {
-        let (target, query, on_conflict) = match self.0 {
-            Change::Dml(dml) => return Ok(Write::Dml(dml)),
-            Change::Insert(target, query, on_conflict) => (target, query, on_conflict),
+        serials: Arc<Serials>,
+        mut claim: Claim,
+    ) -> Result<(Evaluated, Claim)> {
+        let Change::Insert(target, query, OnConflict::Replace) = self.0 else {
+            let (write, claim) = self.into_write(cluster, snapshot, serials, claim).await?;
+            return Ok((Evaluated::Whole(write), claim));
         };
-        let mut parts: Vec<_> = target.types().iter().map(|ty| vec![new_empty_array(&ty.data_type())]).collect();
-        let (mut batches, mut bytes) = (query.run(cluster, snapshot).await?, 0);
-        let left_out_bytes = target.left_out_bytes();
-        while let Some(batch) = batches.try_next().await? {
-            parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
-            bytes += batches::charge(&batch, left_out_bytes);
-            claim.grow_to(bytes).await?;
+        let mut insertion = Insertion::new(target, query.run(cluster.clone(), snapshot.clone()).await?);
+        let put = insertion.take(Claim::max_bytes(), &mut claim).await?;
+        if insertion.has_more() {
+            return Ok((Evaluated::Begun(put, insertion.into()), claim));
+        }
+        let mut write = Write::Put(put);
+        serials.assign(&mut write, &*cluster, &*snapshot).await?;
+        Ok((Evaluated::Whole(write), claim))
+    }
+}
+
+/// What a [`Mutation`] has come to.
+pub enum Evaluated {
+    /// One write.
+    Whole(Write),
+    /// The first rows of a large `INSERT`, and the rest. None has its serial numbers yet.
+    Begun(Put, Box<Insertion>),
+}
+
+/// The rows of an `INSERT`, as its query yields them.
+pub struct Insertion {
+    /// Where they go.
+    pub target: Target,
+    batches: BoxStream<'static, Result<RecordBatch>>,
+    /// What the last put had no room for.
+    left_over: Option<RecordBatch>,
+}
+
+impl Insertion {
+    fn new(target: Target, batches: BoxStream<'static, Result<RecordBatch>>) -> Self {
+        Self { target, batches, left_over: None }
+    }
+
+    /// Whether any rows follow those that were last taken.
+    pub fn has_more(&self) -> bool {
+        self.left_over.is_some()
+    }
+
+    /// The next rows, which are held under the `claim`: as many as fit in `max_bytes`, or else one.
+    pub async fn take(&mut self, max_bytes: usize, claim: &mut Claim) -> Result<Put> {
+        let mut parts: Vec<_> = self.target.types().iter().map(|ty| vec![new_empty_array(&ty.data_type())]).collect();
+        let (mut next, mut bytes, left_out_bytes) = (self.left_over.take(), 0, self.target.left_out_bytes());
+        while !self.has_more()
+            && let Some(all) = if next.is_some() { next.take() } else { self.batches.try_next().await? }
+        {
+            let mut batch = all.clone();
+            while bytes + batches::charge(&batch, left_out_bytes) > max_bytes
+                && batch.num_rows() > usize::from(bytes == 0)
+            {
+                batch = batch.slice(0, batch.num_rows() / 2);
+                self.left_over = Some(all.slice(batch.num_rows(), all.num_rows() - batch.num_rows()));
+            }
+            if batch.num_rows() > 0 {
+                parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
+                bytes += batches::charge(&batch, left_out_bytes);
+                claim.grow_to(bytes).await?;
+            }
         }
         let arrays = parts.into_iter().map(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
-        let put = target.put(arrays.collect::<Result<_, _>>()?, Vec::new()).map_err(|(_, error)| error)?;
-        let on_conflict = match on_conflict {
-            OnConflict::Replace => return Ok(Write::Put(put)),
-            OnConflict::Skip => None,
-            OnConflict::Update(update) => Some(update),
-        };
-        Ok(Write::Dml(target.dml(Action::Insert { rows: put.rows, on_conflict })))
+        self.target.put(arrays.collect::<Result<_, _>>()?, Vec::new()).map_err(|(_, error)| error)
     }
+}
+
+/// `COPY ... FROM` a path.
+pub struct CopyFiles {
+    /// Where the rows go.
+    pub target: Target,
+    /// A file, a folder, or a pattern with wildcards.
+    pub path: String,
+    /// How they are written, unless that is in Parquet.
+    pub style: Option<CopyStyle>,
 }
 
 /// `COPY ... FROM STDIN`.
@@ -206,7 +280,7 @@ pub struct CopyIn {
 }
 
 /// The options of a `COPY`, each given or defaulted.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyStyle {
     /// The kind of records.
     pub format: CopyFormat,
@@ -223,7 +297,7 @@ pub struct CopyStyle {
 }
 
 /// PostgreSQL's formats for `COPY`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyFormat {
     /// Tabs and backslashes.
     Text,

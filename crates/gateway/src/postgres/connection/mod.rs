@@ -2,6 +2,7 @@
 //!
 //! Outside a block, a request is a transaction. Its statements are answered as they run, and it commits before its `ReadyForQuery`.
 
+mod copy_in;
 mod extended;
 mod retry;
 
@@ -13,14 +14,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
-use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use seamline_core::login::Login;
 use seamline_core::memory::{Account, measured};
 use seamline_core::{Result, SqlState};
-use seamline_sql::{Claim, CopyIn, Parsed, SHORT_TEXT_BYTES};
+use seamline_sql::{Claim, Parsed, SHORT_TEXT_BYTES};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -28,7 +28,6 @@ use self::extended::Prepared;
 use self::retry::{Attempt, Call, correct_counts};
 use super::results;
 use super::wire::{Failure, Wire, violation};
-use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
 use crate::guard::{compute, compute_nearby, panicked};
 use crate::lobby::Visit;
@@ -344,39 +343,5 @@ impl<'a> Connection<'a> {
         while let Ok(notice) = self.notices.try_recv() {
             self.wire.send_notice(notice);
         }
-    }
-
-    async fn copy_in(&mut self, copy: CopyIn, interrupt: &Interrupt) -> Result<(), Failure> {
-        let (columns, format) = (copy.target.columns.len(), format_of(&copy.style));
-        let (mut loader, mut claim) = (Loader::new(copy, self.session.settings().zone()), self.session.take_claim());
-        self.wire.send(CopyInResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
-        self.wire.flush().await?;
-        loop {
-            let message = tokio::select! {
-                biased;
-                message = self.wire.receive() => message?,
-                cause = interrupt.raised() => return Err(cause.into()),
-            };
-            match message {
-                Frontend::CopyData(data) => {
-                    interrupt.guard(claim.grow_to(loader.bytes() + data.data.len())).await?;
-                    if loader.push(&data.data) {
-                        loader = interrupt.guard(compute(move || Ok(loader.convert()))).await??;
-                    }
-                }
-                Frontend::CopyDone(_) => break,
-                Frontend::CopyFail(fail) => {
-                    return Err(SqlState::CANCELLED.error(format!("COPY from stdin failed: {}", fail.message)).into());
-                }
-                // A driver may send these before it knows that its statement was a `COPY`.
-                Frontend::Sync(_) | Frontend::Flush(_) => {}
-                _ => return Err(violation("unexpected message during COPY")),
-            }
-        }
-        let put = compute(move || Ok(loader.finish())).await??;
-        let write = interrupt.guard(self.session.with_serials(put)).await?;
-        let rows = self.session.write(write, claim, interrupt).await?;
-        self.complete(counted("COPY", rows));
-        Ok(())
     }
 }

@@ -130,6 +130,8 @@ impl Held {
         self.changes.retain(|(made, _)| *made < savepoint);
         self.commands = self.changes.iter().filter(|(_, change)| matches!(change, Change::Command(_))).count();
         self.write_sets.values_mut().for_each(|writes| writes.roll_back_to(savepoint));
+        self.spills.values_mut().for_each(|spills| spills.retain(|spill| spill.savepoints < savepoint));
+        self.spills.retain(|_, spills| !spills.is_empty());
         self.write_sets.retain(|key, writes| !writes.is_empty() || self.spills.contains_key(key));
         self.draft = None;
     }

@@ -14,10 +14,10 @@ use seamline_core::cluster::Command;
 use seamline_core::write::{Action, Digest, Dml, Put, Write, repeated_conflict};
 use seamline_core::{Error, RelationId, Result};
 
-use super::Change;
-use super::bulk::is_too_large;
+use super::bulk::{is_too_large, too_large};
+use super::{Change, Held};
 use crate::guard::compute;
-use crate::session::load::Staging;
+use crate::session::load::{Load, Staging};
 use crate::session::{Block, Interrupt, Session};
 
 /// A staging table with some of the rows that a transaction has inserted into one table.
@@ -26,12 +26,59 @@ pub struct Spill {
     /// The table as it was after so many of the transaction's `changes`, which is when the rows are to be loaded.
     pub relation: Arc<Relation>,
     pub changes: usize,
+    /// How many savepoints the transaction had made before it.
+    pub savepoints: usize,
     pub has_generated_keys: bool,
     /// See [`seamline_core::write::Layer::replaced`].
     pub replaced: Option<Digest>,
 }
 
+impl Held {
+    /// The loads of its spills will be commands, and so need a draft.
+    fn expect_loads(&mut self, savepoints: usize) {
+        if !self.has_commands() {
+            self.changes.push((savepoints, Change::Command(Command::Together(Vec::new()))));
+            self.commands += 1;
+        }
+    }
+}
+
 impl Session {
+    /// Fails if a bulk load can't follow the rows that the transaction holds of a table. Those must be spilled first, and a
+    /// rollback to a savepoint keeps or drops a spill whole.
+    pub fn check_load(&mut self, table: RelationId) -> Result<()> {
+        let (savepoint, held) = (self.last_savepoint(), &self.transaction().held);
+        let writes = held.write_sets.get(&(table, held.origin(table).since));
+        if writes.is_none_or(|writes| writes.can_spill_all_since(savepoint)) {
+            return Ok(());
+        }
+        Err(too_large().state.error(
+            "the transaction is too large: a bulk load can't follow what it has done to the table; commit that first",
+        ))
+    }
+
+    /// Holds a bulk load, as one more layer.
+    pub(in crate::session) async fn hold_load(&mut self, load: Load) -> Result<()> {
+        let Load { staging, table, relation, binding, has_generated_keys, .. } = load;
+        self.recent = None;
+        let commit = self.snapshot().await?;
+        staging.check(commit.catalog())?;
+        let catalog = self.transaction().held.catalog(commit.catalog()).await?;
+        binding.check(&catalog)?;
+        self.transaction().held.check_bulk_columns(&catalog, table)?;
+        let savepoints = self.begin_change();
+        let held = &mut self.transaction().held;
+        let (changes, key) =
+            (held.write_set(&catalog, table, binding, savepoints).changes, (table, held.origin(table).since));
+        self.recent = None;
+        self.spill(key).await?;
+        let held = &mut self.transaction().held;
+        let spill = Spill { staging, relation, changes, savepoints, has_generated_keys, replaced: None };
+        held.spills.entry(key).or_default().push(spill);
+        held.expect_loads(savepoints);
+        Ok(())
+    }
+
     /// Holds a write whose rows are not shown to the client, and returns their count. It spills, and splits an `ON CONFLICT`, as it must.
     pub(in crate::session) async fn hold_in_parts(&mut self, write: Write, interrupt: &Interrupt) -> Result<u64> {
         let (mut parts, mut count, statements) = (vec![write], 0, self.transaction().held.statements);
@@ -83,7 +130,7 @@ impl Session {
 
     /// Takes what it can out of the write set with this `key`, and says whether that was anything.
     async fn spill(&mut self, key @ (table, since): (RelationId, usize)) -> Result<bool> {
-        let cluster = self.cluster.clone();
+        let (cluster, savepoints) = (self.cluster.clone(), self.savepoints_made());
         let held = &mut self.transaction().held;
         let origin = held.origin(table);
         if origin.since != since {
@@ -107,12 +154,20 @@ impl Session {
             for (put, replaced) in puts {
                 let (relation, has_generated_keys) = (writes.relation().clone(), !put.generated.is_empty());
                 let can_join = |last: &Spill| {
-                    (&last.relation, last.has_generated_keys) == (&relation, has_generated_keys)
+                    (&last.relation, last.savepoints, last.has_generated_keys)
+                        == (&relation, savepoints, has_generated_keys)
                         && last.replaced.or(replaced).is_none()
                 };
                 if !spills.last().is_some_and(can_join) || writes.bulk().any(|bulk| bulk.layers == layers(spills)) {
                     let staging = Staging::create(&cluster, &relation, true).await?;
-                    spills.push(Spill { staging, relation, changes: writes.changes, has_generated_keys, replaced });
+                    spills.push(Spill {
+                        staging,
+                        relation,
+                        changes: writes.changes,
+                        savepoints,
+                        has_generated_keys,
+                        replaced,
+                    });
                 }
                 let table = spills.last().expect("found or added").staging.id;
                 Staging::write(&*cluster, Write::Put(Put { table, ..put })).await?;
@@ -122,10 +177,8 @@ impl Session {
                 break;
             }
         }
-        if !spills.is_empty() && !held.has_commands() {
-            // The loads will be commands, and so need a draft.
-            held.changes.push((0, Change::Command(Command::Together(Vec::new()))));
-            held.commands += 1;
+        if !spills.is_empty() {
+            held.expect_loads(savepoints);
         }
         Ok(has_spilled)
     }

@@ -290,7 +290,7 @@ impl Session {
     }
 
     /// Counts a statement that changes something. Returns how many savepoints the transaction has made.
-    fn begin_change(&mut self) -> usize {
+    pub(super) fn begin_change(&mut self) -> usize {
         let transaction = self.transaction();
         if transaction.held.is_empty() {
             transaction.held.is_implicit = transaction.block == Block::Outside;

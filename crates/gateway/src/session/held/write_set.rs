@@ -124,6 +124,14 @@ impl WriteSet {
         !self.log.is_empty() && !self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(_, None)))
     }
 
+    /// Whether spilling can empty its log, all of which has come after the savepoint with this number.
+    pub fn can_spill_all_since(&self, savepoint: usize) -> bool {
+        let deletes =
+            |entry: &Entry| matches!(entry, Entry::Dml(it, _) if it.written.weights.iter().any(|&weight| weight < 0));
+        let leaves_none = self.can_spill_rows() && !self.log.iter().any(|(_, entry)| deletes(entry));
+        self.log.first().is_none_or(|(made, _)| *made >= savepoint && (self.can_spill() || leaves_none))
+    }
+
     /// Turns the DML statements that begin its log into bulk ones on so many `layers`, and takes out the insertions that follow them.
     /// Rows with generated keys come apart from the others, which may replace rows.
     pub fn spill_next(&mut self, layers: usize) -> Result<Vec<Put>> {

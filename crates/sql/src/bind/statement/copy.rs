@@ -6,6 +6,16 @@ use crate::error::refuse;
 use crate::statement::write::{CopyFormat, CopyStyle};
 use crate::value::parse_boolean;
 
+/// None for Parquet.
+pub fn style_of_files(path: &str, options: &[(String, Option<String>)]) -> Result<Option<CopyStyle>> {
+    let is_parquet = match options.iter().find(|(name, _)| name == "format") {
+        Some((_, format)) => format.as_deref() == Some("parquet"),
+        None => path.ends_with(".parquet"),
+    };
+    refuse([(is_parquet && options.iter().any(|(name, _)| name != "format"), "an option of COPY from Parquet")])?;
+    (!is_parquet).then(|| style(options)).transpose()
+}
+
 pub fn style(options: &[(String, Option<String>)]) -> Result<CopyStyle> {
     let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
     for (place, (name, value)) in options.iter().enumerate() {
@@ -30,6 +40,9 @@ pub fn style(options: &[(String, Option<String>)]) -> Result<CopyStyle> {
         "text" => CopyFormat::Text,
         "csv" => CopyFormat::Csv,
         "binary" => CopyFormat::Binary,
+        "parquet" => {
+            return Err(SqlState::NOT_SUPPORTED.error("Parquet can only be copied from a path, with --external"));
+        }
         other => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
     };
     let is_csv = format == CopyFormat::Csv;

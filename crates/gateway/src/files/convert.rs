@@ -1,0 +1,97 @@
+//! A Parquet column as a table's. Whatever the two types are, the result is that of printing each value and parsing the text.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Int64Type, TimeUnit, TimestampMicrosecondType};
+use seamline_core::{Error, Result, SqlState};
+use seamline_sql::{Lists, Type, Zone};
+
+const TYPE_MISMATCH: SqlState = SqlState::new("42804");
+
+/// Text goes into any type, and comes from any but bytes. Otherwise numbers stay numbers, and times stay times.
+pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
+    use DataType::*;
+    let given = values.data_type();
+    let is_text = matches!(ty, Type::Text | Type::Varchar(_));
+    let is_integer = matches!(ty, Type::SmallInt | Type::Int | Type::BigInt);
+    let is_numeric = matches!(ty, Type::Numeric | Type::Decimal { .. });
+    let takes_numbers = is_text || is_integer || is_numeric || matches!(ty, Type::Real | Type::Double);
+    let takes_times = is_text || matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
+    let (own, values) = match given {
+        Null => (ty, values.clone()),
+        List(_) if let Some(element) = ty.element() => {
+            let lists = values.as_list::<i32>();
+            let (first, last) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+            let ranges = lists.offsets().windows(2).map(|ends| ends[0] as usize - first..ends[1] as usize - first);
+            let rows = ranges.enumerate().map(|(row, range)| lists.is_valid(row).then_some(range)).collect();
+            return Lists { values: convert(&lists.values().slice(first, last - first), element, zone)?, rows }
+                .join(ty);
+        }
+        Utf8View if !is_text => return ty.parse_in(zone, values.as_string_view()).map_err(|(_, error)| error),
+        // Old writers don't mark their strings as such.
+        Utf8View | BinaryView | Time32(_) | Time64(_) if is_text => (ty, cast(values, &Utf8)?),
+        BinaryView | FixedSizeBinary(_) if ty == Type::Bytea => (ty, cast(values, &Binary)?),
+        FixedSizeBinary(16) if ty == Type::Uuid => (ty, values.clone()),
+        Boolean if is_text || ty == Type::Boolean => (Type::Boolean, values.clone()),
+        _ if given.is_integer() && is_integer => (ty, cast(values, &ty.data_type()).map_err(|_| out_of_range(ty))?),
+        _ if given.is_integer() && takes_numbers => return convert(&cast(values, &Decimal128(20, 0))?, ty, zone),
+        &(Decimal32(digits, scale) | Decimal64(digits, scale) | Decimal128(digits, scale)) if takes_numbers => {
+            (if is_numeric { ty } else { Type::Numeric }, cast(values, &Decimal128(digits, scale))?)
+        }
+        Decimal256(..) if takes_numbers => (Type::Text, cast(values, &Utf8)?),
+        Float16 | Float32 if takes_numbers => (Type::Real, cast(values, &Float32)?),
+        Float64 if takes_numbers => (Type::Double, values.clone()),
+        Date32 if takes_times => (Type::Date, values.clone()),
+        Timestamp(unit, _) if zone == Zone::UTC && matches!(ty, Type::Timestamp | Type::TimestampTz) => {
+            (ty, microseconds(values, *unit)?)
+        }
+        Timestamp(unit, None) if takes_times => (Type::Timestamp, microseconds(values, *unit)?),
+        Timestamp(unit, Some(_)) if takes_times => (Type::TimestampTz, microseconds(values, *unit)?),
+        _ => return Err(TYPE_MISMATCH.error(format!("the file has {}, which can't be read as {ty}", name_of(given)))),
+    };
+    let values = own.accept(&values)?;
+    if own == ty {
+        return Ok(values);
+    }
+    let mut text = String::new();
+    let ranges = Vec::from_iter((0..values.len()).map(|row| {
+        let start = text.len();
+        values.is_valid(row).then(|| own.print_in(zone, &values, row, &mut text))?;
+        Some(start..text.len())
+    }));
+    ty.parse_in(zone, ranges.into_iter().map(|range| Some(&text[range?]))).map_err(|(_, error)| error)
+}
+
+/// Nanoseconds are rounded.
+fn microseconds(values: &ArrayRef, unit: TimeUnit) -> Result<ArrayRef> {
+    let micros = |ticks: i64| match unit {
+        TimeUnit::Second => ticks.saturating_mul(1_000_000),
+        TimeUnit::Millisecond => ticks.saturating_mul(1000),
+        TimeUnit::Microsecond => ticks,
+        TimeUnit::Nanosecond => ticks.saturating_add(500).div_euclid(1000),
+    };
+    Ok(Arc::new(
+        cast(values, &DataType::Int64)?.as_primitive::<Int64Type>().unary::<_, TimestampMicrosecondType>(micros),
+    ))
+}
+
+fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    cast_with_options(values, to, &strictly).map_err(|error| SqlState::DATA_EXCEPTION.error(error))
+}
+
+fn out_of_range(ty: Type) -> Error {
+    SqlState::OUT_OF_RANGE.error(format!("value is out of range for type {ty}"))
+}
+
+fn name_of(given: &DataType) -> String {
+    match given {
+        DataType::BinaryView => "bytes".into(),
+        DataType::List(_) => "a list".into(),
+        DataType::Struct(_) => "a struct".into(),
+        DataType::Map(..) => "a map".into(),
+        other => other.to_string(),
+    }
+}

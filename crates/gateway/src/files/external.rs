@@ -1,0 +1,286 @@
+//! The buckets and folders that `--external` opens to SQL.
+//!
+//! > No file is listed or read unless it lies in one of them, on the worker that does so, once all links are followed.
+
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use seamline_core::cancel::checkpoint;
+use seamline_core::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+
+use super::pattern::Pattern;
+use crate::guard::compute;
+
+const UNDEFINED_FILE: SqlState = SqlState::new("58P01");
+const IO_ERROR: SqlState = SqlState::new("58030");
+/// For how long a request that a bucket has failed is made again.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How many ranges of one object are fetched at once.
+const CONCURRENT_RANGES: usize = 16;
+
+/// The places in which `COPY` may read files. By default there are none.
+#[derive(Clone, Default)]
+pub struct External(Vec<Root>);
+
+#[derive(Clone)]
+struct Root {
+    /// An absolute path or `s3://bucket/prefix`, without a slash at its end.
+    url: String,
+    place: Place,
+}
+
+#[derive(Clone)]
+enum Place {
+    /// With its path, free of links.
+    Folder(PathBuf),
+    Bucket(Arc<dyn ObjectStore>),
+}
+
+/// A file, as it was when it was listed.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct File {
+    pub url: String,
+    pub bytes: u64,
+    /// Its ETag, or the time at which it was modified.
+    version: Option<String>,
+}
+
+impl External {
+    /// Each of `urls` is `s3://bucket/prefix` or a folder. None may overlap one of the cluster's `own` places.
+    pub fn new(urls: &[String], own: &[&str]) -> Result<Self> {
+        let invalid = |reason: String| SqlState::INVALID_ARGUMENT.error(format!("--external {reason}"));
+        let root = |given: &String| {
+            let url = normalized(given).filter(|url| url != "s3:");
+            let url = url.ok_or_else(|| invalid(format!("{given} is neither a folder nor s3://bucket/prefix")))?;
+            let resolved_url = resolved(&url);
+            for other in own.iter().filter_map(|other| normalized(other)).map(|other| resolved(&other)) {
+                if is_within(&other, &resolved_url) || is_within(&resolved_url, &other) {
+                    return Err(invalid(format!("{given} overlaps {other}, which has the cluster's own files")));
+                }
+            }
+            if key_of(&url).is_none() {
+                return Ok(Root { url, place: Place::Folder(resolved_url.into()) });
+            }
+            let retries = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+            let s3 = AmazonS3Builder::from_env().with_url(&url).with_allow_http(true).with_retry(retries).build();
+            Ok(Root { url, place: Place::Bucket(Arc::new(s3.map_err(|error| invalid(format!("{given}: {error}")))?)) })
+        };
+        urls.iter().map(root).collect::<Result<_>>().map(Self)
+    }
+
+    fn place_of(&self, url: &str) -> Result<&Place> {
+        let root = self
+            .0
+            .iter()
+            .find(|root| is_within(url, &root.url) && !url[root.url.len()..].split('/').any(|it| it == ".."));
+        root.map(|root| &root.place).ok_or_else(|| forbidden(url))
+    }
+
+    /// The files that a path stands for, by name. There is at least one.
+    pub(crate) async fn list(&self, path: &str) -> Result<Vec<File>> {
+        let (start, pattern) = Pattern::split(path.strip_prefix("file://").unwrap_or(path));
+        let mut files = match self.place_of(start)?.clone() {
+            Place::Bucket(bucket) => list_objects(&*bucket, start, pattern).await.map_err(|it| of_bucket(start, it))?,
+            Place::Folder(root) => {
+                let (start, pattern) = (start.to_owned(), pattern);
+                compute(move || list_folder(&root, &start, pattern)).await?
+            }
+        };
+        files.sort_by(|a, b| a.url.cmp(&b.url));
+        if files.is_empty() { Err(UNDEFINED_FILE.error(format!("no file matches \"{path}\""))) } else { Ok(files) }
+    }
+
+    /// It and the file's reads block their thread, which must belong to a runtime.
+    pub(super) fn open(&self, file: &File) -> Result<OpenFile> {
+        let source = match self.place_of(&file.url)? {
+            Place::Bucket(bucket) => Source::Object(bucket.clone()),
+            Place::Folder(root) => {
+                Source::Local(fs::File::open(inside(root, &file.url)?).map_err(|error| of_disk(&file.url, error))?)
+            }
+        };
+        Ok(OpenFile { file: file.clone(), source })
+    }
+}
+
+/// A file whose reads fail once it has changed.
+pub struct OpenFile {
+    pub file: File,
+    source: Source,
+}
+
+enum Source {
+    Local(fs::File),
+    Object(Arc<dyn ObjectStore>),
+}
+
+impl OpenFile {
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        Ok(self.read_all(Vec::from([range]))?.remove(0))
+    }
+
+    /// The ranges must lie within the file.
+    pub fn read_all(&self, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>> {
+        let url = &self.file.url;
+        checkpoint(ranges.iter().map(|range| (range.end - range.start) as usize).sum());
+        match &self.source {
+            Source::Local(local) => {
+                let read = |range: Range<u64>| {
+                    let mut bytes = vec![0; (range.end - range.start) as usize];
+                    local.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+                };
+                let parts: io::Result<_> = ranges.into_iter().map(read).collect();
+                let now = local.metadata().map_err(|error| of_disk(url, error))?;
+                if local_file(url.clone(), &now) == self.file {
+                    parts.map_err(|it| of_disk(url, it))
+                } else {
+                    Err(changed(url))
+                }
+            }
+            Source::Object(bucket) => {
+                let read = async |range: Range<u64>| {
+                    if range.is_empty() {
+                        return Ok(Bytes::new());
+                    }
+                    let (if_match, range) = (self.file.version.clone(), Some(range.into()));
+                    bucket
+                        .get_opts(&key(url)?, GetOptions { if_match, range, ..GetOptions::default() })
+                        .await?
+                        .bytes()
+                        .await
+                };
+                let reading = stream::iter(ranges).map(read).buffered(CONCURRENT_RANGES).try_collect();
+                Handle::current().block_on(reading).map_err(|error| of_bucket(url, error))
+            }
+        }
+    }
+}
+
+async fn list_objects(
+    bucket: &dyn ObjectStore,
+    start: &str,
+    pattern: Option<Pattern>,
+) -> object_store::Result<Vec<File>> {
+    let file = |url, object: ObjectMeta| File { url, bytes: object.size, version: object.e_tag };
+    // Some tools mark a folder with an empty object.
+    let is_marker = |object: &ObjectMeta| object.size == 0 && object.location.extension().is_none();
+    let prefix = key(start)?;
+    if pattern.is_none() && !prefix.as_ref().is_empty() {
+        match bucket.head(&prefix).await {
+            Ok(object) if !is_marker(&object) => return Ok(vec![file(start.into(), object)]),
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    let pattern = pattern.unwrap_or_else(Pattern::whole_folder);
+    let (mut objects, mut files) = (bucket.list(Some(&prefix)), Vec::new());
+    while let Some(object) = objects.try_next().await? {
+        let path = object.location.as_ref().strip_prefix(prefix.as_ref()).unwrap_or_default().trim_start_matches('/');
+        if pattern.matches(path) && !is_marker(&object) {
+            files.push(file(format!("{start}/{path}"), object));
+        }
+    }
+    Ok(files)
+}
+
+fn list_folder(root: &Path, start: &str, pattern: Option<Pattern>) -> Result<Vec<File>> {
+    let look_at = |url: &str| fs::metadata(inside(root, url)?).map_err(|error| of_disk(url, error));
+    let first = look_at(start)?;
+    if pattern.is_none() && first.is_file() {
+        return Ok(vec![local_file(start.into(), &first)]);
+    }
+    let pattern = pattern.unwrap_or_else(Pattern::whole_folder);
+    let (mut folders, mut files) = (vec![start.to_owned()], Vec::new());
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(&folder).map_err(|error| of_disk(&folder, error))? {
+            let entry = entry.map_err(|error| of_disk(&folder, error))?;
+            let url = format!("{folder}/{}", entry.file_name().display());
+            checkpoint(size_of::<File>() + url.len());
+            let path = &url[start.len() + 1..];
+            if entry.path().is_dir() {
+                folders.extend(pattern.enters(path).then(|| look_at(&url).map(|_| url.clone())).transpose()?);
+            } else if pattern.matches(path) {
+                let metadata = look_at(&url)?;
+                if !metadata.is_file() {
+                    return Err(SqlState::WRONG_KIND.error(format!("\"{url}\" is not a regular file")));
+                }
+                files.push(local_file(url, &metadata));
+            }
+        }
+    }
+    Ok(files)
+}
+
+fn local_file(url: String, metadata: &fs::Metadata) -> File {
+    File { url, bytes: metadata.len(), version: Some(format!("{}.{}", metadata.mtime(), metadata.mtime_nsec())) }
+}
+
+/// Where a path leads, unless that is out of `root`.
+fn inside(root: &Path, path: &str) -> Result<PathBuf> {
+    let target = fs::canonicalize(path).map_err(|error| of_disk(path, error))?;
+    if target.starts_with(root) { Ok(target) } else { Err(forbidden(path)) }
+}
+
+/// In the form of [`Root::url`], unless it is another kind of URL.
+fn normalized(given: &str) -> Option<String> {
+    let url = match given.strip_prefix("file://").unwrap_or(given) {
+        url if url.starts_with("s3://") => url.into(),
+        path if path.contains(":/") => return None,
+        path => std::path::absolute(path).ok()?.display().to_string(),
+    };
+    Some(url.trim_end_matches('/').into())
+}
+
+/// A URL as it is, or a path without links. Its last segments need not exist yet.
+fn resolved(url: &str) -> String {
+    let path = Path::new(url);
+    let resolve = |part: &Path| Some(fs::canonicalize(part).ok()?.join(path.strip_prefix(part).ok()?));
+    let path = path.ancestors().filter(|_| path.is_absolute()).find_map(resolve);
+    path.map_or(url.into(), |path| path.display().to_string().trim_end_matches('/').into())
+}
+
+fn is_within(url: &str, root: &str) -> bool {
+    url.strip_prefix(root).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+/// What follows the bucket's name, if a URL has one.
+fn key_of(url: &str) -> Option<&str> {
+    Some(url.strip_prefix("s3://")?.split_once('/').unwrap_or_default().1)
+}
+
+fn key(url: &str) -> object_store::Result<object_store::path::Path> {
+    Ok(object_store::path::Path::parse(key_of(url).unwrap_or_default())?)
+}
+
+fn forbidden(url: &str) -> Error {
+    SqlState::FORBIDDEN.error(format!(
+        "\"{url}\" is not in a folder or a bucket that every worker was given with --external. To send a file of the client's, \
+         use psql's \\copy"
+    ))
+}
+
+fn changed(url: &str) -> Error {
+    IO_ERROR.error(format!("\"{url}\" has changed during the COPY, or is not the same file on all workers"))
+}
+
+fn of_disk(url: &str, error: io::Error) -> Error {
+    let state = if error.kind() == io::ErrorKind::NotFound { UNDEFINED_FILE } else { IO_ERROR };
+    state.error(format!("could not read \"{url}\": {error}"))
+}
+
+fn of_bucket(url: &str, error: object_store::Error) -> Error {
+    match error {
+        object_store::Error::Precondition { .. } => changed(url),
+        object_store::Error::NotFound { .. } => UNDEFINED_FILE.error(format!("\"{url}\" does not exist")),
+        error => IO_ERROR.error(format!("could not read \"{url}\": {error}")),
+    }
+}

@@ -1,0 +1,102 @@
+//! From pieces of files to rows, in their order.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use futures::stream::{self, BoxStream, StreamExt};
+use seamline_core::{Result, batches};
+use seamline_sql::{CopyFormat, CopyIn, CopyStyle, Target, Zone};
+use serde::{Deserialize, Serialize};
+
+use super::external::{External, File};
+use super::parquet::ParquetReader;
+use super::split::Piece;
+use super::text::{TextReader, is_compressed};
+use crate::copy::malformed;
+use crate::guard::compute;
+
+/// How a statement's files are read.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Plan {
+    pub target: Target,
+    /// None for Parquet.
+    pub style: Option<CopyStyle>,
+    /// The session's time zone.
+    pub zone: String,
+}
+
+impl Plan {
+    /// Whether a file can be read in pieces.
+    pub fn can_cut(&self, file: &File) -> bool {
+        self.style
+            .as_ref()
+            .is_none_or(|it| it.format == CopyFormat::Csv && it.escape == it.quote && !is_compressed(file))
+    }
+}
+
+pub struct Reader {
+    external: External,
+    plan: Plan,
+    /// The last is being read.
+    pieces: Vec<Piece>,
+    decoder: Option<Decoder>,
+}
+
+enum Decoder {
+    Parquet(Box<ParquetReader>),
+    Text(Box<TextReader>),
+}
+
+impl Reader {
+    pub fn new(external: External, plan: Plan, mut pieces: Vec<Piece>) -> Self {
+        pieces.reverse();
+        Self { external, plan, pieces, decoder: None }
+    }
+
+    /// All the rows, with all of the table's columns, in batches of about so many `bytes`.
+    pub fn batches(self, bytes: usize) -> BoxStream<'static, Result<RecordBatch>> {
+        let next = move |mut reader: Self| compute(move || Ok(reader.gather(bytes)?.map(|rows| (rows, reader))));
+        stream::try_unfold(self, next).boxed()
+    }
+
+    fn gather(&mut self, max_bytes: usize) -> Result<Option<RecordBatch>> {
+        let (mut parts, mut bytes) = (Vec::new(), 0);
+        while bytes < max_bytes && !self.pieces.is_empty() {
+            // The library for Parquet panics at some kinds of damage. A cancellation unwinds too, but without a message.
+            let rows = catch_unwind(AssertUnwindSafe(|| self.decode())).unwrap_or_else(|panic| {
+                match panic.is::<String>() || panic.is::<&str>() {
+                    true => Err(malformed("the file is damaged")),
+                    false => resume_unwind(panic),
+                }
+            });
+            let url = &self.pieces[self.pieces.len() - 1].file.url;
+            match rows {
+                Ok(Some(rows)) => {
+                    bytes += batches::charge(&rows, 0);
+                    parts.extend((rows.num_rows() > 0).then_some(rows));
+                }
+                Ok(None) => (self.decoder, _) = (None, self.pieces.pop()),
+                Err(error) if error.message.contains(url) => return Err(error),
+                Err(error) => return Err(error.state.error(format!("\"{url}\": {}", error.message))),
+            }
+        }
+        Ok(parts.first().map(|first| concat_batches(first.schema_ref(), &parts)).transpose()?)
+    }
+
+    /// The next rows of the last piece.
+    fn decode(&mut self) -> Result<Option<RecordBatch>> {
+        if self.decoder.is_none() {
+            let (Plan { target, style, zone }, piece) = (self.plan.clone(), &self.pieces[self.pieces.len() - 1]);
+            let (file, zone) = (self.external.open(&piece.file)?, Zone::of_session(&zone)?);
+            self.decoder = Some(match style {
+                None => Decoder::Parquet(ParquetReader::new(file, piece.bytes.clone(), target, zone)?.into()),
+                Some(style) => Decoder::Text(TextReader::new(file, piece, CopyIn { target, style }, zone).into()),
+            });
+        }
+        match self.decoder.as_mut().expect("just opened") {
+            Decoder::Parquet(reader) => reader.next(),
+            Decoder::Text(reader) => reader.next(),
+        }
+    }
+}
