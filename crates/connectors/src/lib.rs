@@ -49,12 +49,18 @@ pub async fn define(
 }
 
 /// The command that sets options of a table's source, resets those without a value, and has a stopped table go on.
+/// A table without a source is given one.
 pub async fn alter(
     id: RelationId,
     changes: Vec<(String, Option<Secret>)>,
     catalog: &Catalog,
     vault: &Vault,
 ) -> Result<Altered> {
+    if catalog.get(id).is_some_and(|table| table.source.is_none()) {
+        let mut options = Options::new(changes.into_iter().filter_map(|(name, value)| Some((name, value?))).collect())?;
+        options.choice("connector", &[kafka::CONNECTOR])?;
+        return kafka::attach(id, options, catalog, vault).await;
+    }
     match owned(id, catalog, vault).await?.follows_database() {
         true => postgres::alter(id, changes, catalog, vault).await,
         false => kafka::alter(id, changes, catalog, vault).await,

@@ -139,6 +139,7 @@ impl Options {
             refreshes: 0,
             retypings: Vec::new(),
             types: Default::default(),
+            attached: None,
         })
     }
 }

@@ -42,6 +42,8 @@ pub enum Premise {
     Refreshes(RelationId, u32),
     /// This table's serial counter has been [restarted](crate::catalog::SerialCounter::restarts) this many times.
     Restarts(RelationId, u32),
+    /// This table has no source, so clients may write to it.
+    NoSource(RelationId),
 }
 
 impl Premise {
@@ -84,6 +86,10 @@ impl Premise {
                 .then(|| "the table's retention has just been changed".into()),
             Self::Restarts(id, then) => (catalog.serial_counter(*id).restarts != *then)
                 .then(|| "the table's serial numbers have just been restarted".into()),
+            Self::NoSource(id) => {
+                let table = catalog.get(*id).filter(|table| table.source.is_some())?;
+                Some(format!("\"{}\" has just been given a source", table.name))
+            }
             Self::Refreshes(id, _) => {
                 let table = catalog.get(*id)?;
                 (Self::refreshes(*id, table) != *self).then(|| format!("\"{}\" has just been refreshed", table.name))
@@ -100,6 +106,7 @@ impl Premise {
             | Self::Columns(id, _)
             | Self::Expiry(id, _)
             | Self::Restarts(id, _)
+            | Self::NoSource(id)
             | Self::Refreshes(id, _) => Some(id),
         }
     }

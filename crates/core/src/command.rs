@@ -28,6 +28,8 @@ pub enum Command {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
+    /// Gives a table that has no source a topic to follow, with the table for its rejects. Its rows stay.
+    AttachSource(RelationId, Box<Source>),
     /// Moves a source on. One that is gone, or may not move there, is skipped.
     SetSourceState(RelationId, SourceState),
     /// Stops a source that is another cluster's. The text is this cluster's store's fingerprint. One that is gone is skipped.
@@ -242,6 +244,7 @@ impl Command {
             | Self::SetSourceSettings(..)
             | Self::Retype(..)
             | Self::Recopy(..)
+            | Self::AttachSource(..)
             | Self::AlterSource { .. }
             | Self::Fenced(..)
             | Self::AfterWrite(..)

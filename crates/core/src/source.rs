@@ -30,6 +30,9 @@ pub struct Source {
     pub retypings: Vec<Retyping>,
     /// What queries of it must know about its types upstream.
     pub types: UpstreamTypes,
+    /// If it was attached to a table that existed, the id of its rejects table. The table may then have rows that the source lacks.
+    #[serde(default)]
+    pub attached: Option<RelationId>,
 }
 
 impl Source {
@@ -239,7 +242,7 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// The table that takes what the source of `table` can't decode. The two are created and dropped together.
+/// The rejects table of a table that was created with its source. [`Relation::rejects_id`](crate::catalog::Relation::rejects_id) is for any.
 pub fn rejects_of(table: RelationId) -> RelationId {
     RelationId(table.0 + 1)
 }

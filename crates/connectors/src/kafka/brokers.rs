@@ -164,6 +164,19 @@ impl Brokers {
         Ok(offsets)
     }
 
+    /// For each partition, its first message whose timestamp is at least `ms`; or its end, if none comes before that.
+    pub fn offsets_at(&self, ms: i64, ends: &Offsets) -> Result<Offsets> {
+        let (asked, mut offsets) =
+            (self.list(ends.keys().map(|&partition| (partition, Offset::Offset(ms)))), ends.clone());
+        for element in self.client.offsets_for_times(asked, TIMEOUT).map_err(|error| self.down(error))?.elements() {
+            element.error().map_err(|error| self.down(error))?;
+            if let Offset::Offset(found) = element.offset() {
+                offsets.entry(element.partition()).and_modify(|end| *end = (found as u64).min(*end));
+            }
+        }
+        Ok(offsets)
+    }
+
     /// A partition's first offset, and the one behind its last.
     pub fn watermarks(&self, partition: i32) -> Result<(u64, u64)> {
         let watermarks = self.client.fetch_watermarks(&self.settings.topic, partition, TIMEOUT);

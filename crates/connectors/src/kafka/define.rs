@@ -1,15 +1,16 @@
 //! `CREATE TABLE`, `ALTER TABLE ... SET` and `REFRESH TABLE`, for a table that follows a topic.
 
-use seamline_core::catalog::Relation;
+use seamline_core::binding::{Binding, Premise};
+use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
-use seamline_core::source::{Secret, Source, SourceState, rejects_of};
-use seamline_core::{Catalog, RelationId, Result};
+use seamline_core::source::{Secret, Source, SourceState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 use seamline_sql::Type;
 
 use super::brokers::{Bounds, Brokers, Offsets};
 use super::format::{Declarations, Format};
 use super::settings::Settings;
-use super::{share, thread};
+use super::{share, start, stop, thread};
 use crate::options::{Altered, Defined, Options, invalid};
 use crate::vault::Vault;
 
@@ -35,6 +36,7 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
     share::check_room(sources.filter(|source| source.connector == CONNECTOR).count())?;
 
     let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
+    settings.start = start::resolve(source.option("start_at"), &settings).await?;
     if !bounds.as_ref().is_ok_and(|bounds| bounds.starts == bounds.ends) {
         source.state = SourceState::Copying;
     }
@@ -56,6 +58,20 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
     Ok(Defined { relation: table, slot: None, notices })
 }
 
+/// Has a table that exists follow a topic. It stays readable, with its views, while it catches up.
+pub async fn attach(id: RelationId, options: Options, catalog: &Catalog, vault: &Vault) -> Result<Altered> {
+    let table = catalog.get(id).expect("bound in this catalog");
+    if table.noun() != Noun::Table {
+        return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a table", table.name)));
+    } else if table.visible().len() < table.columns.len() {
+        return Err(SqlState::NOT_SUPPORTED.error("a table that has had a column dropped can't be given a source"));
+    }
+    let Defined { relation, notices, .. } = define(Relation::clone(table), options, catalog, vault).await?;
+    let source = Box::new(Source { state: SourceState::Ready, ..*relation.source.expect("just defined") });
+    let command = Command::AttachSource(id, source).bound(Binding::from_iter([Premise::columns(id, table)]));
+    Ok(Altered { command, notices })
+}
+
 /// Changes a table's options. One that has stopped goes on, and stops again if the cause remains.
 pub async fn alter(
     id: RelationId,
@@ -71,6 +87,7 @@ pub async fn alter(
         opened => Some(opened?),
     };
     let sets_history = changes.iter().any(|(name, _)| name == "history");
+    let sets_start = changes.iter().any(|(name, _)| name == "start_at");
     let sets_decoding = changes.iter().any(|(name, _)| !NOT_OF_DECODING.iter().any(|it| name.starts_with(it)));
 
     let mut options =
@@ -82,15 +99,25 @@ pub async fn alter(
     let before = before.unwrap_or_else(|| settings.clone());
     settings.revision = if sets_decoding { rand::random() } else { before.revision };
     (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);
+    settings.start = before.start;
 
     let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
-    if settings.format != before.format {
+    let moves_start = new.option("start_at") != old.option("start_at") || sets_start && table.is_stopped();
+    if moves_start {
+        settings.starts = starts(bounds)?;
+        read_again(&mut new, &mut settings, "its start has changed").await?;
+        if !settings.is_partial {
+            check_untrimmed(&settings, "also set history = 'partial'")?;
+        }
+    } else if settings.format != before.format {
+        check_not_attached(&old)?;
+        read_again(&mut new, &mut settings, "its format has changed").await?;
         settings.starts = starts(bounds)?;
         if !accepts_loss {
             check_untrimmed(&settings, "also set history = 'partial'; another format has the topic read again")?;
         }
-        read_again(&mut new, "its format has changed");
     } else if new.option("truncated_at").is_some_and(|at| Some(at) != old.option("truncated_at")) {
+        read_again(&mut new, &mut settings, "it was truncated upstream").await?;
         settings.starts = starts(bounds)?;
         if !accepts_loss {
             check_untrimmed(
@@ -98,7 +125,6 @@ pub async fn alter(
                 "also set history = 'partial'; none is missed that is older than the truncation",
             )?;
         }
-        read_again(&mut new, "it was truncated upstream");
     } else {
         if accepts_loss {
             (settings.starts, settings.loss_accepted_at_ms) = (starts(bounds)?, chrono::Utc::now().timestamp_millis());
@@ -108,7 +134,7 @@ pub async fn alter(
         if (sets_decoding || table.is_stopped()) && !table.is_in_first_copy() {
             new.state = SourceState::Recopying { reason: "its options have changed".into(), has_copy: true };
         }
-        if sets_decoding && catalog.get(rejects_of(id)).is_some_and(|rejects| rejects.key().is_empty()) {
+        if sets_decoding && catalog.get(table.rejects_id(id)).is_some_and(|rejects| rejects.key().is_empty()) {
             notices
                 .push("the rejects of a table from an older release are not decoded again: run REFRESH TABLE".into());
         }
@@ -121,18 +147,26 @@ pub async fn alter(
 pub async fn refresh(id: RelationId, table: &Relation, vault: &Vault) -> Result<Command> {
     let old = table.source.clone().expect("a table with a source");
     let (mut settings, mut new): (Settings, _) = (vault.open(&old.settings)?, old.clone());
+    check_not_attached(&old)?;
     settings.starts = starts(probe(&settings).await?)?;
+    read_again(&mut new, &mut settings, "REFRESH TABLE asked for it").await?;
     if !settings.is_partial {
         check_untrimmed(&settings, "first run ALTER TABLE ... SET (history = 'partial')")?;
     }
-    read_again(&mut new, "REFRESH TABLE asked for it");
     new.settings = vault.seal(&settings, settings.secrets().next().is_some())?;
     Ok(Command::AlterSource { table: id, old, new, slot: None })
 }
 
-fn read_again(source: &mut Source, reason: &str) {
+async fn read_again(source: &mut Source, settings: &mut Settings, reason: &str) -> Result<()> {
     source.refreshes += 1;
     source.state = SourceState::Recopying { reason: reason.into(), has_copy: true };
+    start::resolve(source.option("start_at"), settings).await.map(|start| settings.start = start)
+}
+
+fn check_not_attached(source: &Source) -> Result<()> {
+    let reason =
+        format!("the table would lose the rows that it had before its topic was attached. {}", stop::START_ANEW);
+    if source.attached.is_some() { Err(SqlState::NOT_SUPPORTED.error(reason)) } else { Ok(()) }
 }
 
 /// Fails unless a table and the options of its source fit each other.

@@ -32,10 +32,11 @@ mod settings;
 mod share;
 mod stamps;
 mod stamps_table;
+mod start;
 mod stop;
 #[cfg(test)]
 mod tests;
 mod thread;
 
-pub use self::define::{CONNECTOR, alter, define, refresh};
+pub use self::define::{CONNECTOR, alter, attach, define, refresh};
 pub use self::session::run;

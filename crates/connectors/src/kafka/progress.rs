@@ -51,6 +51,9 @@ impl<'a> Progress<'a> {
     /// Prepares for a partition's first fetch.
     pub fn start(&mut self, partition: i32, ends: Option<&Ends>) -> Result<()> {
         self.first_ends.extend(ends.and_then(|ends| ends.offsets.get_key_value(&partition)));
+        if let Some(&offset) = self.brokers.settings.start.as_ref().and_then(|start| start.offsets.get(&partition)) {
+            self.skip_to(partition, offset);
+        }
         // The fetch would only fail.
         if self.brokers.settings.starts.get(&partition).is_some_and(|&start| start > self.next(partition)) {
             self.check_range(partition)?;

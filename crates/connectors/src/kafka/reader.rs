@@ -148,8 +148,11 @@ impl Reader<'_> {
                     .map(|()| self.decoder.pass_over(partition, offset, reason));
             }
         };
-        self.progress
-            .take(message.partition, message.offset, Some(message.digest), message.timestamp_ms)
-            .map(|()| self.decoder.take(message))
+        let Message { partition, offset, digest, timestamp_ms, .. } = message;
+        self.progress.take(partition, offset, Some(digest), timestamp_ms)?;
+        if self.brokers.settings.start.as_ref().is_none_or(|start| !start.leaves_out(partition, offset, timestamp_ms)) {
+            self.decoder.take(message);
+        }
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Command, Snapshot};
-use seamline_core::source::{Source, SourceState, rejects_of};
+use seamline_core::source::{Source, SourceState};
 use seamline_core::source_writer::Batch;
 use seamline_core::write::Write;
 use seamline_core::{Epoch, Error, RelationId, Result};
@@ -67,7 +67,9 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, damage: &mut Opti
             return pending().await;
         }
         match session.follow(snapshot, damage).await {
-            Err(error) if error.state == STOP => return session.set_state(SourceState::Stopped(error.message)).await,
+            Err(error) if error.state == STOP => {
+                return session.set_state(SourceState::Stopped(stop::reason(error, source))).await;
+            }
             Err(error) => job.report(table, Some(&error)),
             Ok(()) => {}
         }
@@ -216,17 +218,19 @@ impl Session<'_> {
 
     /// The rejects of the partitions that have these `offsets`. Those that older options have rejected are decoded again first.
     async fn rejects(&self, snapshot: Arc<dyn Snapshot>, offsets: &LastReads) -> Result<Rejects<'_>> {
-        let id = rejects_of(self.table);
+        let id = self.relation.rejects_id(self.table);
         let is_history = snapshot.catalog().get(id).is_some_and(|rejects| rejects.key().is_empty());
         let table = RejectsTable { id, settings: &self.settings, is_history };
         let followed_through = offsets.values().map(|read| read.followed_through).max().unwrap_or(0);
         let mut rejects = Rejects::new(table, self.relation, self.stamps(&*snapshot, offsets)?, followed_through);
         let is_outdated = offsets.values().any(|read| read.revision != self.settings.revision);
         let mut to_retry = Vec::new();
-        if !is_history && (is_outdated || !self.relation.key().is_empty() && !offsets.is_empty()) {
+        // An attached table keeps its rejects when its offsets are made void.
+        let (is_own, is_attached) = (self.ownership(), self.source.attached.is_some());
+        if !is_history && (is_outdated || !self.relation.key().is_empty() && (is_attached || !offsets.is_empty())) {
             let mut batches = rejects.table.scan(&*snapshot).await?;
             while let Some(mut batch) = batches.try_next().await?.filter(|_| !rejects.is_too_large()) {
-                batch.retain(|reject| offsets.contains_key(&reject.place.0));
+                batch.retain(|reject| offsets.contains_key(&reject.place.0) || is_attached && is_own(reject.place.0));
                 for reject in batch.extract_if(.., |it| is_outdated && rejects.may_retry(it)).collect::<Vec<_>>() {
                     rejects.remember(&reject);
                     to_retry.push((reject.rejected_at, reject.place, bytes_of(&reject)));

@@ -29,6 +29,9 @@ pub struct Settings {
     /// Where each partition began when the table was created or refreshed, or a loss was accepted, if that was known. What was
     /// deleted before is not missed.
     pub starts: BTreeMap<i32, u64>,
+    /// What `start_at` has come to, unless that is `earliest`.
+    #[serde(default)]
+    pub start: Option<Start>,
     /// Whether `history = 'partial'` was given.
     #[serde(default)]
     pub is_partial: bool,
@@ -43,6 +46,24 @@ pub struct Settings {
     pub revision: u64,
     /// librdkafka's properties, of those few that options can set.
     properties: Vec<(String, String)>,
+}
+
+/// Where a table begins to read its topic.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Start {
+    /// A partition that was added later begins at 0.
+    pub offsets: BTreeMap<i32, u64>,
+    /// If it begins at a time: that, in milliseconds since 1970, and where the partitions ended when it was set.
+    pub time: Option<(i64, BTreeMap<i32, u64>)>,
+}
+
+impl Start {
+    /// Whether a message lies behind the start only because timestamps are out of order. One that was sent after the start was
+    /// set can't be in any history, and so is never left out.
+    pub fn leaves_out(&self, partition: i32, offset: u64, timestamp_ms: Option<i64>) -> bool {
+        let Some(((since_ms, ends), timestamp_ms)) = self.time.as_ref().zip(timestamp_ms) else { return false };
+        timestamp_ms < *since_ms && ends.get(&partition).is_some_and(|&end| offset < end)
+    }
 }
 
 impl Settings {
@@ -78,6 +99,7 @@ impl Settings {
         ];
         let given = given.into_iter().chain(SECRETS.map(|(option, property)| (property, options.secret(option))));
         let properties: Vec<(String, _)> = given.filter_map(|(key, it)| Some((key.into(), it?))).collect();
+        options.text("start_at");
         let is_partial = options.choice("history", &["complete", "partial"])? == Some("partial");
         let trusts_topic_name = options.choice("topic_identity", &["id", "name"])? == Some("name");
         // `key_partitioning = 'fixed'` has all workers read a keyed table's topic, where otherwise one does, so it gains up to
@@ -97,6 +119,7 @@ impl Settings {
             format,
             micros_per_tick: None,
             starts: BTreeMap::new(),
+            start: None,
             is_partial,
             loss_accepted_at_ms: 0,
             trusts_topic_name,

@@ -2,13 +2,21 @@
 
 use std::ops::Range;
 
+use seamline_core::source::Source;
 use seamline_core::{Error, SqlState};
 
 /// Marks an error that stops the table. No client sees it.
 pub const STOP: SqlState = SqlState::new("55S00");
 
 const READ_AGAIN: &str = "REFRESH TABLE replaces the table's rows with what the topic has now";
+pub const START_ANEW: &str =
+    "ALTER TABLE ... SET (start_at = ...) keeps the table's rows, and reads the topic from there";
 const ACCEPT_LOSS: &str = "To accept the loss and go on, run ALTER TABLE ... SET (history = 'partial')";
+
+/// What an error says, with the remedy that this source has.
+pub fn reason(error: Error, source: &Source) -> String {
+    if source.attached.is_some() { error.message.replace(READ_AGAIN, START_ANEW) } else { error.message }
+}
 
 pub fn other_topic(topic: &str, was: &str, is: Option<&str>) -> Error {
     let is = is.unwrap_or("none");

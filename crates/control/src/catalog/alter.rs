@@ -101,7 +101,15 @@ pub(super) fn alter_source(
     let mut definitions = Vec::new();
     definitions.extend(new.slot.clone().zip(slot).map(|(name, slot)| Definition::SetSlot(name, Some(slot))));
     if new.slot.is_none() && new.refreshes != old.refreshes {
-        definitions.extend([id, rejects_of(id)].into_iter().chain(catalog.stamps_of(id)).map(Definition::Truncate));
+        // An attached topic lacks the rows from before it, so those stay unless upstream has truncated them.
+        let emptied = if new.attached.is_some()
+            && new.option("truncated_at").is_none_or(|at| Some(at) == old.option("truncated_at"))
+        {
+            Vec::new()
+        } else {
+            vec![id, rejects_of(id)]
+        };
+        definitions.extend(emptied.into_iter().chain(catalog.stamps_of(id)).map(Definition::Truncate));
     }
     definitions.push(Definition::SetSource(id, new));
     Ok(definitions)

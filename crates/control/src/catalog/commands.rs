@@ -7,7 +7,7 @@ use seamline_core::binding::Binding;
 use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, SerialCounter, ViewState, name};
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::login::Login;
-use seamline_core::source::{Slot, SourceState, rejects_of};
+use seamline_core::source::{Slot, Source, SourceState, rejects_of};
 use seamline_core::subscription::Retention;
 use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
@@ -58,6 +58,7 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::CreateSource { relation, slot, if_not_exists } => {
             create_source(catalog, relation, slot.map(|slot| *slot), if_not_exists)
         }
+        Command::AttachSource(id, source) => Ok((attach_source(catalog, id, source)?, Outcome::default())),
         Command::SetSourceState(id, state) => {
             let source = catalog.get(id).and_then(|table| table.source.as_ref());
             let moves_on = source.is_some_and(|source| source.state.may_become(&state));
@@ -274,7 +275,7 @@ fn check_not_being_replaced(catalog: &Catalog, id: RelationId) -> Result<()> {
 
 /// Refuses a table whose columns a connector writes to.
 fn check_own_columns(catalog: &Catalog, id: RelationId) -> Result<()> {
-    let owner = catalog.iter().find(|(table, it)| it.source.is_some() && [*table, rejects_of(*table)].contains(&id));
+    let owner = catalog.iter().find(|(table, it)| it.source.is_some() && [*table, it.rejects_id(*table)].contains(&id));
     let Some((_, table)) = owner else { return Ok(()) };
     Err(SqlState::WRONG_KIND.error(format!("the columns of \"{}\" are named by its source", table.name)))
 }
@@ -470,14 +471,34 @@ fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_
     let (mut definitions, outcome) = create(catalog, table, if_not_exists)?;
     if let [id] = outcome.relations[..] {
         if is_namesake || catalog.find(&rejects.name).is_some() {
-            let taken =
-                format!("relation \"{}\" already exists, and the source needs it for its rejects", rejects.name);
-            return Err(SqlState::DUPLICATE_RELATION.error(taken));
+            return Err(rejects_name_taken(&rejects));
         }
         definitions.extend([Definition::Create(rejects_of(id), rejects)].into_iter().chain(set_slot));
         definitions.extend(stamps.map(|stamps| Definition::Create(RelationId(rejects_of(id).0 + 1), stamps)));
     }
     Ok((definitions, outcome))
+}
+
+fn attach_source(catalog: &Catalog, id: RelationId, mut source: Box<Source>) -> Result<Vec<Definition>> {
+    let table = catalog.get(id).filter(|table| table.source.is_none() && !table.is_staging);
+    let table = table.ok_or_else(|| SqlState::CONFLICT.error("the table has just been dropped or given a source"))?;
+    check_own_columns(catalog, id)?;
+    let first = *source.attached.insert(catalog.next_id());
+    let table = Relation { source: Some(source.clone()), ..Relation::clone(table) };
+    let rejects = table.rejects();
+    if catalog.find(&rejects.name).is_some() {
+        return Err(rejects_name_taken(&rejects));
+    }
+    let created = (first.0..).zip([rejects].into_iter().chain(table.stamps()));
+    Ok(created
+        .map(|(id, it)| Definition::Create(RelationId(id), it))
+        .chain([Definition::SetSource(id, source)])
+        .collect())
+}
+
+fn rejects_name_taken(rejects: &Relation) -> Error {
+    let taken = format!("relation \"{}\" already exists, and the source needs it for its rejects", rejects.name);
+    SqlState::DUPLICATE_RELATION.error(taken)
 }
 
 /// The slot that all of `owner`'s tables in `database` name. With two, they would see its transactions at different epochs.
@@ -553,8 +574,8 @@ fn remove(
 ) -> Result<Decision> {
     for (id, table) in catalog.iter().filter(|(_, table)| table.source.is_some()) {
         if doomed.contains(&id) {
-            doomed.extend([rejects_of(id)].into_iter().chain(catalog.stamps_of(id)));
-        } else if doomed.contains(&rejects_of(id)) {
+            doomed.extend([table.rejects_id(id)].into_iter().chain(catalog.stamps_of(id)));
+        } else if doomed.contains(&table.rejects_id(id)) {
             let needed = format!("cannot drop the rejects of table {}, which go with it; use DELETE", table.name);
             return Err(SqlState::HAS_DEPENDENTS.error(needed));
         }

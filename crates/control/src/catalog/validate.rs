@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use seamline_core::catalog::{Definition, Relation, name};
-use seamline_core::source::rejects_of;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 use super::size;
@@ -68,7 +67,7 @@ fn is_complete(catalog: &Catalog, id: RelationId, relation: &Relation) -> bool {
         && relation
             .source
             .iter()
-            .all(|source| catalog.get(rejects_of(id)).is_some() && source.slot.iter().all(has_slot))
+            .all(|source| catalog.get(relation.rejects_id(id)).is_some() && source.slot.iter().all(has_slot))
 }
 
 #[cfg(test)]

@@ -300,7 +300,8 @@ impl Catalog {
 
     /// The table of a table's [stamps](Relation::stamps), if it has one. The two are created and dropped together.
     pub fn stamps_of(&self, table: RelationId) -> Option<RelationId> {
-        Some(RelationId(rejects_of(table).0 + 1)).filter(|&id| self.get(id).is_some_and(|it| it.is_stamps()))
+        let rejects = self.get(table)?.rejects_id(table);
+        Some(RelationId(rejects.0 + 1)).filter(|&id| self.get(id).is_some_and(|it| it.is_stamps()))
     }
 
     /// The id that the next relation gets.

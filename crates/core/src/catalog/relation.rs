@@ -181,7 +181,12 @@ impl Relation {
         Self::new(name, columns, Kind::View(View { index: Some(index), ..view }))
     }
 
-    /// The table that lists what this table's source can't decode. Its id is [`rejects_of`](crate::source::rejects_of).
+    /// The id of its [rejects table](Self::rejects), given its own. That of its [stamps](Self::stamps) is the next.
+    pub fn rejects_id(&self, id: RelationId) -> RelationId {
+        self.source.as_ref().and_then(|source| source.attached).unwrap_or(crate::source::rejects_of(id))
+    }
+
+    /// The table that lists what this table's source can't decode. The two are dropped together.
     ///
     /// For a topic it has messages, by their partition and offset. For a database it has the values that are upstream now and that this
     /// table can't hold, by the row's key and the column; while there are any, this table can't be read.

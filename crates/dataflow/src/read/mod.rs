@@ -17,7 +17,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Sample, Stored};
-use seamline_core::source::{SourceState, rejects_of};
+use seamline_core::source::SourceState;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Member, PeerAddress, RelationId, Result, SqlState};
 
@@ -231,7 +231,7 @@ impl Reader {
 
     /// Fails if this member lists any value upstream that a followed table can't hold.
     async fn check_rejects(&self, member: &Member, id: RelationId, table: &Relation) -> Result<()> {
-        let everything = PageRead::first(member, rows_of(rejects_of(id)), Selector::default(), vec![0, 1, 2]);
+        let everything = PageRead::first(member, rows_of(table.rejects_id(id)), Selector::default(), vec![0, 1, 2]);
         let Some((rejects, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
         let [key, column, reason] = [0, 1, 2].map(|column| rejects.columns[column].as_string::<i32>().value(0));
         let row = if table.is_bag() { "a row".to_owned() } else { format!("the row {key}") };
@@ -250,11 +250,11 @@ impl Reader {
         id: RelationId,
         table: &Relation,
     ) -> Result<()> {
-        let everything = PageRead::first(member, rows_of(rejects_of(id)), Selector::default(), vec![0, 1, 2]);
+        let everything = PageRead::first(member, rows_of(table.rejects_id(id)), Selector::default(), vec![0, 1, 2]);
         let Some((rejects, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
         let [producer, reason] = [0, 2].map(|column| rejects.columns[column].as_string::<i32>().value(0));
         let offset = rejects.columns[1].as_primitive::<Int64Type>().value(0);
-        let (name, list) = (&table.name, &catalog.get(rejects_of(id)).expect("it goes with its table").name);
+        let (name, list) = (&table.name, &catalog.get(table.rejects_id(id)).expect("it goes with its table").name);
         Err(SqlState::DATA_EXCEPTION.error(format!(
             "table \"{name}\" may be out of date, as it has rejected the message at offset {offset} of {producer}: {reason}. \
              It is readable again once \"{list}\" is empty: send the row again, correct the table's options, REFRESH \

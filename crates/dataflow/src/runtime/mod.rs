@@ -33,7 +33,6 @@ use arrow::array::{ArrayRef, TimestampMicrosecondArray};
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Constant, Kind, Relation};
-use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun, Ownership, Pace,
@@ -469,8 +468,8 @@ impl Dataflow {
 
     /// Whether its rejects make it unreadable, and this worker may have some.
     fn may_have_rejects(&self, id: RelationId) -> bool {
-        self.catalog.get(id).is_some_and(|table| table.is_blocked_by_rejects())
-            && !self.state.trace(rows_of(rejects_of(id))).is_blank()
+        let table = self.catalog.get(id).filter(|table| table.is_blocked_by_rejects());
+        table.is_some_and(|table| !self.state.trace(rows_of(table.rejects_id(id))).is_blank())
     }
 
     /// Has the state keep what the backfills have yet to see, at the end of `epoch`.

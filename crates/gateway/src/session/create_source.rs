@@ -38,7 +38,7 @@ impl Session {
         match catalog.find(&name) {
             Some((id, _)) if if_not_exists => {
                 self.notice(format!("relation \"{name}\" already exists, skipping"));
-                if self.transaction().held.has_touched_source(id) {
+                if self.transaction().held.has_touched_source(catalog, id) {
                     return Ok(());
                 }
                 return interrupt.guard(self.await_namesake(Noun::Table, &name)).await;
@@ -118,10 +118,9 @@ impl Session {
         binding: Binding,
         interrupt: &Interrupt,
     ) -> Result<()> {
-        let table = catalog.get(id).expect("bound in this catalog");
         interrupt.guard(self.cluster.await_admission()).await?;
         let command = interrupt.guard(seamline_connectors::refresh(id, catalog, &self.vault)).await?;
-        self.change_source(id, &table.name, command.bound(binding), Vec::new(), interrupt).await
+        self.change_source(id, catalog, command.bound(binding), Vec::new(), interrupt).await
     }
 
     /// Returns once the table is readable with its new options. An interrupt only ends the wait.
@@ -135,19 +134,19 @@ impl Session {
     ) -> Result<()> {
         let Altered { command, notices } =
             interrupt.guard(seamline_connectors::alter(id, changes, catalog, &self.vault)).await?;
-        let name = &catalog.get(id).expect("bound in this catalog").name;
-        self.change_source(id, name, command.bound(binding), notices, interrupt).await
+        self.change_source(id, catalog, command.bound(binding), notices, interrupt).await
     }
 
     async fn change_source(
         &mut self,
         id: RelationId,
-        name: &str,
+        catalog: &Catalog,
         command: Command,
         notices: Vec<String>,
         interrupt: &Interrupt,
     ) -> Result<()> {
-        let is_held = self.transaction().held.has_touched_source(id);
+        let name = &catalog.get(id).expect("bound in this catalog").name;
+        let is_held = self.transaction().held.has_touched_source(catalog, id);
         match is_held {
             true => self.hold_source(id, command, interrupt).await?,
             false => drop(self.command(command, interrupt).await?),

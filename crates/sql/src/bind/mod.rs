@@ -358,6 +358,9 @@ impl<'a> Binder<'a> {
             }
             Syntax::AlterSource { name, if_exists: _, changes } => match self.existing(name)? {
                 (id, table) if table.source.is_some() => Statement::AlterSource(id, changes.clone()),
+                (id, _) if changes.iter().any(|(name, value)| name == "connector" && value.is_some()) => {
+                    Statement::AlterSource(id, changes.clone())
+                }
                 _ => return Err(unsupported("without a source, an option of a table other than its retention")),
             },
             Syntax::SetRetention { name, if_exists: _, options } => {

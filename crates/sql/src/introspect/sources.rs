@@ -11,7 +11,6 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::Selection;
-use seamline_core::source::rejects_of;
 use seamline_core::{RelationId, Result, SqlState};
 use tokio::time::timeout;
 
@@ -47,7 +46,8 @@ pub async fn unreadable(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, String>
 
 /// What each table's source has rejected.
 pub async fn rejected(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, Rejected> {
-    let summary = async |id| Some((id, timeout(DEADLINE, summarize(snapshot, rejects_of(id))).await.ok()?.ok()?));
+    let rejects_of = |id| Some(snapshot.catalog().get(id)?.rejects_id(id));
+    let summary = async |id| Some((id, timeout(DEADLINE, summarize(snapshot, rejects_of(id)?)).await.ok()?.ok()?));
     join_all(tables(snapshot).map(summary)).await.into_iter().flatten().collect()
 }
 

@@ -54,7 +54,10 @@ impl Target {
             }
             Some((table, _)) if catalog.lists_unheld_values(table) => Err(SqlState::WRONG_KIND
                 .error(format!("cannot change table \"{name}\": its rows go when the values upstream are changed"))),
-            Some((table, relation)) => Ok(Self::new(table, relation.clone())),
+            Some((table, relation)) => Ok(Self {
+                binding: Binding::from_iter([Premise::NoSource(table)]),
+                ..Self::new(table, relation.clone())
+            }),
         }
     }
 

@@ -21,7 +21,6 @@ use seamline_control::{catalog_size, try_out};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Command, Snapshot};
-use seamline_core::source::rejects_of;
 use seamline_core::write::Dml;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Serials};
@@ -89,10 +88,10 @@ impl Held {
     }
 
     /// Whether it has done anything to a table with a source, so that a change of that source must follow it.
-    pub fn has_touched_source(&self, table: RelationId) -> bool {
+    pub fn has_touched_source(&self, catalog: &Catalog, table: RelationId) -> bool {
         let is_altered = self.draft.as_ref().is_some_and(|it| it.base.get(table) != it.catalog.get(table));
         // Tables may share a slot.
-        !self.sources.is_empty() || is_altered || self.has_changed(table) || self.has_changed(rejects_of(table))
+        !self.sources.is_empty() || is_altered || self.has_changed(table) || self.has_changed_rejects(catalog, table)
     }
 
     /// Whether its changes come to the same if the table of this `creation` is committed before them.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream};
 use seamline_core::cluster::{Command, Read, Snapshot};
-use seamline_core::source::rejects_of;
 use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
 use seamline_sql::{Explain, Serials, Statement};
@@ -27,6 +26,7 @@ impl Held {
         let is_outdated =
             |id| self.has_changed(id) || self.sources.contains(&id) || self.has_changed_rejects(catalog, id);
         let is_outdated_view = |id| is_view(id) && catalog.with_all_upstream(id).into_iter().any(is_outdated);
+        let rejects_of = |table| catalog.get(table).map_or(table, |it| it.rejects_id(table));
         let awaits_copy = |id| self.sources.iter().any(|&table| [table, rejects_of(table)].contains(&id));
         let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
         let (what, may_commit_data) = match statement {
@@ -77,8 +77,8 @@ impl Held {
     }
 
     /// A reject can make its table unreadable, until its deletion is committed.
-    fn has_changed_rejects(&self, catalog: &Catalog, table: RelationId) -> bool {
-        catalog.get(table).is_some_and(|it| it.source.is_some()) && self.has_changed(rejects_of(table))
+    pub(super) fn has_changed_rejects(&self, catalog: &Catalog, table: RelationId) -> bool {
+        catalog.get(table).is_some_and(|it| it.source.is_some() && self.has_changed(it.rejects_id(table)))
     }
 
     /// Whether a statement that has failed with `error` is to run again once these changes are committed.

@@ -65,7 +65,7 @@ impl Binder<'_> {
             self.assume(Premise::NoOtherColumn(target.table, target.relation.columns[index].name.clone(), Some(index)));
         }
         // What the statement goes on to read, it reads at its own epoch.
-        target.binding = self.binding.take();
+        target.binding.merge(self.binding.take());
         Ok(target)
     }
 

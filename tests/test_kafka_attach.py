@@ -1,0 +1,117 @@
+"""A table that has its history goes on with a topic, under its views, with no row lost or doubled."""
+
+from datetime import UTC, datetime
+
+import pytest
+
+from harness import patiently, refused, until
+
+NOON_MS = 1_777_636_800_000
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=2)
+
+
+def attach(cluster, broker, **options):
+    cluster.sql(f"ALTER TABLE t SET {broker.source('t', **options).removeprefix('WITH ')}")
+
+
+def create(cluster, key=""):
+    cluster.sql(f"CREATE TABLE t (id int {key}, n int)", "INSERT INTO t VALUES (1, 0), (2, 0)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+
+
+def messages(*ids, n=0):
+    return [({"id": id}, {"id": id, "n": n}) for id in ids]
+
+
+def await_ids(cluster, ids):
+    read = "SELECT id FROM v ORDER BY id"
+    until(lambda: [id for (id,) in patiently(cluster.sql, read)] == ids, f"the view has {ids}")
+
+
+def test_a_topic_is_attached_at_offsets(cluster, mock):
+    create(cluster)
+    mock.create("t", 2)
+    mock.send("t", messages(1, 3))
+    mock.send("t", messages(2), partition=1)
+    for start_at, saying in ("0=1", "partitions 0 to 1"), ("0=1, 1=2", "ends at offset 1"), ("soon", "must be"):
+        with refused("22023", saying):
+            attach(cluster, mock, start_at=start_at)
+    attach(cluster, mock, start_at="0=1, 1=1")
+    await_ids(cluster, [1, 2, 3])
+    cluster.kill()
+    mock.send("t", [*messages(4), b"{"], partition=1)
+    cluster.start()
+    await_ids(cluster, [1, 2, 3, 4])
+    until(lambda: cluster.sql("SELECT source_offset FROM t_rejected") == [(2,)], "the bad message is rejected")
+    with refused("42809", "its source writes"):
+        cluster.sql("INSERT INTO t VALUES (5)")
+    cluster.sql("DROP TABLE t CASCADE")
+    assert cluster.sql("SELECT * FROM pg_tables WHERE schemaname = 'public'") == []
+
+
+def test_a_topic_is_attached_at_a_time(cluster, tansu):
+    """Row 2 is in the history, though it follows a newer message. Row 5 is as old, but came too late for that."""
+    create(cluster)
+    tansu.create("t", 2)
+    for id, ms in (1, -5), (3, 0), (2, -1), (4, 7):
+        tansu.send("t", messages(id), timestamp=NOON_MS + ms)
+    attach(cluster, tansu, start_at=datetime.fromtimestamp(NOON_MS / 1000, UTC))
+    await_ids(cluster, [1, 2, 3, 4])
+    tansu.send("t", messages(5), partition=1, timestamp=NOON_MS - 1)
+    await_ids(cluster, [1, 2, 3, 4, 5])
+
+
+def test_latest_is_where_the_topic_ended_when_it_was_set(cluster, mock):
+    mock.send("t", messages(1, 2))
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int) {mock.source('t', start_at='latest')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    cluster.kill()
+    mock.send("t", messages(3))
+    cluster.start()
+    await_ids(cluster, [3])
+    cluster.sql("ALTER TABLE t RESET (start_at)")
+    await_ids(cluster, [1, 2, 3])
+
+
+def test_messages_change_the_history_and_nothing_else_removes_it(cluster, mock):
+    create(cluster, "PRIMARY KEY")
+    cluster.sql("INSERT INTO t VALUES (0, 0)")
+    mock.send("t", [*messages(1, 3, n=1), ({"id": 2}, None)])
+    attach(cluster, mock, format="upsert-json")
+    await_ids(cluster, [0, 1, 3])
+    for statement in "REFRESH TABLE t", "ALTER TABLE t SET (format = 'json')":
+        with refused("0A000", "start_at"):
+            cluster.sql(statement)
+    mock.send("t", messages(3, n="bad"))
+    until(lambda: cluster.sql("SELECT 1 FROM t_rejected"), "the bad message is rejected")
+    with refused("22000", "t_rejected"):
+        cluster.sql("SELECT * FROM v")
+    mock.send("t", messages(3, n=2))
+    cluster.sql("ALTER TABLE t SET (start_at = '0=1, 1=0, 2=0, 3=0')")
+    assert cluster.sql("SELECT * FROM v ORDER BY id") == [(0, 0), (1, 1), (3, 2)]
+
+
+def test_a_block_that_the_topic_has_overtaken_writes_nothing(cluster, mock):
+    create(cluster)
+    mock.send("t", messages(3))
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO t VALUES (9)")
+        attach(cluster, mock)
+        with refused("40001", "given a source"):
+            connection.execute("COMMIT")
+    await_ids(cluster, [1, 2, 3])
+
+
+def test_only_a_table_that_could_have_been_created_so_is_given_a_topic(cluster, mock):
+    create(cluster)
+    cluster.sql("CREATE TABLE d (id int, n int)", "ALTER TABLE d DROP n", "CREATE TABLE s (id serial)")
+    cluster.sql("CREATE TABLE t_rejected (id int)", f"CREATE TABLE k (id int) {mock.source('t')}")
+    for table, sqlstate in {"v": "42809", "d": "0A000", "s": "22023", "t": "42P07", "k_rejected": "42809"}.items():
+        with refused(sqlstate):
+            cluster.sql(f"ALTER TABLE {table} SET {mock.source('t').removeprefix('WITH ')}")
+    with refused("22023", "kafka"):
+        cluster.sql("ALTER TABLE t SET (connector = 'postgres')")
