@@ -44,10 +44,9 @@ def copy(cluster, first, rows):
 
 def test_statements_that_are_too_large_fail_alone_and_large_ones_take_turns(cluster):
     load(cluster, 0)
-    with refused("54000", "split it"):
-        copy(cluster, 0, 2_000_000)
-    with refused("54000", "split it"):
-        cluster.sql(f"INSERT INTO t {rows_between(1, 10**9)}")
+    for clause in "ON CONFLICT DO NOTHING", "RETURNING id":
+        with refused("54000", "split it"):
+            cluster.sql(f"INSERT INTO t {rows_between(1, 10**9)} {clause}")
     with refused("54000", "split it"):
         cluster.sql("INSERT INTO t VALUES " + ", ".join(f"({id}, 7, 0, '')" for id in range(1_000_000)))
     for copying in [in_background(copy, cluster, first, 250_000) for first in range(0, 3_000_000, 250_000)]:

@@ -258,7 +258,7 @@ def test_a_change_to_the_few_wide_rows_of_a_followed_table_stays_within_memory(l
 def test_narrow_rows_count_for_what_they_take_in_an_epoch(cluster):
     cluster.sql("CREATE TABLE t (flag boolean)")
     with refused("54000", "split it"):
-        cluster.sql("INSERT INTO t SELECT n > 0 FROM generate_series(1, 40000000) AS numbers (n)")
+        cluster.sql("INSERT INTO t SELECT n > 0 FROM generate_series(1, 40000000) AS numbers (n) RETURNING flag")
     with too_large():
         send(cluster, pa.record_batch({"flag": pa.repeat(True, 40_000_000)}))
     cluster.sql("INSERT INTO t SELECT n > 0 FROM generate_series(1, 6000000) AS numbers (n)")
@@ -288,15 +288,16 @@ def test_a_stream_whose_every_batch_spills_waits_for_its_views(launch):
 
 
 def test_the_columns_that_a_write_leaves_out_count_towards_its_size(cluster):
-    """A statement is refused. A stream's batch is taken, as its producer may not know of the columns."""
+    """A statement that can't be staged is refused. A stream's batch is taken, as its producer may not know of the columns."""
     cluster.sql("CREATE TABLE t (id int)", f"ALTER TABLE t {listed('ADD COLUMN c{} bigint', 60)}")
     cluster.sql("CREATE TABLE notes (id int, note text DEFAULT repeat('x', 30000))")
     for table, rows in {"t": 3_000_000, "notes": 30_000}.items():
         with refused("54000", "split it"):
-            cluster.sql(f"INSERT INTO {table} (id) SELECT generate_series(1, {rows})")
-        with refused("54000", "split it"), cluster.connect() as connection:
-            with connection.cursor().copy(f"COPY {table} (id) FROM STDIN") as data:
-                data.write("1\n" * rows)
+            cluster.sql(f"INSERT INTO {table} (id) SELECT generate_series(1, {rows}) RETURNING id")
+        with cluster.connect() as connection, connection.cursor().copy(f"COPY {table} (id) FROM STDIN") as data:
+            data.write("1\n" * rows)
+        assert cluster.value(f"SELECT count(*) FROM {table}") == rows
+        cluster.sql(f"TRUNCATE {table}")
     send(cluster, ids(range(3_000_000)))
     assert cluster.sql("SELECT count(*), count(c59) AS last FROM t") == [(3_000_000, 0)]
 

@@ -253,7 +253,7 @@ def test_no_clause_is_dropped(oracle):
 
 
 NOT_BUILT = """
-COPY t FROM 's3://bucket/key'; COPY t TO '/tmp/t'; COPY t FROM PROGRAM 'true'; COPY t FROM STDIN WHERE id > 0
+COPY t TO 's3://bucket/key'; COPY t TO '/tmp/t'; COPY t FROM PROGRAM 'true'; COPY t FROM STDIN WHERE id > 0
 COPY t FROM STDIN (FORCE_NULL (v)); COPY t FROM STDIN (ENCODING 'latin1'); COPY (DELETE FROM t RETURNING id) TO STDOUT
 CREATE SINK s FROM t WITH (connector = 'kafka'); ALTER TABLE t SET (topic = 'other'); ALTER TABLE t RESET (retention_days)
 GRANT SELECT ON t TO ana; REVOKE ALL ON t FROM ana; ALTER TABLE t OWNER TO ana; CREATE POLICY p ON t; CREATE ROLE ana

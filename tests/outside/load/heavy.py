@@ -28,7 +28,7 @@ GLUTTONS = {
     "an aggregate": (f"SELECT length(string_agg(wide, '')) > 0 FROM ({WIDE}) x", [[True]]),
     "a join": (f"SELECT count(*) FROM ({WIDE}) a JOIN ({WIDE}) b ON a.wide = b.wide", [[10**6]]),
     "a window": (f"SELECT count(w) FROM (SELECT lag(wide) OVER (ORDER BY n) AS w FROM ({WIDE}) x) y", [[10**6 - 1]]),
-    "a write": (f"INSERT INTO ballast {WIDE}", None),
+    "a write": (f"INSERT INTO ballast {WIDE} RETURNING 1", None),
     "deep nesting": (f"SELECT {'(' * 100_000}1{')' * 100_000}", [[1]]),
 }
 
