@@ -5,11 +5,13 @@
 //! The layers stay as they are. What the transaction replaces or deletes in them goes to the delta at a weight of -1. The next barrier
 //! loads the delta and the staged layers into their table, and no other write comes in between.
 
-use arrow::array::new_null_array;
+use std::sync::Arc;
+
 use seamline_core::write::{Digest, Layer, concurrent_update};
-use seamline_core::{Changes, Result};
+use seamline_core::{Changes, Result, SqlState};
 use seamline_store::{Cut, Key, retry};
 
+use super::search::Searches;
 use super::{Resolved, Writer, generated, put};
 use crate::graph::rows_of;
 use crate::host::{pages, run_on};
@@ -24,31 +26,67 @@ impl Writer<'_> {
         layers.traces.push(self.state.trace(rows_of(layer.table)).in_layout(layout));
     }
 
+    /// The only keys that a delta's next layer can replace, if a search has found them. It is postponed until all workers are done.
+    async fn overlap(
+        &self,
+        layer: &Layer,
+        resolved: &Resolved,
+        searches: &mut Searches,
+    ) -> Result<Result<Option<Changes>>> {
+        let layers = &resolved.changes[&layer.delta].layers;
+        let (rows, base) = (layers.traces[layers.added].clone(), layers.tables[0]);
+        let below = rows.blank().plus(layers.added());
+        let found = (rows.stored_rows() > self.host.tuning.search_rows && !below.is_blank()).then(|| {
+            let base = (base, self.state.trace(rows_of(base)).layout().key_columns());
+            let partition_count = self.exchange.ownership.partition_count();
+            searches.overlap(self.host, (layer.table, rows), (base, below), partition_count, self.barrier.at)
+        });
+        let (waiting, _) = self.exchange.vote(Ok(matches!(found, Some(None)).into()), Vec::new()).await?;
+        Ok(waiting.and_then(|waiting| match waiting {
+            0 => Ok(found.flatten().and_then(Result::ok)),
+            _ => Err(SqlState::POSTPONED.error("the rows that the load replaces are being searched for")),
+        }))
+    }
+
     /// Adds a delta's next layer, and retracts the rows that it replaces. The inner result is the same on all workers.
-    pub(super) async fn add_layer(&self, layer: &Layer, resolved: &mut Resolved) -> Result<Result<()>> {
+    /// It may be given `searches` if the delta has no keys that its layers so far lack.
+    pub(super) async fn add_layer(
+        &self,
+        layer: &Layer,
+        resolved: &mut Resolved,
+        searches: Option<&mut Searches>,
+    ) -> Result<Result<()>> {
+        let has_key = self.catalog.get(layer.delta).is_some_and(|delta| !delta.key().is_empty());
+        let overlap = match searches.filter(|_| has_key && resolved.changes[&layer.delta].layers.added > 0) {
+            Some(searches) => self.overlap(layer, resolved, searches).await?,
+            None => Ok(None),
+        };
+        let Ok(overlap) = overlap else { return Ok(overlap.map(drop)) };
         let below = self.latest(layer.delta, resolved);
         let layers = &mut resolved.changes.entry(layer.delta).or_default().layers;
         let rows = layers.traces[layers.added].clone();
         layers.added += 1;
 
-        let has_key = self.catalog.get(layer.delta).is_some_and(|delta| !delta.key().is_empty());
+        let partition_count = self.exchange.ownership.partition_count();
+        let overlap =
+            overlap.map(|keys| Arc::new(Selector::default().among(Some(keys), rows.layout(), partition_count)));
         let (mut range, mut has_replaced, mut digest) = (Key::everything(), false, Digest::default());
         let is_checked = layer.replaced.is_some();
         while has_key && !below.is_blank() && !range.is_empty() {
-            let (host, spill, partition_count) =
-                (self.host.clone(), resolved.spill.clone(), self.exchange.ownership.partition_count());
+            let (host, spill, overlap) = (self.host.clone(), resolved.spill.clone(), overlap.clone());
             let (rows, below, rest) = (rows.clone(), below.clone(), range.clone());
             let retracting = async move {
                 let (bytes, layout) = (host.tuning.put_bytes / 2, rows.layout());
-                let page = retry(|| rows.page(&host.store, &rest, rows.rows_in(bytes), Cut::Anywhere)).await?;
                 let key = layout.key_columns();
-                let found = page.present(Some(&key));
-                let column = |(index, ty)| match key.contains(&index) {
-                    true => found.columns[index].clone(),
-                    false => new_null_array(ty, found.len()),
+                let (found, end) = if let Some(overlap) = overlap {
+                    let page =
+                        retry(|| overlap.page(&host, &rows, rest.start.clone(), pages::MOST_BYTES, None)).await?;
+                    (page.rows.unwrap_or_else(|| layout.nothing()), page.next.unwrap_or(rest.end))
+                } else {
+                    let page = retry(|| rows.page(&host.store, &rest, rows.rows_in(bytes), Cut::Anywhere)).await?;
+                    (page.present(Some(&key)), page.end)
                 };
-                let columns = layout.types().iter().enumerate().map(column).collect();
-                let deletions = Changes { columns, weights: vec![-1; found.len()].into() };
+                let deletions = put::deletions(layout, &found);
                 if is_checked && !deletions.is_empty() {
                     let selector =
                         Selector::default().among(Some(deletions.project(&key).negated()), layout, partition_count);
@@ -63,7 +101,7 @@ impl Writer<'_> {
                     true => Default::default(),
                     false => put::resolve(&host, &below, deletions, partition_count, bytes, &spill).await?,
                 };
-                Ok((changed, page.end, digest))
+                Ok((changed, end, digest))
             };
             let changed;
             (changed, range.start, digest) = run_on(&self.host.foreground, retracting).await?;

@@ -1,6 +1,6 @@
 //! Blind writes: the last one for each key wins.
 
-use arrow::array::BooleanArray;
+use arrow::array::{BooleanArray, new_null_array};
 use seamline_core::{Changes, Result, batches};
 use seamline_store::{Layout, Sorted, Trace, retry, sort};
 use tokio::sync::Mutex;
@@ -47,6 +47,14 @@ pub(super) async fn add(host: &Host, table: &Trace, puts: &Changes, partition_co
     let excess = deleted.changes().weights.iter().zip(held).map(|(weight, held)| (-weight - held).max(0));
     let excess = Changes { columns: deleted.changes().columns.clone(), weights: excess.collect() };
     Ok(Sorted::merge(layout, &[changes, Sorted::in_partitions(layout, deleted.partitions(), &excess)]))
+}
+
+/// The puts that delete the keys of some `rows`, whose other columns don't matter.
+pub(super) fn deletions(layout: &Layout, rows: &Changes) -> Changes {
+    let key = layout.key_columns();
+    let column =
+        |(index, ty)| if key.contains(&index) { rows.columns[index].clone() } else { new_null_array(ty, rows.len()) };
+    Changes { columns: layout.types().iter().enumerate().map(column).collect(), weights: vec![-1; rows.len()].into() }
 }
 
 /// The row that `choose` picks among those of each key, which it is given in the order that they came.

@@ -11,6 +11,8 @@
 //!
 //! A *volatile* filter, such as one that calls `random()`, must decide each row once. So the statement takes the scan's word for
 //! the rows that haven't changed since, and tests only the others. Such a search serves one statement.
+//!
+//! The search for a [layer's](super::layers) *overlap* has no filter. It has every key that the layer shares with those below it.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -24,6 +26,7 @@ use seamline_core::expr::Expr;
 use seamline_core::{Barrier, Changes, RelationId, Result, SqlState};
 use seamline_store::{Cut, Key, Layout, Sorted, Trace, retry};
 
+use super::put::deletions;
 use super::rest::MAX_DML_WORK;
 use super::spill::ByTable;
 use super::too_many_rows;
@@ -50,6 +53,7 @@ struct Search {
     table: RelationId,
     /// The lowest of a delta's [layers](super::layers), which others may write meanwhile, and the columns of its key.
     base: Option<(RelationId, Vec<usize>)>,
+    is_overlap: bool,
     sieve: Sieve,
     scan: Shared<BoxFuture<'static, Result<()>>>,
     awaited_at: SystemTime,
@@ -88,10 +92,45 @@ impl Searches {
             let sieve =
                 Sieve { layout: before.layout().clone(), filter: filter.clone(), is_volatile, keys: Arc::default() };
             let scan = run_on(&host.background, sieve.clone().scan(host.in_background(), before)).boxed().shared();
-            self.0.push(Search { table, base, sieve, scan, awaited_at: now, commits_since: 0 });
+            self.0.push(Search { table, base, is_overlap: false, sieve, scan, awaited_at: now, commits_since: 0 });
             return Ok(false);
         };
         Ok(search.scan.clone().now_or_never().transpose()?.is_some())
+    }
+
+    /// The keys that a `layer` may share with those `below`, once its search has finished. That fails if they are too many.
+    pub fn overlap(
+        &mut self,
+        host: &Host,
+        (layer, rows): (RelationId, Trace),
+        (base, below): ((RelationId, Vec<usize>), Trace),
+        partition_count: usize,
+        now: SystemTime,
+    ) -> Option<Result<Changes>> {
+        let Some(Search { sieve, scan, .. }) = self.0.iter().find(|it| it.is_overlap && it.table == layer) else {
+            let sieve = Sieve { layout: rows.layout().clone(), filter: None, is_volatile: false, keys: Arc::default() };
+            let scan = sieve.clone().intersect(host.in_background(), [rows, below], partition_count);
+            let (scan, base) = (run_on(&host.background, scan).boxed().shared(), Some(base));
+            self.0.push(Search {
+                table: layer,
+                base,
+                is_overlap: true,
+                sieve,
+                scan,
+                awaited_at: now,
+                commits_since: 0,
+            });
+            return None;
+        };
+        let keys = |()| Changes::concat(sieve.keys.lock().iter().chain([&sieve.layout.of_key().nothing()])).negated();
+        Some(scan.clone().now_or_never()?.map(keys))
+    }
+
+    /// Keeps the search for a layer's overlap, as its transaction may be sent again.
+    pub fn keep_overlap(&mut self, layer: RelationId, now: SystemTime) {
+        for search in self.0.iter_mut().filter(|it| it.is_overlap && it.table == layer) {
+            (search.awaited_at, search.commits_since) = (now, 0);
+        }
     }
 
     /// Takes a statement's `outcome`. Its search is kept for it if it will be sent again, and else for others if it can serve them.
@@ -166,7 +205,7 @@ impl Searches {
 
 impl Search {
     fn is_for(&self, table: RelationId, filter: &Option<Expr>) -> bool {
-        self.table == table && self.sieve.filter == *filter
+        self.table == table && !self.is_overlap && self.sieve.filter == *filter
     }
 }
 
@@ -180,6 +219,25 @@ impl Sieve {
             found += keys.len();
             self.add(keys);
             if found > table.rows_in(host.tuning.dml_bytes) {
+                return Err(too_many_rows(&host));
+            }
+            range.start = page.end;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Looks up the keys of the smaller trace in the larger.
+    async fn intersect(self, host: Host, mut traces: [Trace; 2], partition_count: usize) -> Result<()> {
+        traces.sort_by_key(Trace::stored_rows);
+        let ([small, large], key, mut range) = (traces, self.layout.key_columns(), Key::everything());
+        while !range.is_empty() {
+            let page = retry(|| small.page(&host.store, &range, small.rows_in(PAGE_BYTES), Cut::Anywhere)).await?;
+            let rows = Sorted::new(&self.layout, &deletions(&self.layout, &page.present(Some(&key))), partition_count);
+            let keys = rows.keys(&self.layout);
+            let weights = retry(|| large.weights(&host.store, &keys, host.tuning.lookup_bytes())).await?;
+            self.add(self.untested(&rows.changes().filter(&weights.into_iter().map(|weight| weight != 0).collect())));
+            if self.bytes() > host.tuning.dml_bytes / 2 {
                 return Err(too_many_rows(&host));
             }
             range.start = page.end;

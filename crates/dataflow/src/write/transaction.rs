@@ -91,10 +91,14 @@ impl Writer<'_> {
                 self.expect_layer(layer, resolved);
             }
         }
+        let mut may_have_new_keys = false;
         for write in &share.bulk {
             tried = match write {
-                BulkWrite::Layer(layer) => self.add_layer(layer, resolved).await?,
+                BulkWrite::Layer(layer) => {
+                    self.add_layer(layer, resolved, (!may_have_new_keys).then_some(searches)).await?
+                }
                 BulkWrite::Dml(dml) => {
+                    may_have_new_keys |= !matches!(dml.action, Action::Delete(_));
                     let changes = resolved.changes.entry(dml.table).or_default();
                     self.dml(dml, turn, changes, searches, taken).await?.map(|(rows, edited)| {
                         counts.push(rows);
@@ -127,6 +131,8 @@ impl Writer<'_> {
                 && let Action::Delete(selection) | Action::Update(selection, _) = &dml.action
             {
                 searches.conclude(dml.table, &selection.filter, &tried, self.barrier.at);
+            } else if let BulkWrite::Layer(layer) = write {
+                searches.keep_overlap(layer.table, self.barrier.at);
             }
         }
         Ok(tried.map(|()| counts))
