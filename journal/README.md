@@ -95,6 +95,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
+| [bulk-loads](bulk-loads.md) | `COPY` from Parquet and CSV on all workers, and attaching a topic afterwards |
 | [kafka-order](kafka-order.md) | The order between a topic's partitions |
 | [kafka-rejects](kafka-rejects.md) | What follows from a rejected Kafka message, and from a new option |
 | [debezium](debezium.md) | Reading Debezium's messages without guessing |

@@ -1,7 +1,11 @@
 """A table that has its history goes on with a topic, under its views, with no row lost or doubled."""
 
+import re
 from datetime import UTC, datetime
+from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import patiently, refused, until
@@ -63,6 +67,24 @@ def test_a_topic_is_attached_at_a_time(cluster, tansu):
     await_ids(cluster, [1, 2, 3, 4])
     tansu.send("t", messages(5), partition=1, timestamp=NOON_MS - 1)
     await_ids(cluster, [1, 2, 3, 4, 5])
+
+
+def test_the_guide_to_loading_runs(launch, tansu, tmp_path):
+    """The topic has all 100 orders, and the files have those before May."""
+    may = int(datetime(2026, 5, 1, tzinfo=UTC).timestamp())
+    orders = [{"id": id, "total": id / 4, "placed_at": datetime.fromtimestamp(may + id - 60, UTC)} for id in range(100)]
+    (tmp_path / "orders").mkdir()
+    for first in 0, 30:
+        pq.write_table(pa.Table.from_pylist(orders[first : first + 30]), tmp_path / f"orders/{first}.parquet")
+    tansu.create("orders", 2)
+    for id, order in enumerate(orders):
+        tansu.send("orders", [order | {"placed_at": str(order["placed_at"])}], id % 2, (may + id - 60) * 1000)
+    guide = (Path(__file__).parents[1] / "docs/loading.md").read_text().replace("s3://lake/shop", str(tmp_path))
+    cluster = launch(external=tmp_path)
+    cluster.sql(
+        *re.findall(r"(?s)```sql\n(.*?)```", guide.replace("kafka-1:9092", tansu.settings["bootstrap.servers"]))
+    )
+    until(lambda: cluster.sql("SELECT * FROM revenue") == [(100, 4950 / 4)], "the view has each order once")
 
 
 def test_latest_is_where_the_topic_ended_when_it_was_set(cluster, mock):
