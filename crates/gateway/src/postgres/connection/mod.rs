@@ -29,7 +29,7 @@ use self::retry::{Attempt, Call, correct_counts};
 use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
-use crate::guard::{compute, compute_nearby, panicked};
+use crate::guard::{compute_nearby, panicked};
 use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
