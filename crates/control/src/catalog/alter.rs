@@ -107,7 +107,7 @@ pub(super) fn alter_source(
         {
             Vec::new()
         } else {
-            vec![id, rejects_of(id)]
+            vec![id, new.attached.unwrap_or(rejects_of(id))]
         };
         definitions.extend(emptied.into_iter().chain(catalog.stamps_of(id)).map(Definition::Truncate));
     }
