@@ -103,10 +103,15 @@ impl Loader {
         self.input = rest.to_vec();
         self.convert_at = PIECE_BYTES.max(2 * rest.len());
         match rest {
-            [_, ..] if self.ended => Err(self.bad(0, None, malformed(r"data follows the end-of-copy marker \."))),
+            [_, ..] if self.ended => self.check_not_ended().map(|()| false),
             [_, ..] if is_last && !is_full => Err(self.bad(0, None, malformed("unexpected end of COPY data"))),
             _ => Ok(is_full || !is_last && self.bytes_held >= max_bytes),
         }
+    }
+
+    /// For where a file has more data.
+    pub fn check_not_ended(&self) -> Result<(), BadData> {
+        if self.ended { Err(self.bad(0, None, malformed(r"data follows the end-of-copy marker \."))) } else { Ok(()) }
     }
 
     /// Takes out the rows that have been converted.

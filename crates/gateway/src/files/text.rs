@@ -26,6 +26,7 @@ pub struct TextReader {
     /// Whether the loader has more whole records, and whether it has been given all the input.
     has_records: bool,
     has_all: bool,
+    ends_file: bool,
 }
 
 impl TextReader {
@@ -33,7 +34,14 @@ impl TextReader {
         let bytes = BufReader::with_capacity(READ_BYTES, Unread { file, bytes: piece.bytes.clone() });
         let input: Box<dyn Read + Send> =
             if is_compressed(&piece.file) { Box::new(MultiGzDecoder::new(bytes)) } else { Box::new(bytes) };
-        Self { input, loader: Loader::new(copy, zone).for_file(piece.lines_before), has_records: false, has_all: false }
+        let ends_file = piece.bytes.end == piece.file.bytes;
+        Self {
+            input,
+            ends_file,
+            loader: Loader::new(copy, zone).for_file(piece.lines_before),
+            has_records: false,
+            has_all: false,
+        }
     }
 
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {
@@ -51,6 +59,9 @@ impl TextReader {
             }
         }
         self.has_records = self.loader.convert(self.has_all, BATCH_BYTES).map_err(located)?;
+        if !self.ends_file {
+            self.loader.check_not_ended().map_err(located)?;
+        }
         Ok(Some(self.loader.take()?.rows))
     }
 }
