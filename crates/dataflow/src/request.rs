@@ -5,13 +5,16 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use seamline_core::cluster::Sample;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
 use seamline_store::{ArrangementId, History, retry};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::backfill::shared_scan;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
 use crate::host::run_on;
@@ -88,6 +91,14 @@ pub(crate) fn start_step(
 ) -> BoxFuture<'static, Result<Stepped>> {
     let lent = host.clone();
     run_on(&host.background, async move { step_at(&lent, step, scanner).await })
+}
+
+/// Starts a [`shared_scan`] in the background. It is stopped once no member's result is awaited.
+pub(crate) fn start_shared_scan(host: &Host, steps: Vec<Step>) -> Vec<BoxFuture<'static, Result<Stepped>>> {
+    let (count, lent) = (steps.len(), host.clone());
+    let all = run_on(&host.background, async move { Ok(Arc::new(Mutex::new(shared_scan::run(&lent, &steps).await))) });
+    let all = all.shared();
+    (0..count).map(|index| all.clone().map(move |all| Ok(std::mem::take(&mut all?.lock()[index]))).boxed()).collect()
 }
 
 /// Runs a step at `scanner`, if there is one and it answers, and otherwise here.

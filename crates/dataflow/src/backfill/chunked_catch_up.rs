@@ -192,7 +192,7 @@ impl ChunkedCatchUp<'_> {
             let max_rows = host.tuning.batch_rows.min(inputs[0].rows_in(host.tuning.batch_bytes));
             for mut rest in covered.iter().cloned() {
                 while !rest.is_empty() {
-                    rest.start = operator.scan(&inputs, &rest, max_rows, &mut output).await?.end;
+                    rest.start = operator.scan(&inputs, &rest, max_rows, &mut output).await?;
                     tokio::task::yield_now().await;
                 }
             }

@@ -19,7 +19,17 @@ pub const SHRINK: usize = 8;
 
 /// Whether a step that has cost this much should end, at the end of its page.
 pub fn is_enough(tuning: &Tuning, Cost { time, bytes, pairs, .. }: Cost) -> bool {
-    time >= ENOUGH_TIME || bytes > tuning.output_bytes / 64 || pairs > tuning.max_pairs / 64
+    time >= ENOUGH_TIME || bytes > enough_bytes(tuning) || pairs > tuning.max_pairs / 64
+}
+
+/// The output with which a step should end, in bytes.
+pub fn enough_bytes(tuning: &Tuning) -> u64 {
+    tuning.output_bytes / 64
+}
+
+/// Whether this is under an eighth of what is enough, so that a page may well cost a few times as much again.
+pub fn is_slight(tuning: &Tuning, cost @ Cost { time, bytes, pairs, .. }: Cost) -> bool {
+    !is_enough(tuning, Cost { time: 8 * time, bytes: bytes.saturating_mul(8), pairs: pairs.saturating_mul(8), ..cost })
 }
 
 /// How many rows would take half of what is enough, if `rows` have had this cost.

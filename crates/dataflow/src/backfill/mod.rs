@@ -34,15 +34,17 @@
 //!
 //! If one partition's changes are too much for a step, a [`chunked_catch_up`] takes it from V to a later epoch a range at a time.
 //!
-//! This file decides, and does no I/O. [`step`] does the reading, on this worker or on any other. Nothing else bears on
-//! the invariant: [`lag`] and [`limiter`] only say when a step is due, and how much it may scan.
+//! This file decides, and does no I/O. [`step`] does the reading, on this worker or on any other, and alone or in a
+//! [`shared_scan`]. Nothing else bears on the invariant: [`lag`] and [`limiter`] only say when a step is due, and how much it may scan.
 
 pub(crate) mod chunked_catch_up;
 mod lag;
 mod limiter;
 mod limits;
 mod positions;
+pub(crate) mod shared_scan;
 pub(crate) mod step;
+mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -106,6 +108,8 @@ pub(crate) struct Backfill {
     pub pairs: u64,
     pub page_rows: usize,
     pub rows_that_fit: Option<usize>,
+    /// Whether it has failed in a [`shared_scan`], and so takes part in no other.
+    pub scans_alone: bool,
     /// The partitions whose last scan ran on another worker, with its name.
     pub scanners: BTreeMap<Partition, String>,
 }
@@ -137,6 +141,7 @@ impl Backfill {
             pairs,
             page_rows: usize::MAX,
             rows_that_fit,
+            scans_alone: false,
             scanners,
         }
     }
@@ -193,6 +198,7 @@ impl Backfill {
         });
         (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
         self.rows_that_fit = stepped.rows_that_fit.or(self.rows_that_fit);
+        self.scans_alone |= stepped.must_scan_alone;
         self.output.get_or_insert_default().extend(stepped.pieces);
     }
 

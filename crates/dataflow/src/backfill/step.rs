@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chunked_catch_up::{CaughtUpChunk, ChunkedCatchUp, Cursor, rows_within};
 use super::limits::{self, SHRINK};
+use super::walk::Walk;
 use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::exchange::Piece;
 use crate::graph::Flow;
@@ -75,6 +76,13 @@ pub(crate) struct Leg {
     pub chunked_catch_up: Option<(Cursor, Vec<Trace>)>,
 }
 
+impl Leg {
+    /// Whether it has anything to catch up on.
+    pub(super) fn has_changes(&self) -> bool {
+        !self.backlogs.iter().all(Trace::is_blank)
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Stepped {
     /// Each partition that is now at S, with the range that was scanned and the rows that it had.
@@ -92,9 +100,20 @@ pub(crate) struct Stepped {
     pub page_rows: usize,
     /// About how many rows a step of this flow can scan before it has done enough, if this one scanned any.
     pub rows_that_fit: Option<usize>,
+    /// Whether it did nothing, as it failed in a [shared scan](super::shared_scan).
+    pub must_scan_alone: bool,
 }
 
 impl Stepped {
+    /// One with nothing but the advice for the next step, from one that has read `rows_read` in pages of `page_rows` at this `cost`.
+    pub(super) fn advice(tuning: &Tuning, cost: Cost, page_rows: usize, rows_read: usize) -> Self {
+        Self {
+            page_rows: if limits::is_enough(tuning, cost) { page_rows } else { page_rows.saturating_mul(2) },
+            rows_that_fit: (rows_read > 0).then(|| limits::rows_that_fit(tuning, cost, rows_read)),
+            ..Self::default()
+        }
+    }
+
     pub fn work(&self) -> Work {
         let rows = self.reached.iter().map(|(.., rows)| rows).sum();
         Work { rows, time: self.time, bytes: self.pieces.iter().map(Piece::bytes).sum() }
@@ -146,19 +165,42 @@ impl Step {
         }
     }
 
-    /// Starts again with smaller pages for as long as they are too much.
-    async fn run_in_pages(&self, host: &Host) -> Result<Stepped> {
-        if self.max_rows > 0 {
-            self.inputs[0].prefetch(&host.store, &self.span(), self.max_rows).await?;
-        }
+    /// Brings what it is to scan into the disk cache.
+    pub(super) async fn prefetch_input(&self, host: &Host) -> Result<()> {
+        self.inputs[0].prefetch(&host.store, &self.span(), self.max_rows).await
+    }
+
+    /// The same for its backlogs.
+    pub(super) async fn prefetch_backlogs(&self, host: &Host) -> Result<()> {
         // Each epoch of a backlog is a run, and fetching those one by one can take longer than the epochs did.
         for Leg { uncovered, backlogs, .. } in &self.legs {
             for backlog in backlogs {
                 backlog.prefetch(&host.store, &whole(uncovered), PREFETCH_ROWS).await?;
             }
         }
+        Ok(())
+    }
+
+    /// The most rows in a page, until one proves too much.
+    pub(super) fn first_page_rows(&self, tuning: &Tuning) -> usize {
+        self.page_rows.min(self.inputs[0].rows_in(page_bytes(tuning)))
+    }
+
+    /// Where its flow is to emit.
+    pub(super) fn output<'a>(&'a self, host: &'a Host, meter: &'a Meter) -> Output<'a> {
+        let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
+        output.rows_ahead = self.max_rows;
+        output
+    }
+
+    /// Starts again with smaller pages for as long as they are too much.
+    async fn run_in_pages(&self, host: &Host) -> Result<Stepped> {
+        if self.max_rows > 0 {
+            self.prefetch_input(host).await?;
+        }
+        self.prefetch_backlogs(host).await?;
         let (tuning, pairs_left, is_copy) = (host.tuning, self.pairs_left, self.flow.is_copy());
-        let mut page_rows = self.page_rows.min(self.inputs[0].rows_in(page_bytes(&tuning)));
+        let mut page_rows = self.first_page_rows(&tuning);
         if let Some(leg) = self.legs.iter().find(|leg| leg.chunked_catch_up.is_some()) {
             return self.chunked_catch_up(host, leg, page_rows).await;
         }
@@ -238,8 +280,7 @@ impl Step {
         is_enough: impl Fn(Cost) -> bool,
         catching_up: &Mutex<Vec<Partition>>,
     ) -> Result<Stepped> {
-        let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
-        output.rows_ahead = self.max_rows;
+        let mut output = self.output(host, meter);
         let (mut reached, mut rows_left, mut upkeep_pairs) = (Vec::new(), self.max_rows, 0);
         let mut rows_read = 0;
         // A page of changes is whole partitions, as a partition has only one epoch.
@@ -250,49 +291,38 @@ impl Step {
         });
         for (leg, uncovered) in pages.collect::<Vec<_>>() {
             let pairs = meter.read().pairs;
-            if !leg.backlogs.iter().all(Trace::is_blank) {
+            if leg.has_changes() {
                 *catching_up.lock() = uncovered.iter().map(|(partition, _)| *partition).collect();
                 self.catch_up(&leg.backlogs, uncovered, page_rows, &mut output).await?;
             }
             upkeep_pairs += meter.read().pairs - pairs;
-            for (partition, range) in uncovered {
-                let (mut rest, mut net_rows) = (range.clone(), 0);
-                rest.end = self.stop.clone().unwrap_or(rest.end);
-                while !rest.is_empty() && rows_left > 0 {
-                    catching_up.lock().clear();
-                    let rows = rows_left.min(page_rows);
-                    let advance = self.flow.operator.scan(&self.inputs, &rest, rows, &mut output).await?;
-                    (rest.start, rows_read) = (advance.end, rows_read + advance.rows_read);
-                    // Copies of a row are stored as one, which can't be scanned a part at a time to suit a rate limit.
-                    // Those of an index stand for upstream rows that differ, and no limited view starts on one.
-                    let is_of_index = self.flow.upstream().is_some_and(|it| it != self.flow.inputs[0].relation);
-                    net_rows += advance.net_rows.min(if is_of_index { i64::MAX } else { advance.rows_read as i64 });
-                    tokio::task::yield_now().await;
-                    rows_left = if is_enough(meter.read()) { 0 } else { rows_left.saturating_sub(advance.rows_read) };
-                }
-                reached.push((*partition, range.start.clone()..rest.start, net_rows.max(0) as u64));
+            let until_stop = |range: &Range<Key>| range.start.clone()..self.stop.as_ref().unwrap_or(&range.end).clone();
+            let mut walk = Walk::new(&self.flow, uncovered.iter().map(|(it, range)| (*it, until_stop(range))));
+            while let Some(ahead) = walk.ahead().filter(|_| rows_left > 0) {
+                catching_up.lock().clear();
+                let page = self.flow.operator.page(host, &self.inputs[0], &ahead, rows_left.min(page_rows)).await?;
+                let bounds = ahead.start..page.end.clone();
+                let page = page.within(&walk.pass(&bounds));
+                self.flow.operator.scan_page(&self.inputs, &bounds, &page, &mut output).await?;
+                walk.count(&page);
+                rows_read += page.rows();
+                tokio::task::yield_now().await;
+                walk.widen(&host.tuning, meter.read());
+                rows_left = if is_enough(meter.read()) { 0 } else { rows_left.saturating_sub(page.rows()) };
             }
+            reached.extend(walk.finish());
             if is_enough(meter.read()) || rows_left == 0 && self.max_rows > 0 {
                 break;
             }
         }
         let pieces = output.finish()?;
         let cost @ Cost { pairs, time, .. } = meter.read();
-        let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
-        let rows_that_fit = (rows_read > 0).then(|| limits::rows_that_fit(&host.tuning, cost, rows_read));
-        Ok(Stepped {
-            reached,
-            pieces,
-            pairs: pairs - upkeep_pairs,
-            time,
-            page_rows,
-            rows_that_fit,
-            ..Stepped::default()
-        })
+        let advice = Stepped::advice(&host.tuning, cost, page_rows, rows_read);
+        Ok(Stepped { reached, pieces, pairs: pairs - upkeep_pairs, time, ..advice })
     }
 
     /// Emits what the backlogs do to the output over the covered rows of some partitions.
-    async fn catch_up(
+    pub(super) async fn catch_up(
         &self,
         backlogs: &[Trace],
         uncovered: &Uncovered,
@@ -303,11 +333,14 @@ impl Step {
         if operator.is_linear() {
             // The rows that have gone may be far wider than those that are left.
             let page_rows = page_rows.min(backlogs[0].rows_in(page_bytes(&output.host.tuning)));
-            for mut rest in covered {
-                while !rest.is_empty() {
-                    rest.start = operator.scan(backlogs, &rest, page_rows, output).await?.end;
-                    tokio::task::yield_now().await;
-                }
+            let (covered, mut rest) = (Region::inside(covered), whole(uncovered));
+            while let Some(first) = covered.clip(&rest).into_iter().next().map(|range| range.start) {
+                let page =
+                    operator.page(output.host, &backlogs[0], &(first.clone()..rest.end.clone()), page_rows).await?;
+                let bounds = first..page.end.clone();
+                operator.scan_page(backlogs, &bounds, &page.within(&covered.clip(&bounds)), output).await?;
+                rest.start = bounds.end;
+                tokio::task::yield_now().await;
             }
         } else {
             // What is too much is tried with fewer partitions, and then in a chunked catch-up.

@@ -109,15 +109,6 @@ impl Update {
     }
 }
 
-/// How far one call of [`Operator::scan`] came.
-pub(crate) struct Advance {
-    pub end: Key,
-    /// The rows that it read, whatever their weights.
-    pub rows_read: usize,
-    /// The sum of their weights.
-    pub net_rows: i64,
-}
-
 impl Operator {
     /// Whether a scan of some changes gives just what they do to its output.
     pub fn is_linear(&self) -> bool {
@@ -154,25 +145,38 @@ impl Operator {
         Ok(page)
     }
 
-    /// Emits its output from the start of `range` on, for about `max_rows` rows of its first input.
+    /// Emits its output from the start of `range` on, for about `max_rows` rows of its first input. Returns where that ends.
     pub async fn scan(
         &self,
         inputs: &[Trace],
         range: &Range<Key>,
         max_rows: usize,
         output: &mut Output<'_>,
-    ) -> Result<Advance> {
-        let (store, layout) = (&output.host.store, inputs[0].layout());
+    ) -> Result<Key> {
         let page = self.page(output.host, &inputs[0], range, max_rows).await?;
+        self.scan_page(inputs, range, &page, output).await?;
+        Ok(page.end)
+    }
+
+    /// Emits its output for the rows of a page from the start of `range`. Unless it [reads across cuts](Self::reads_across_cuts),
+    /// they may be just those [within](Page::within) some ranges.
+    pub async fn scan_page(
+        &self,
+        inputs: &[Trace],
+        range: &Range<Key>,
+        page: &Page,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        let (store, layout) = (&output.host.store, inputs[0].layout());
         match self {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
             Self::Pass(columns) => {
                 let (max_rows, probed) = (output.host.tuning.vector_rows(), ProbeInputs::default());
-                scan::emit_page(&page, columns, max_rows, &probed, output).await?
+                scan::emit_page(page, columns, max_rows, &probed, output).await?
             }
-            Self::Pipeline(pipeline) => pipeline.scan(inputs, &page, output).await?,
-            Self::Join(join) => join.scan(inputs, range, &page, output).await?,
+            Self::Pipeline(pipeline) => pipeline.scan(inputs, page, output).await?,
+            Self::Join(join) => join.scan(inputs, range, page, output).await?,
             Self::RangeJoin(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
             Self::Compare(_) => {
                 let rows = Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?;
@@ -192,7 +196,7 @@ impl Operator {
                 }
             }
         }
-        Ok(Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end })
+        Ok(())
     }
 
     /// Emits the difference that the update makes to its output.

@@ -23,7 +23,14 @@ pub(super) async fn emit_page(
     let (filters, compiler) = (output.common_filters(), &*output.host.compiler);
     let bounds =
         filters.iter().flat_map(|it| it.expr().columns().iter().map(|&column| (column, it.bounds(compiler, column))));
-    let vectors = page.vectors(max_rows, &Vec::from_iter(bounds));
+    let bounds = Vec::from_iter(bounds);
+    if let Some(vectors) = page.shared_vectors(max_rows, &bounds, columns) {
+        for vector in vectors {
+            output.emit_probing(&vector, probed).await?;
+        }
+        return Ok(());
+    }
+    let vectors = page.vectors(max_rows, &bounds);
     let mut filter = filters.first().filter(|filter| filter.expr().columns().len() < columns.len());
     for mut vector in vectors {
         if let Some(test) = filter {

@@ -10,6 +10,7 @@ pub mod witness;
 pub(crate) mod bulk_shuffle;
 mod bundles;
 mod checkpoint;
+mod companions;
 mod deferral;
 mod definitions;
 mod evolve;

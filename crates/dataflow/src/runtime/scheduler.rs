@@ -17,7 +17,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, pending};
 use seamline_core::catalog::Placement;
 use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, RelationId, Result, Scanner, SqlState};
 use seamline_store::{Class, Cut, State, Trace};
@@ -28,9 +28,9 @@ use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
-use crate::request::start_step;
-use crate::runtime::split;
+use crate::request::{start_shared_scan, start_step};
 use crate::runtime::view::{Build, View};
+use crate::runtime::{companions, split};
 use crate::{Caller, Host, Tuning};
 
 type Views = BTreeMap<RelationId, View>;
@@ -80,6 +80,8 @@ struct Running {
     is_split: bool,
     /// Its view's place among the urgent ones, if it was started as such.
     rank: Option<usize>,
+    /// Whether it shares the scan of another step, and so takes no slot.
+    is_companion: bool,
     /// When it was started, by the barriers' clock.
     began: Duration,
     result: BoxFuture<'static, Result<Stepped>>,
@@ -168,7 +170,17 @@ impl Scheduler {
             let Some((id, choice)) = first.or_else(|| turns.into_iter().find_map(choose)) else { return };
             self.turn = if is_out_of_turn { self.turn } else { id };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
-            self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner, rank);
+            let mut steps = vec![(id, choice)];
+            if let (_, Choice { flow, ref partitions, max_rows: max_rows @ 1.., is_split: false }) = steps[0]
+                && scanner.is_none()
+                && rank.is_none()
+            {
+                let candidates = after(&unfinished, id).filter(|other| self.may_scan(&views[other], state));
+                let companions = companions::choose(views, (id, flow), partitions, candidates).into_iter();
+                let choice = |(id, flow, partitions)| (id, Choice { flow, partitions, max_rows, is_split: false });
+                steps.extend(companions.map(choice));
+            }
+            self.start(views, steps, state, scanner, rank);
         }
     }
 
@@ -285,22 +297,28 @@ impl Scheduler {
     /// Whether a step of this `view` may start on the worker's own threads. A step can't end within a page, which may take
     /// seconds. So those that have overstayed their turn don't keep out a view that has no step running.
     fn has_slot_for(&self, view: RelationId) -> bool {
-        let own = || self.running.iter().filter(|running| running.scanner.is_none());
-        let is_left_out = self.running.len() < MAX_CONCURRENT_STEPS && own().all(|running| running.view != view);
+        let own = || self.slots().filter(|running| running.scanner.is_none());
+        let is_left_out = self.slots().count() < MAX_CONCURRENT_STEPS
+            && !self.running.iter().any(|running| running.view == view && running.scanner.is_none());
         let counted = || own().filter(|running| !is_left_out || self.lags.now() < running.began + ENOUGH_TIME);
         let urgent = counted().filter(|running| running.rank.is_some()).count();
         counted().count() - urgent.saturating_sub(self.max_urgent_steps()) < self.max_own_steps()
     }
 
+    /// The running steps that take a slot.
+    fn slots(&self) -> impl Iterator<Item = &Running> {
+        self.running.iter().filter(|running| !running.is_companion)
+    }
+
     fn busy(&self, at: Option<&String>) -> usize {
-        self.running.iter().filter(|running| running.scanner.as_ref() == at).count()
+        self.slots().filter(|running| running.scanner.as_ref() == at).count()
     }
 
     /// A scanner with room for a step. No more run than fit in memory, as all their output comes here.
     fn idle_scanner(&self) -> Option<Scanner> {
         let has_room =
             |scanner: &&Scanner| self.busy(Some(&scanner.name)) * (self.others.len() + 1) < 2 * scanner.threads;
-        self.allowance.scanners.iter().find(has_room).filter(|_| self.running.len() < MAX_CONCURRENT_STEPS).cloned()
+        self.allowance.scanners.iter().find(has_room).filter(|_| self.slots().count() < MAX_CONCURRENT_STEPS).cloned()
     }
 
     /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough;
@@ -342,15 +360,18 @@ impl Scheduler {
         Some(Choice { flow, partitions, max_rows: 0, is_split: false })
     }
 
-    /// The next partitions to scan, if the view's rate limit allows any rows, and it is not far behind.
-    fn scan(&self, view: &View, state: &State) -> Option<Choice> {
-        let build = view.build.as_ref().filter(|build| !build.limiter.is_paused() && build.hopeless.is_none())?;
+    /// Whether a view is unfinished, and neither paused, hopeless nor far behind.
+    fn may_scan(&self, view: &View, state: &State) -> bool {
         let is_overdue = |(flow, backfill): (&Arc<Flow>, &Backfill)| {
             backfill.epoch_ahead().is_some_and(|it| it < flow.needed_epoch(state, self.lags.overdue()))
         };
-        if view.backfills().any(is_overdue) {
-            return None;
-        }
+        view.build.as_ref().is_some_and(|build| !build.limiter.is_paused() && build.hopeless.is_none())
+            && !view.backfills().any(is_overdue)
+    }
+
+    /// The next partitions to scan, if the view may, and its rate limit allows any rows.
+    fn scan(&self, view: &View, state: &State) -> Option<Choice> {
+        let build = view.build.as_ref().filter(|_| self.may_scan(view, state))?;
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
@@ -358,12 +379,10 @@ impl Scheduler {
             unscanned().next()?;
             let input = state.trace(flow.inputs[0]);
             let all_rows = input.stored_rows();
-            // Large steps add up more rows before they send them. So those that run together share out all that is left.
-            let unfinished = backfill.ahead().iter().filter(|(_, it)| it.has_uncovered()).count();
-            let rows_left = all_rows as usize * unfinished / backfill.progress().partitions().len().max(1);
+            // Large steps add up more rows before they send them. So there are no more than it takes to fill the slots.
             let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
             let max_rows =
-                (rows_left / (2 * self.host.threads)).max(batch_rows.div_ceil(4)).min(step_rows).min(allowance);
+                (all_rows as usize / (2 * self.host.threads)).max(batch_rows.div_ceil(4)).min(step_rows).min(allowance);
             let count = partitions_with(max_rows, all_rows, backfill);
             // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
             let max_rows = (2 * max_rows).min(allowance);
@@ -392,15 +411,42 @@ impl Scheduler {
         (self.host.threads * (self.others.len() + 1)).min(MAX_PARTS)
     }
 
+    /// Starts one step, or several as a shared scan.
     fn start(
         &mut self,
-        id: RelationId,
-        view: &mut View,
-        choice: Choice,
+        views: &mut Views,
+        chosen: Vec<(RelationId, Choice)>,
         state: &State,
         scanner: Option<Scanner>,
         rank: Option<usize>,
     ) {
+        let claim = |(id, choice)| self.claim(id, views.get_mut(&id).expect("just chosen"), choice, state);
+        let (mut steps, claims): (Vec<_>, Vec<_>) = chosen.into_iter().map(claim).unzip();
+        let (Running { view, is_scan, is_split, .. }, max_rows) = (&claims[0], steps[0].max_rows);
+        let (build, is_scan, is_split) = (views[view].build.as_ref().expect("an unfinished view"), *is_scan, *is_split);
+        let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
+        let other = scanner.clone().or(other).map(|other| (self.caller.clone(), other));
+        let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
+        let background = self.host.background.for_class(class).behind_by(ENOUGH_TIME * rank.unwrap_or(0) as u32);
+        let host = Host { background, ..self.host.in_background() };
+        let results = if steps.len() > 1 {
+            start_shared_scan(&host, steps)
+        } else if is_split {
+            let helpers = self.others.iter().map(|other| Some((self.caller.clone(), other.clone())));
+            let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
+            let (places, step) = (places.take(self.part_count()).collect(), steps.remove(0));
+            vec![run_on(&self.host.background, async move { split::run(&host, step, max_rows, places).await }).boxed()]
+        } else {
+            vec![start_step(&host, steps.remove(0), other)]
+        };
+        let scanner = scanner.map(|scanner| scanner.name);
+        for (index, (claim, result)) in claims.into_iter().zip(results).enumerate() {
+            self.running.push(Running { scanner: scanner.clone(), rank, is_companion: index > 0, result, ..claim });
+        }
+    }
+
+    /// Claims the chosen partitions for a step, which is yet to be given a place and a result.
+    fn claim(&mut self, id: RelationId, view: &mut View, choice: Choice, state: &State) -> (Step, Running) {
         let Choice { flow, partitions, max_rows, is_split } = choice;
         let (ticket, is_scan, tuning) = (self.next_ticket, max_rows > 0, self.host.tuning);
         self.next_ticket += 1;
@@ -419,32 +465,11 @@ impl Scheduler {
             pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
             ..step
         };
-        let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
-        let other = scanner.clone().or(other).map(|other| (self.caller.clone(), other));
-        let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
-        let background = self.host.background.for_class(class).behind_by(ENOUGH_TIME * rank.unwrap_or(0) as u32);
-        let host = Host { background, ..self.host.in_background() };
-        let result = if is_split {
-            let helpers = self.others.iter().map(|other| Some((self.caller.clone(), other.clone())));
-            let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
-            let places = places.take(self.part_count()).collect();
-            run_on(&self.host.background, async move { split::run(&host, step, max_rows, places).await }).boxed()
-        } else {
-            start_step(&host, step, other)
-        };
-        let scanner = scanner.map(|scanner| scanner.name);
-        self.running.push(Running {
-            view: id,
-            flow,
-            ticket,
-            scanner,
-            reserved,
-            is_scan,
-            is_split,
-            rank,
-            began: self.lags.now(),
-            result,
-        });
+        let (scanner, rank, is_companion, began, result) = (None, None, false, self.lags.now(), pending().boxed());
+        (
+            step,
+            Running { view: id, flow, ticket, scanner, reserved, is_scan, is_split, rank, is_companion, began, result },
+        )
     }
 }
 

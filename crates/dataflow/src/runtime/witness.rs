@@ -127,7 +127,7 @@ impl Witness {
                 let below = range.start.clone()..range.end.clone().min(uncovered.start.clone());
                 for mut rest in [below, range.start.clone().max(uncovered.end.clone())..range.end.clone()] {
                     while !rest.is_empty() {
-                        rest.start = flow.operator.scan(&then, &rest, usize::MAX, &mut output).await?.end;
+                        rest.start = flow.operator.scan(&then, &rest, usize::MAX, &mut output).await?;
                     }
                 }
             }

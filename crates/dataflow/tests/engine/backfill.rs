@@ -321,3 +321,17 @@ fn no_commit_waits_for_the_upload_of_a_backfills_output() {
         cluster.finish_backfills().await;
     });
 }
+
+#[test]
+fn views_that_share_scans_from_different_positions_ends_and_epochs_each_see_every_row_once() {
+    for_seeds(9, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 12).await;
+        for round in 0..6 {
+            (0..2).for_each(|_| _ = cluster.create_view(totals(table), None, Placement::Owner));
+            write(&mut cluster, table, 200 + round * 20..220 + round * 20, Some(round));
+            write(&mut cluster, table, round * 17..round * 17 + 30, (round % 4 > 0).then_some(round));
+            let _ = if round % 5 == 0 { cluster.commit().await } else { cluster.epoch().await };
+        }
+        cluster.finish_backfills().await;
+    });
+}

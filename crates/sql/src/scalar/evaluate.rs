@@ -6,11 +6,9 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, StringArray, UInt32Array, make_array, new_empty_array,
-};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, UInt32Array, make_array, new_empty_array};
 use arrow::buffer::{BooleanBuffer, Buffer};
-use arrow::compute::kernels::{cmp, zip::zip};
+use arrow::compute::kernels::zip::zip;
 use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene, take};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::common::HashSet;
@@ -18,6 +16,7 @@ use recursive::recursive;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 
+use super::compare::compare;
 use super::sums::numerics_to_terms;
 use super::{Calendar, Comparison, Function, Math, Node, Scalar, Sums, cast, position};
 use crate::value::rows::{self, Input, Operand, Output, Rows};
@@ -289,43 +288,6 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
             unreachable!("{function:?} evaluates its own arguments")
         }
     }
-}
-
-fn compare(comparison: Comparison, a: &ArrayRef, b: &ArrayRef) -> Result<BooleanArray> {
-    if let (Comparison::Equal | Comparison::NotEqual, Some(texts), Some(constant)) =
-        (comparison, a.as_string_opt(), b.as_string_opt::<i32>().filter(|b| b.len() == 1 && b.is_valid(0)))
-    {
-        let equal = are_equal(texts, constant.value(0).as_bytes());
-        return Ok(BooleanArray::new(
-            if comparison == Comparison::Equal { equal } else { !&equal },
-            a.nulls().cloned(),
-        ));
-    }
-    let kernel = match comparison {
-        Comparison::Equal => cmp::eq,
-        Comparison::NotEqual => cmp::neq,
-        Comparison::Less => cmp::lt,
-        Comparison::AtMost => cmp::lt_eq,
-        Comparison::Greater => cmp::gt,
-        Comparison::AtLeast => cmp::gt_eq,
-        Comparison::Same => cmp::not_distinct,
-    };
-    Ok(kernel(&Operand(a), &Operand(b))?)
-}
-
-/// Which strings equal one. Its length and its last eight bytes mostly decide, and take no call and no branch.
-fn are_equal(texts: &StringArray, wanted: &[u8]) -> BooleanBuffer {
-    let (ends, bytes) = (texts.value_offsets(), texts.value_data());
-    let tail = |bytes: &[u8]| match bytes.last_chunk() {
-        Some(&last) => u64::from_be_bytes(last),
-        None => bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-    };
-    let (mask, wanted_tail) = (!u64::MAX.unbounded_shl(8 * wanted.len().min(8) as u32), tail(wanted));
-    BooleanBuffer::collect_bool(texts.len(), |row| {
-        let (start, end) = (ends[row] as usize, ends[row + 1] as usize);
-        let is_like = (end - start == wanted.len()) & (tail(&bytes[..end]) & mask == wanted_tail);
-        if wanted.len() <= 8 { is_like } else { is_like && bytes[start..end] == *wanted }
-    })
 }
 
 fn is_in(values: &ArrayRef, list: &ArrayRef) -> Result<ArrayRef> {

@@ -9,6 +9,7 @@ mod bytes;
 mod calendar;
 mod cast;
 mod code;
+mod compare;
 mod documents;
 mod evaluate;
 mod jsonb;

@@ -14,6 +14,7 @@ mod check;
 mod padding;
 mod unpack;
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -260,7 +261,27 @@ impl Block {
         Columns(order.iter().map(|&by| self.column(by)).collect())
     }
 
-    /// The same, by one column.
+    /// The first of `rows`, which are of `partition`, that is not below `bound` in `order`. Its first `key_columns` mostly
+    /// decide, and a wide row's others then aren't looked at.
+    pub(crate) fn first_from(
+        &self,
+        (order, key_columns): (&[SortKey], usize),
+        partition: Partition,
+        rows: Range<usize>,
+        bound: &Key,
+    ) -> usize {
+        let last_key = || self.columns(&order[..key_columns]).key(partition, rows.end - 1);
+        match partition.cmp(&bound.partition()) {
+            Ordering::Less => rows.end,
+            Ordering::Equal if !bound.is_start() && !rows.is_empty() => match last_key().successor() <= *bound {
+                true => rows.end,
+                false => self.columns(order).first_from(partition, rows, bound),
+            },
+            _ => rows.start,
+        }
+    }
+
+    /// Its rows, by one column.
     #[inline]
     pub(crate) fn column(&self, by: SortKey) -> Column<'_> {
         Column::of(self.values(by.column), self.data_type(by.column), self.nulls(by.column), by)

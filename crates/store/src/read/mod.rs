@@ -13,6 +13,7 @@ pub mod vector;
 mod backward;
 mod count;
 mod cuts;
+mod decoded;
 mod gap;
 mod heads;
 mod locate;

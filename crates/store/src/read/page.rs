@@ -1,8 +1,6 @@
 //! Reading a trace in order, a page at a time. A page is first found, by searching blocks in place, and then unpacked
 //! as far as its reader needs.
 
-use std::cell::LazyCell;
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
@@ -14,6 +12,7 @@ use arrow::buffer::BooleanBuffer;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
+use super::decoded::Decoded;
 use super::filter::{self, RuntimeFilter};
 use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
@@ -34,6 +33,8 @@ pub struct Page {
     picks: Vec<Pick<Partition>>,
     /// Only a page that is one large key has any, and only [`Self::by_key`] reads them.
     gaps: Gaps,
+    /// See [`Self::shared`].
+    decoded: Option<Decoded>,
     cut: Cut,
     start: Key,
     /// Where the page ends.
@@ -220,6 +221,55 @@ impl Page {
         weights.fold(self.gaps.size().net_rows, i64::wrapping_add)
     }
 
+    /// For each partition that it has rows of: their number, and the sum of their weights.
+    pub fn sizes_by_partition(&self) -> BTreeMap<Partition, (usize, i64)> {
+        let (mut sizes, gaps) = (BTreeMap::new(), self.gaps.size());
+        sizes.extend((gaps.rows > 0).then(|| (self.start.partition(), (gaps.rows as usize, gaps.net_rows))));
+        for pick in &self.picks {
+            for ((partition, _), rows) in pick.ranges.iter().zip(pick.rows()) {
+                let (count, weight): &mut (usize, i64) = sizes.entry(*partition).or_default();
+                (*count, *weight) = (*count + rows.len(), weight.wrapping_add(pick.block.weight_of(rows)));
+            }
+        }
+        sizes
+    }
+
+    /// Just its rows in `ranges`, which rise, and begin and end where the page itself might.
+    pub fn within(&self, ranges: &[Range<Key>]) -> Self {
+        let order = (self.layout.order(), self.layout.key().len());
+        let narrow = |pick: &Pick<Partition>| {
+            let mut kept = Vec::new();
+            for (&(partition, _), rows) in pick.ranges.iter().zip(pick.rows()) {
+                let from = &ranges[ranges.partition_point(|range| range.end.partition() < partition)..];
+                for range in from.iter().take_while(|range| range.start.partition() <= partition) {
+                    let find = |bound| pick.block.first_from(order, partition, rows.clone(), bound);
+                    let start = if range.start <= self.start { rows.start } else { find(&range.start) };
+                    let end = if range.end >= self.end { rows.end } else { find(&range.end) };
+                    kept.extend((start < end).then_some((partition, start as u32..end as u32)));
+                }
+            }
+            (!kept.is_empty()).then(|| Pick { block: pick.block.clone(), ranges: kept })
+        };
+        let gaps = if ranges.iter().any(|it| it.contains(&self.start)) { self.gaps.clone() } else { Gaps::default() };
+        let picks = self.picks.iter().filter_map(narrow).collect();
+        Self { picks, gaps, ..Self::new(&self.layout, &(self.start.clone()..self.end.clone()), self.cut) }
+    }
+
+    /// The same page, for several readers: it keeps what one has had unpacked or sorted, for the next.
+    pub fn shared(self) -> Self {
+        Self { decoded: Some(Decoded::default()), ..self }
+    }
+
+    /// The rows of all its [vectors](Self::vectors), with the `wanted` columns at least, if it is [shared](Self::shared). A
+    /// reader whose `bounds` rule out most blocks gets none, as it had better unpack the others for itself.
+    pub fn shared_vectors(&self, max_rows: usize, bounds: &[Bounds], wanted: &[usize]) -> Option<Vec<Changes>> {
+        const SAMPLE: usize = 4;
+        let decoded = self.decoded.as_ref()?;
+        let mut sample = self.picks.iter().step_by(self.picks.len().div_ceil(SAMPLE).max(1));
+        let is_needed = sample.any(|pick| bounds.iter().all(|(column, ends)| pick.block.may_overlap(*column, ends)));
+        is_needed.then(|| decoded.vectors(max_rows, wanted, || self.vectors(max_rows, &[])))
+    }
+
     /// The rows that really are there. They need adding up only if a block has a negative weight.
     pub fn present(&self, wanted: Option<&[usize]>) -> Changes {
         let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
@@ -238,15 +288,20 @@ impl Page {
 
     /// The rows, added up as if they had no columns but those `wanted`.
     pub fn sorted(&self, wanted: Option<&[usize]>) -> Sorted {
-        unpack_sorted(&self.layout, &self.picks, wanted)
+        let sort = || unpack_sorted(&self.layout, &self.picks, wanted);
+        self.decoded.as_ref().map_or_else(sort, |decoded| decoded.sorted(wanted, sort))
     }
 
-    /// The same, of the rows that `keep` chooses, if it does. The others are not sorted.
+    /// The same, of the rows that `keep` chooses, if it does. The others are not sorted, unless it is shared.
     pub fn sorted_where(
         &self,
         wanted: Option<&[usize]>,
         keep: impl FnOnce(&Changes) -> Option<BooleanArray>,
     ) -> Sorted {
+        if self.decoded.is_some() {
+            let all = self.sorted(wanted);
+            return keep(all.changes()).map_or(all.clone(), |keep| all.filter(&keep));
+        }
         let (mut partitions, mut changes) = unpack(&self.layout, &self.picks, wanted);
         if let Some(keep) = keep(&changes) {
             (partitions, changes) =
@@ -296,6 +351,13 @@ impl Page {
     /// whose rows cancel may be among them.
     pub fn by_key(&self) -> (Sorted, Located) {
         assert!(self.cut == Cut::BetweenKeys, "part of a key");
+        match &self.decoded {
+            Some(decoded) => decoded.by_key.get_or_init(|| self.find_keys()).clone(),
+            None => self.find_keys(),
+        }
+    }
+
+    fn find_keys(&self) -> (Sorted, Located) {
         let Some(first) = self.picks.first().filter(|_| self.is_one_key()) else {
             return Located::of(&self.layout, &self.picks);
         };
@@ -392,6 +454,7 @@ impl Page {
             layout: layout.clone(),
             picks: Vec::new(),
             gaps: Gaps::default(),
+            decoded: None,
             cut,
             start: range.start.clone(),
             end: range.end.clone(),
@@ -453,12 +516,8 @@ impl Page {
     /// Picks a block's rows. If they are more than `allowed`, the page ends there.
     fn add(&mut self, block: Block, is_kept: impl Fn(Partition) -> bool, allowed: &mut Allowance) {
         let order = if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() };
-        let columns = LazyCell::new(|| block.columns(order));
-        let first_from = |partition, rows: Range<usize>, bound: &Key| match bound.partition().cmp(&partition) {
-            Ordering::Greater => rows.end,
-            Ordering::Equal if !bound.is_start() => columns.first_from(partition, rows, bound),
-            _ => rows.start,
-        };
+        let order = (order, self.layout.key().len());
+        let first_from = |partition, rows, bound: &Key| block.first_from(order, partition, rows, bound);
         let (mut ranges, mut is_full, row_bytes) = (Vec::new(), false, block.row_bytes().max(1));
         for (partition, rows) in
             block.partitions_from(self.start.partition()).filter(|(partition, _)| is_kept(*partition))
@@ -472,7 +531,11 @@ impl Page {
             if end - first > most {
                 // Between partitions is the cheapest place for the other runs to find.
                 let is_later = partition > self.start.partition();
-                let bound = if is_later { Key::start_of(partition) } else { columns.key(partition, first + most) };
+                let bound = if is_later {
+                    Key::start_of(partition)
+                } else {
+                    block.columns(order.0).key(partition, first + most)
+                };
                 is_full = bound > self.start;
                 self.end = if is_full { bound } else { bound.successor() };
                 end = first_from(partition, first..end, &self.end);
@@ -500,9 +563,9 @@ impl Pick<Partition> {
         if self.ranges.last().is_some_and(|(partition, _)| *partition < end.partition()) {
             return;
         }
-        let columns = self.block.columns(layout.order());
+        let order = (layout.order(), layout.key().len());
         self.ranges.retain_mut(|(partition, rows)| {
-            rows.end = columns.first_from(*partition, rows.start as usize..rows.end as usize, end) as u32;
+            rows.end = self.block.first_from(order, *partition, rows.start as usize..rows.end as usize, end) as u32;
             rows.start < rows.end
         });
     }

@@ -1,0 +1,124 @@
+//! Comparisons. Those of a column with a constant, which most filters are, have loops of their own.
+
+use std::ops::RangeInclusive;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::cmp;
+use arrow::datatypes::{ArrowNativeType, DataType};
+use seamline_core::Result;
+
+use super::Comparison;
+use crate::value::rows::{Operand, natives};
+
+pub(super) fn compare(comparison: Comparison, a: &ArrayRef, b: &ArrayRef) -> Result<BooleanArray> {
+    if let Some(holds) = with_constant(comparison, a, b) {
+        return Ok(BooleanArray::new(holds, a.nulls().cloned()));
+    }
+    let kernel = match comparison {
+        Comparison::Equal => cmp::eq,
+        Comparison::NotEqual => cmp::neq,
+        Comparison::Less => cmp::lt,
+        Comparison::AtMost => cmp::lt_eq,
+        Comparison::Greater => cmp::gt,
+        Comparison::AtLeast => cmp::gt_eq,
+        Comparison::Same => cmp::not_distinct,
+    };
+    Ok(kernel(&Operand(a), &Operand(b))?)
+}
+
+/// For which of `values` the comparison holds, if `constant` is one and their type has a loop for that.
+fn with_constant(comparison: Comparison, values: &ArrayRef, constant: &ArrayRef) -> Option<BooleanBuffer> {
+    fn by_rank<T: ArrowNativeType>(
+        comparison: Comparison,
+        [values, constant]: [&ArrayRef; 2],
+        rank: impl Fn(T) -> i64,
+    ) -> Option<BooleanBuffer> {
+        let constant = rank(natives(constant)[0]);
+        let range = match comparison {
+            Comparison::Equal | Comparison::NotEqual => constant..=constant,
+            Comparison::Less => i64::MIN..=constant.checked_sub(1)?,
+            Comparison::AtMost => i64::MIN..=constant,
+            Comparison::Greater => constant.checked_add(1)?..=i64::MAX,
+            Comparison::AtLeast => constant..=i64::MAX,
+            Comparison::Same => return None,
+        };
+        Some(BooleanBuffer::new(within(&natives::<T>(values), rank, range).into(), 0, values.len()))
+    }
+
+    if constant.len() != 1 || constant.is_null(0) || values.data_type() != constant.data_type() {
+        return None;
+    }
+    let both = [values, constant];
+    let holds = match values.data_type() {
+        DataType::Int16 => by_rank::<i16>(comparison, both, i64::from)?,
+        DataType::Int32 | DataType::Date32 => by_rank::<i32>(comparison, both, i64::from)?,
+        DataType::Int64 | DataType::Timestamp(..) => by_rank::<i64>(comparison, both, i64::from)?,
+        DataType::Float64 => by_rank(comparison, both, |bits: i64| bits ^ (bits >> 63 & i64::MAX))?,
+        DataType::Utf8 if matches!(comparison, Comparison::Equal | Comparison::NotEqual) => {
+            are_equal(values.as_string(), constant.as_string::<i32>().value(0).as_bytes())
+        }
+        _ => return None,
+    };
+    Some(if comparison == Comparison::NotEqual { !&holds } else { holds })
+}
+
+/// A bit for each of `values`, set if its `rank` is in `range`. It is compiled once for each width of vector.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+fn within<T: Copy>(values: &[T], rank: impl Fn(T) -> i64, range: RangeInclusive<i64>) -> Vec<u64> {
+    let (least, span) = (*range.start(), range.end().abs_diff(*range.start()));
+    let mut words = vec![0; values.len().div_ceil(64)];
+    for (values, word) in values.chunks(64).zip(&mut words) {
+        let mut bits = 0;
+        for (place, &value) in values.iter().enumerate() {
+            bits |= u64::from(rank(value).wrapping_sub(least) as u64 <= span) << place;
+        }
+        *word = bits;
+    }
+    words
+}
+
+/// Which strings equal one. Its length and its last eight bytes mostly decide, and take no call and no branch.
+fn are_equal(texts: &StringArray, wanted: &[u8]) -> BooleanBuffer {
+    let (ends, bytes) = (texts.value_offsets(), texts.value_data());
+    let tail = |bytes: &[u8]| match bytes.last_chunk() {
+        Some(&last) => u64::from_be_bytes(last),
+        None => bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    let (mask, wanted_tail) = (!u64::MAX.unbounded_shl(8 * wanted.len().min(8) as u32), tail(wanted));
+    BooleanBuffer::collect_bool(texts.len(), |row| {
+        let (start, end) = (ends[row] as usize, ends[row + 1] as usize);
+        let is_like = (end - start == wanted.len()) & (tail(&bytes[..end]) & mask == wanted_tail);
+        if wanted.len() <= 8 { is_like } else { is_like && bytes[start..end] == *wanted }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Float64Array, Int32Array, Int64Array, UInt32Array};
+    use arrow::compute::take;
+
+    use super::Comparison::*;
+    use super::*;
+
+    #[test]
+    fn a_constant_compares_as_a_column_of_it_does() {
+        let edges: [ArrayRef; 3] = [
+            Arc::new(Int64Array::from(vec![Some(i64::MIN), Some(-1), None, Some(0), Some(i64::MAX)])),
+            Arc::new(Int32Array::from(vec![i32::MIN, -1, 0, 1, i32::MAX])),
+            Arc::new(Float64Array::from(vec![f64::NEG_INFINITY, -1.5, -0.5, 0.0, 2.0, f64::INFINITY, f64::NAN])),
+        ];
+        for edges in edges {
+            let column = |of: &dyn Fn(u32) -> u32| take(&edges, &UInt32Array::from_iter_values((0..150).map(of)), None);
+            let values = column(&|row| row % edges.len() as u32).unwrap();
+            for at in 0..edges.len() {
+                for comparison in [Equal, NotEqual, Less, AtMost, Greater, AtLeast, Same] {
+                    let expected = compare(comparison, &values, &column(&|_| at as u32).unwrap()).unwrap();
+                    assert_eq!(compare(comparison, &values, &edges.slice(at, 1)).unwrap(), expected);
+                }
+            }
+        }
+    }
+}
