@@ -5,9 +5,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::{FilterBuilder, concat, take};
+use arrow::compute::{concat, take};
 use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -103,17 +103,6 @@ impl Changes {
             }));
             (!part.is_empty()).then_some(rows)
         })
-    }
-
-    /// The rows for which `keep` is true.
-    pub fn filter(&self, keep: &BooleanArray) -> Self {
-        let keep = FilterBuilder::new(keep).optimize().build();
-        let filter = |column: &dyn Array| keep.filter(column).expect("a mask of the same length");
-        let weights = filter(&Int64Array::new(self.weights.clone(), None));
-        Self {
-            columns: self.columns.iter().map(|column| filter(column)).collect(),
-            weights: weights.as_primitive::<Int64Type>().values().clone(),
-        }
     }
 
     /// The rows whose weights are positive.

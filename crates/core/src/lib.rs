@@ -36,6 +36,7 @@ mod command;
 mod commit;
 mod epoch;
 mod error;
+mod filter;
 mod id;
 mod identity;
 mod partition;
