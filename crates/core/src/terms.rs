@@ -12,6 +12,7 @@ pub type Term = (i32, i128);
 const TERM_BYTES: usize = 20;
 
 /// The terms in an encoded vector.
+#[inline]
 pub fn decode(bytes: &[u8]) -> impl Iterator<Item = Term> {
     bytes.as_chunks::<TERM_BYTES>().0.iter().map(|term| {
         let (bucket, amount) = term.split_first_chunk().expect("a whole term");
@@ -24,9 +25,15 @@ pub fn encode(terms: &mut [Term], out: &mut Vec<u8>) {
     terms.sort_unstable_by_key(|&(bucket, _)| bucket);
     for bucket in terms.chunk_by(|a, b| a.0 == b.0) {
         let amount = bucket.iter().fold(0i128, |sum, &(_, amount)| sum.wrapping_add(amount));
-        if amount != 0 {
-            out.extend(bucket[0].0.to_le_bytes());
-            out.extend(amount.to_le_bytes());
-        }
+        append((bucket[0].0, amount), out);
+    }
+}
+
+/// Appends one more term to an encoded vector, whose buckets must all be lower.
+#[inline]
+pub fn append((bucket, amount): Term, out: &mut Vec<u8>) {
+    if amount != 0 {
+        out.extend_from_slice(&bucket.to_le_bytes());
+        out.extend_from_slice(&amount.to_le_bytes());
     }
 }

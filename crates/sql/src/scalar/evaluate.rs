@@ -17,7 +17,7 @@ use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 
 use super::compare::compare;
-use super::sums::numerics_to_terms;
+use super::sums::{numerics_to_terms, small_numerics_to_terms};
 use super::{Calendar, Comparison, Function, Math, Node, Scalar, Sums, cast, position};
 use crate::value::rows::{self, Input, Operand, Output, Rows};
 use crate::value::{Type, key};
@@ -143,7 +143,7 @@ impl Scalar {
                     Result::<_>::Ok(())
                 };
                 for [when, then] in branches {
-                    let taken = &trues(&broadcast(when.run_where(&open, columns)?, rows)?) & &open;
+                    let taken = when.true_where(&open, columns)?;
                     open = &open & &!&taken;
                     add(taken, then)?;
                 }
@@ -167,7 +167,18 @@ impl Scalar {
                 Output::collect(self.ty, self.numerics(columns, rows)?.into_iter().map(Ok))
             }
             Function::Sums(Sums::ToTerms) if arguments[0].ty == Type::Numeric => {
-                numerics_to_terms(arguments[0].numerics(columns, rows)?)
+                match arguments[0].small_numerics(columns, rows) {
+                    Some(small) => small_numerics_to_terms(small),
+                    None => numerics_to_terms(arguments[0].numerics(columns, rows)?),
+                }
+            }
+            // The key of a double only makes its two zeros alike, which no other constant can tell apart.
+            Function::Compare(comparison)
+                if let (Type::Double, Node::Call(Function::Key, value)) = (arguments[0].ty, &arguments[0].node)
+                    && let Some(Some(constant)) = arguments[1].as_literal()
+                    && constant.parse().is_ok_and(|constant: f64| constant != 0.0) =>
+            {
+                Ok(Arc::new(compare(comparison, &value[0].run(columns, rows)?, &arguments[1].run(columns, rows)?)?))
             }
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
             Function::UnsupportedOnError => arguments[0].run(columns, rows).map_err(|error| {
@@ -206,8 +217,13 @@ impl Scalar {
         })
     }
 
+    /// The rows in `mask` for which this test is true.
+    pub(super) fn true_where(&self, mask: &BooleanBuffer, columns: &[ArrayRef]) -> Result<BooleanBuffer> {
+        Ok(&trues(&broadcast(self.run_where(mask, columns)?, mask.len())?) & mask)
+    }
+
     /// Like `run`, but only the rows in `mask` matter.
-    fn run_where(&self, mask: &BooleanBuffer, columns: &[ArrayRef]) -> Result<ArrayRef> {
+    pub(super) fn run_where(&self, mask: &BooleanBuffer, columns: &[ArrayRef]) -> Result<ArrayRef> {
         let wanted = mask.count_set_bits();
         if wanted == 0 {
             return Self::null(self.ty).constant();

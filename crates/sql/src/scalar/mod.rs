@@ -22,6 +22,7 @@ mod patterns;
 mod position;
 mod regex;
 mod sketch;
+mod small_numerics;
 mod strings;
 mod sums;
 mod templates;

@@ -18,6 +18,9 @@ impl Scalar {
     /// The values of a numeric expression.
     #[recursive]
     pub(super) fn numerics(&self, columns: &[ArrayRef], rows: usize) -> Result<Numerics> {
+        if let Some(small) = self.small_numerics(columns, rows) {
+            return Ok(small.into_iter().map(|value| value.map(Numeric::from)).collect());
+        }
         match (&self.node, self.arguments()) {
             (Node::Call(Function::Cast, _), [value]) if let Some((precision, scale)) = value.ty.digits() => {
                 let decimals = cast(value.ty, Rows(&[value.run(columns, rows)?], Type::inferred(precision, scale)))?;

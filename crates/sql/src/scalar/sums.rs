@@ -21,7 +21,7 @@ use super::arithmetic::check_float;
 use super::sketch;
 use crate::error::LIMIT_EXCEEDED;
 use crate::value::rows::{Input, Rows, length, reader, write_bytes};
-use crate::value::{Interval, Numeric, Rounding, Type, power_of_ten};
+use crate::value::{Interval, Numeric, Rounding, SmallNumeric, Type, power_of_ten};
 
 /// The powers of two that share a bucket. With 53 bits of mantissa, an amount then has at most 64.
 const BUCKET_BITS: i32 = 12;
@@ -111,6 +111,17 @@ impl Sums {
 /// The terms of numerics that were just computed, and so needn't be written as a column and read back.
 pub(super) fn numerics_to_terms(values: Vec<Option<Numeric>>) -> Result<ArrayRef> {
     to_terms(values.into_iter(), numeric_terms)
+}
+
+/// The same terms as [`numeric_terms`] gives, without big integers.
+pub(super) fn small_numerics_to_terms(values: Vec<Option<SmallNumeric>>) -> Result<ArrayRef> {
+    const BASE: i64 = 10_i64.pow(BUCKET_DIGITS);
+    write_bytes::<BinaryType, _>(values.into_iter().map(Ok), |value, out| {
+        let (whole, fraction) = value.split();
+        let amounts = [(-1, fraction), (0, whole % BASE), (1, whole / BASE), (SCALES + i32::from(value.scale()), 1)];
+        amounts.into_iter().for_each(|(bucket, amount)| terms::append((bucket, amount.into()), out));
+        Ok(())
+    })
 }
 
 fn values<'a, A: Input<'a>>(rows: Rows<'a>) -> impl Iterator<Item = Option<A>> {

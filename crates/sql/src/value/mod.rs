@@ -15,6 +15,7 @@ mod key;
 mod local;
 mod numeric;
 pub mod rows;
+mod small_numeric;
 mod text;
 pub mod time;
 pub mod zone;
@@ -31,6 +32,7 @@ pub use self::foreign::Foreign;
 pub use self::interval::Interval;
 pub use self::key::key;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
+pub use self::small_numeric::SmallNumeric;
 pub use self::text::{parse_boolean, parse_char, parse_hex, print_char};
 use crate::error::unsupported;
 

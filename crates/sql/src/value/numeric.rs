@@ -12,8 +12,8 @@ use num_traits::{Signed, ToPrimitive};
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
-use super::Type;
 use super::time::Cursor;
+use super::{SmallNumeric, Type};
 use crate::error::{INVALID_POWER, division_by_zero, unsupported};
 
 const MAX_WHOLE_DIGITS: i64 = 131_072;
@@ -227,6 +227,25 @@ impl Numeric {
         };
         let value = IBig::from(magnitude) * power_of_ten(zeros);
         Self::Finite(if bytes[0] == NEGATIVE { -value } else { value }, scale)
+    }
+
+    /// The same, if it is small.
+    #[inline]
+    pub fn decode_small(bytes: &[u8]) -> Option<SmallNumeric> {
+        let (bytes, scale) = bytes.split_last_chunk()?;
+        let scale = u8::try_from(u16::from_be_bytes(*scale)).ok()?;
+        let (mask, sign) = match bytes[0] {
+            ZERO => return SmallNumeric::new(0, scale),
+            NEGATIVE => (0xff, -1),
+            POSITIVE => (0, 1),
+            _ => return None,
+        };
+        let (exponent, digits) = bytes[1..bytes.len() - 1].split_first_chunk::<4>()?;
+        let count = ((i32::from_be_bytes(exponent.map(|byte| byte ^ mask)) ^ i32::MIN) + i32::from(scale)) as usize;
+        (count <= i64::MAX.ilog10() as usize).then(|| {
+            let leading = digits.iter().fold(0, |sum, byte| sum * 10 + i64::from((byte ^ mask) - b'0'));
+            SmallNumeric::new(sign * leading * POWERS[count - digits.len()] as i64, scale)
+        })?
     }
 
     pub fn scale(&self) -> Option<u32> {

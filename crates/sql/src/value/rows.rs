@@ -145,6 +145,7 @@ bytes! {
     Cow<'_, str> => Utf8Type, Ok;
     &[u8] => BinaryType, Ok;
     Vec<u8> => BinaryType, Ok;
+    [u8; 16] => BinaryType, Ok;
     Interval => LargeBinaryType, |interval| Ok(interval.encode());
 }
 

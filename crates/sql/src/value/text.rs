@@ -17,7 +17,7 @@ use super::datetime::{Qualifier, parse_interval, parse_timestamp};
 use super::json::{Json, Jsonb, parse_jsonb};
 use super::rows::{Input, Output};
 use super::time::{self, Cursor, DAY};
-use super::{Interval, MAX_NAME_BYTES, Numeric, Type};
+use super::{Interval, MAX_NAME_BYTES, Numeric, SmallNumeric, Type};
 use crate::error::{INVALID_CHARACTER, INVALID_TEXT, STRING_TOO_LONG, unsupported};
 
 impl Type {
@@ -36,7 +36,7 @@ impl Type {
             Self::Real => self.column(values, |text| self.parse_float::<f32>(text)),
             Self::Double => self.column(values, |text| self.parse_float::<f64>(text)),
             Self::Numeric => self.column(values, parse_numeric),
-            Self::Decimal { .. } => self.column(values, |text| parse_numeric(text)?.to_scaled(self)),
+            Self::Decimal { .. } => self.column(values, |text| self.parse_decimal(text)),
             Self::Text | Self::Varchar(_) | Self::Name => self.column(values, |text| self.fit(text)),
             Self::Char => self.column(values, |text| Ok(print_char(parse_char(text)))),
             Self::Foreign(foreign) => self.column(values, |text| Ok(foreign.stored(self.fit(text)?).into_owned())),
@@ -124,6 +124,13 @@ impl Type {
         parse: impl Fn(&'a str) -> Result<T>,
     ) -> Result<ArrayRef> {
         T::collect(self, values.map(|value| value.map(&parse).transpose()))
+    }
+
+    fn parse_decimal(self, text: &str) -> Result<i128> {
+        let (precision, scale) = self.digits().expect("a decimal");
+        let small = SmallNumeric::parse(text).and_then(|small| small.at_scale(scale));
+        let fitting = small.filter(|digits| digits.unsigned_abs().checked_ilog10() < Some(precision.into()));
+        fitting.map_or_else(|| parse_numeric(text)?.to_scaled(self), |digits| Ok(digits.into()))
     }
 
     fn invalid(self, text: &str) -> Error {
@@ -214,15 +221,33 @@ pub fn print_char(byte: u8) -> String {
 }
 
 /// 32 digits, perhaps in braces, with a hyphen after any four.
-fn parse_uuid(text: &str) -> Result<Vec<u8>> {
-    let bare = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text);
-    let is_grouped = bare.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
-    let bytes = hex::decode(bare.replace('-', "")).ok().filter(|bytes| is_grouped && bytes.len() == 16);
-    bytes.ok_or_else(|| Type::Uuid.invalid(text))
+/// A hyphen may follow any four digits but the last.
+fn parse_uuid(text: &str) -> Result<[u8; 16]> {
+    /// The value of each hexadecimal digit, and -1 for any other byte.
+    const DIGITS: [i8; 256] = {
+        let (mut digits, mut byte) = ([-1; _], 0);
+        while byte < digits.len() {
+            if let Some(value) = (byte as u8 as char).to_digit(16) {
+                digits[byte] = value as i8;
+            }
+            byte += 1;
+        }
+        digits
+    };
+    let mut rest = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text).as_bytes();
+    let mut bytes = [0; 16];
+    let read = bytes.as_chunks_mut().0.iter_mut().enumerate().try_for_each(|(place, pair)| {
+        let digits: &[u8; 4];
+        (digits, rest) = rest.strip_prefix(b"-").filter(|_| place > 0).unwrap_or(rest).split_first_chunk()?;
+        let value = digits.iter().fold(0, |value, &digit| value << 4 | i32::from(DIGITS[usize::from(digit)]));
+        u16::try_from(value).ok().map(|value| *pair = value.to_be_bytes())
+    });
+    if read.is_some() && rest.is_empty() { Ok(bytes) } else { Err(Type::Uuid.invalid(text)) }
 }
 
 fn parse_numeric(text: &str) -> Result<Numeric> {
-    Numeric::parse(text.trim_ascii()).unwrap_or_else(|| Err(Type::Numeric.invalid(text)))
+    let small = SmallNumeric::parse(text).map(|small| Ok(small.into()));
+    small.or_else(|| Numeric::parse(text.trim_ascii())).unwrap_or_else(|| Err(Type::Numeric.invalid(text)))
 }
 
 /// Pairs of digits, with any space between the pairs.

@@ -88,12 +88,24 @@ impl Groups {
         for start in (0..len).step_by(CHUNK_ROWS) {
             let keys = Vec::from_iter(keys.iter().map(|words| &words[start..len.min(start + CHUNK_ROWS)]));
             self.reserve(keys[0].len());
-            let (is_perfect, places) = (self.is_perfect(), self.places(&keys));
+            if self.is_perfect() {
+                let (slots, known) = (&mut self.slots[..], &mut self.words[0]);
+                groups.extend(keys[0].iter().enumerate().map(|(row, &word)| {
+                    if slots[word as usize] == EMPTY {
+                        slots[word as usize] = known.len() as u32;
+                        known.push(word);
+                        firsts.push((start + row) as u32);
+                    }
+                    slots[word as usize]
+                }));
+                continue;
+            }
+            let places = self.places(&keys);
             let (mask, slots) = (self.slots.len() - 1, &mut self.slots[..]);
             groups.extend(places.iter().map(|&place| slots[place as usize]));
             let groups = &mut groups[start..];
             let mut is_missed = Vec::from_iter(groups.iter().map(|&group| group == EMPTY));
-            for (known, given) in self.words.iter().zip(&keys).filter(|(known, _)| !is_perfect && !known.is_empty()) {
+            for (known, given) in self.words.iter().zip(&keys).filter(|(known, _)| !known.is_empty()) {
                 for ((is_missed, &group), &word) in is_missed.iter_mut().zip(&*groups).zip(*given) {
                     *is_missed |= known[(group as usize).min(known.len() - 1)] != word;
                 }

@@ -5,19 +5,19 @@
 
 mod groups;
 mod strings;
+mod term_totals;
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
-use foldhash::HashMap;
 use seamline_core::{Changes, dictionary, terms};
 
 use self::groups::{Groups, Part};
 use self::strings::StringIds;
+use self::term_totals::TermTotals;
 use crate::Layout;
-use crate::batch::consolidate::add_terms;
 use crate::order::Column;
 
 /// The rows that are added at a time. Their groups' cache lines stay in the CPU's cache from one column to the next.
@@ -46,8 +46,7 @@ enum Sum {
     Count(usize),
     /// At this word and the next, the low half first.
     Decimal(usize),
-    /// By group and bucket.
-    Terms(HashMap<(u32, i32), i128>),
+    Terms(TermTotals),
 }
 
 impl Combiner {
@@ -60,7 +59,7 @@ impl Combiner {
         };
         let sum_of = |data_type: &DataType| match data_type {
             DataType::Int64 => Sum::Count(reserve(1)),
-            DataType::Binary => Sum::Terms(HashMap::default()),
+            DataType::Binary => Sum::Terms(TermTotals::default()),
             _ => Sum::Decimal(reserve(2)),
         };
         let sums = Vec::from_iter(layout.types()[layout.first_sum()..].iter().map(sum_of));
@@ -83,7 +82,7 @@ impl Combiner {
 
     /// About how many bytes it holds.
     pub fn bytes(&self) -> usize {
-        let terms = |sum: &Sum| if let Sum::Terms(totals) = sum { totals.len() * GROUP_BYTES } else { 0 };
+        let terms = |sum: &Sum| if let Sum::Terms(totals) = sum { totals.bytes() } else { 0 };
         self.key_bytes
             + size_of_val(&*self.totals)
             + self.rows() * GROUP_BYTES
@@ -129,11 +128,9 @@ impl Combiner {
                         }
                     }
                     Sum::Terms(totals) => {
+                        let column = column.as_binary::<i32>();
                         for (row, &group) in (start..).zip(groups) {
-                            for (bucket, amount) in terms::decode(column.as_binary::<i32>().value(row)) {
-                                let total = totals.entry((group, bucket)).or_default();
-                                *total = total.wrapping_add(amount);
-                            }
+                            terms::decode(column.value(row)).for_each(|term| totals.add(group, term));
                         }
                     }
                 }
@@ -162,11 +159,7 @@ impl Combiner {
                     let sums = Decimal128Array::from_iter_values(totals().map(|it| join([it[word], it[word + 1]])));
                     Arc::new(sums.with_data_type(data_type.clone())) as ArrayRef
                 }
-                Sum::Terms(totals) => {
-                    let (groups, totals): (Vec<_>, Vec<_>) =
-                        totals.into_iter().map(|((group, bucket), amount)| (group, (bucket, amount))).unzip();
-                    add_terms(&groups, self.groups.len(), |index| [totals[index]])
-                }
+                Sum::Terms(totals) => totals.finish(self.groups.len()),
             });
         }
         Changes { columns, weights: totals().map(|it| it[0] as i64).collect() }

@@ -1,0 +1,127 @@
+//! Numeric expressions in machine integers, with a scale for each row.
+//!
+//! This is only ever a shortcut. It gives up on a whole batch at the first value that is too large, and at any error, and
+//! [the general way](super::numerics) then starts afresh. So it decides no row's fate.
+
+use arrow::array::ArrayRef;
+use arrow::buffer::BooleanBuffer;
+use recursive::recursive;
+use seamline_core::cancel::checkpoint;
+
+use super::{Arithmetic, Function, Node, Scalar};
+use crate::value::rows::{Input, reader};
+use crate::value::{Numeric, SmallNumeric, Type};
+
+/// A value for each row, or NULL.
+pub(super) type SmallNumerics = Vec<Option<SmallNumeric>>;
+
+/// The most levels of an expression that are tried. Each level of the general way may try again, so this bounds the waste.
+const MAX_DEPTH: usize = 12;
+
+impl Scalar {
+    /// The values of a numeric expression, if it is of a form that this handles, and all are small. A constant has just one.
+    pub(super) fn small_numerics(&self, columns: &[ArrayRef], rows: usize) -> Option<SmallNumerics> {
+        let all = || BooleanBuffer::new_set(if self.columns().is_empty() { 1 } else { rows });
+        self.has_small_form(MAX_DEPTH).then(|| self.small_where(&all(), columns))?
+    }
+
+    fn has_small_form(&self, depth: usize) -> bool {
+        use Arithmetic::{Add, Multiply, Subtract};
+        let Node::Call(function, arguments) = &self.node else { return true };
+        // Any other argument is evaluated twice if this gives up, so it must not try in turn.
+        let fits =
+            |it: &Self| if it.ty == Type::Numeric { it.has_small_form(depth - 1) } else { !it.computes_numerics() };
+        let is_handled = match function {
+            Function::Arithmetic(Add | Subtract | Multiply) | Function::Coalesce | Function::Case => true,
+            Function::Cast => arguments[0].ty == Type::Text || arguments[0].ty.digits().is_some(),
+            _ => false,
+        };
+        is_handled && depth > 0 && arguments.iter().all(fits)
+    }
+
+    #[recursive]
+    fn computes_numerics(&self) -> bool {
+        self.ty == Type::Numeric && !self.arguments().is_empty() || self.arguments().iter().any(Self::computes_numerics)
+    }
+
+    /// Only the rows in `mask` matter.
+    fn small_where(&self, mask: &BooleanBuffer, columns: &[ArrayRef]) -> Option<SmallNumerics> {
+        checkpoint(mask.len());
+        let Node::Call(function, arguments) = &self.node else { return self.read_small(mask, columns) };
+        let first = || arguments[0].small_where(mask, columns);
+        match function {
+            Function::Arithmetic(operation) => {
+                let (a, b) = (first()?, arguments[1].small_where(mask, columns)?);
+                match operation {
+                    Arithmetic::Add => combine(a, &b, SmallNumeric::checked_add),
+                    Arithmetic::Subtract => combine(a, &b, SmallNumeric::checked_sub),
+                    _ => combine(a, &b, SmallNumeric::checked_mul),
+                }
+            }
+            Function::Coalesce => arguments[1..].iter().try_fold(first()?, |mut values, next| {
+                let open = mask & &BooleanBuffer::collect_bool(mask.len(), |row| values[row].is_none());
+                next.fill_small(&open, columns, &mut values).map(|()| values)
+            }),
+            Function::Case => {
+                let (branches, [otherwise]) = arguments.as_chunks() else { unreachable!("a CASE ends with its ELSE") };
+                let (mut values, mut open) = (vec![None; mask.len()], mask.clone());
+                for [when, then] in branches {
+                    let taken = when.true_where(&open, columns).ok()?;
+                    then.fill_small(&taken, columns, &mut values)?;
+                    open = &open & &!&taken;
+                }
+                otherwise.fill_small(&open, columns, &mut values).map(|()| values)
+            }
+            _ => arguments[0].read_small(mask, columns),
+        }
+    }
+
+    /// Sets the `values` of the rows in `mask` to its own.
+    fn fill_small(&self, mask: &BooleanBuffer, columns: &[ArrayRef], values: &mut SmallNumerics) -> Option<()> {
+        if mask.count_set_bits() > 0 {
+            let own = self.small_where(mask, columns)?;
+            mask.set_indices().for_each(|row| values[row] = own[row]);
+        }
+        Some(())
+    }
+
+    /// Evaluates it in the ordinary way, and casts its values, which are exact numbers or texts.
+    fn read_small(&self, mask: &BooleanBuffer, columns: &[ArrayRef]) -> Option<SmallNumerics> {
+        fn each<'a, T: Input<'a>>(
+            array: &'a ArrayRef,
+            cast: impl Fn(T) -> Option<SmallNumeric>,
+        ) -> Option<SmallNumerics> {
+            let (read, mut all_fit) = (reader(array), true);
+            let mut cast = |value| {
+                cast(value).or_else(|| {
+                    all_fit = false;
+                    None
+                })
+            };
+            let values = (0..array.len()).map(|row| read(row).and_then(&mut cast)).collect();
+            all_fit.then_some(values)
+        }
+        let array = &self.run_where(mask, columns).ok()?;
+        let values = match self.ty {
+            Type::SmallInt => each(array, |value: i16| SmallNumeric::new(value, 0)),
+            Type::Int => each(array, |value: i32| SmallNumeric::new(value, 0)),
+            Type::BigInt => each(array, |value: i64| SmallNumeric::new(value, 0)),
+            Type::Decimal { scale, .. } => each(array, |value: i128| SmallNumeric::new(value, scale)),
+            Type::Numeric => each(array, Numeric::decode_small),
+            Type::Text => each(array, SmallNumeric::parse),
+            _ => None,
+        }?;
+        Some(if let [constant] = values[..] { vec![constant; mask.len()] } else { values })
+    }
+}
+
+fn combine(
+    mut values: SmallNumerics,
+    others: &SmallNumerics,
+    operation: impl Fn(SmallNumeric, SmallNumeric) -> Option<SmallNumeric>,
+) -> Option<SmallNumerics> {
+    for (value, other) in values.iter_mut().zip(others) {
+        *value = if let (Some(a), Some(b)) = (*value, *other) { Some(operation(a, b)?) } else { None };
+    }
+    Some(values)
+}
