@@ -121,6 +121,27 @@ impl ScanPositions {
         positions
     }
 
+    /// Its ranges as they would be with no rows scanned, and each partition's rows unless there are none. Those counts are all
+    /// that tells most partitions apart, so this form is far smaller.
+    pub fn split_counts(&self) -> (Ranges, Vec<u64>) {
+        let (mut ranges, mut last) = (Ranges::new(), None);
+        for (&partition, RelativeProgress(progress)) in self.ranges.iter() {
+            let uncounted = (&progress.uncovered, progress.epoch, &progress.chunked_catch_up);
+            if last.replace(uncounted) != Some(uncounted) {
+                ranges.insert(partition, RelativeProgress(Progress { rows_scanned: 0, ..progress.clone() }));
+            }
+        }
+        let counts = self.iter().take_while(|_| self.summary.rows_scanned > 0).map(|(_, it)| it.0.rows_scanned);
+        (ranges, counts.collect())
+    }
+
+    /// The reverse of [`Self::split_counts`].
+    pub fn with_counts(self, counts: &[u64]) -> Self {
+        let counted =
+            |((at, it), &rows_scanned): ((_, &RelativeProgress), _)| (at, Progress { rows_scanned, ..it.at(at) });
+        if counts.is_empty() { self } else { Self::new(self.iter().zip(counts).map(counted)) }
+    }
+
     /// Those of a flow that has seen all of its input, as of `epoch`.
     pub fn covering(epoch: Epoch, partitions: &[Partition]) -> Self {
         let nothing = Key::start_of(0)..Key::start_of(0);

@@ -10,7 +10,7 @@ use arrow::compute::{nullif, take};
 use arrow::datatypes::{DataType, Int64Type};
 use seamline_core::plan::Pick;
 use seamline_core::{Changes, Result};
-use seamline_store::{Located, Sorted};
+use seamline_store::{Layout, Located, Page, Sorted};
 use serde::{Deserialize, Serialize};
 
 use super::filter_project::FilterProject;
@@ -62,7 +62,43 @@ impl Reading {
     }
 }
 
+/// In groups of fewer rows than this, finding each one's first costs more than adding them all up.
+const SMALL_GROUP_ROWS: usize = 16;
+
 impl Reduce {
+    /// Its output for a page of its only input, if that has small groups and it reads only their weights and first rows.
+    pub(super) fn of_small_groups(&self, layout: &Layout, page: &Page, output: &mut Output<'_>) -> Option<Changes> {
+        let [FilterProject { filters, .. }] = &self.filter_projects[..] else { return None };
+        let depth_of = |(_, reading): &(usize, Reading)| match *reading {
+            Reading::Weight => Some(0),
+            Reading::Value(column) => layout.order().iter().position(|by| by.column == column).map(|place| place + 1),
+            _ => None,
+        };
+        let depth = self.readings.iter().try_fold(0, |deepest, reading| Some(depth_of(reading)?.max(deepest)))?;
+        if layout.first_sum() < layout.types().len() || !page.has_small_groups(SMALL_GROUP_ROWS) {
+            return None;
+        }
+        let columns = layout.order()[..depth].iter().map(|by| by.column).collect();
+        let rows = FilterProject { filters: filters.clone(), columns }.read(layout, page, output);
+        let (firsts, rows) = (UInt32Array::from(rows.rows_by_key(layout).firsts()), rows.changes());
+
+        let mut totals = vec![0_i64; rows.len() + 1];
+        (0..rows.len()).for_each(|row| totals[row + 1] = totals[row].wrapping_add(rows.weights[row]));
+        let ends = firsts.values().iter().skip(1).copied().chain([rows.len() as u32]);
+        let weight = |(&first, end): (&u32, u32)| totals[end as usize].wrapping_sub(totals[first as usize]);
+        let weights = Vec::from_iter(firsts.values().iter().zip(ends).map(weight));
+
+        let first = |column: usize| take(&rows.columns[column], &firsts, None).expect("rows in range");
+        let read = |&(_, reading): &(usize, Reading)| match reading {
+            Reading::Value(column) => first(column),
+            _ => reading.of_totals(&weights, &[]),
+        };
+        let columns = layout.key_columns().into_iter().map(first).chain(self.readings.iter().map(read)).collect();
+        let groups = Changes { columns, weights: vec![1; firsts.len()].into() };
+        let exists = BooleanBuffer::collect_bool(weights.len(), |group| weights[group] > 0);
+        Some(if exists.count_set_bits() == groups.len() { groups } else { groups.filter(&exists.into()) })
+    }
+
     pub(super) async fn of_groups(
         &self,
         keys: &Sorted,

@@ -4,7 +4,6 @@
 //! and goes to whichever worker owns that partition next. The two built-in rows follow from the commit's record, so they
 //! are made anew instead, and no damage to them outlasts a generation.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -20,10 +19,13 @@ use crate::graph::{ERRORS, Fingerprint, rows_of};
 
 /// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
 #[derive(Default, Serialize, Deserialize)]
-struct Positions<'a> {
+struct Positions {
     /// Each flow's place in `distinct`. The flows of all views that began to trail in one epoch have the same.
     by_flow: BTreeMap<(RelationId, usize), usize>,
-    distinct: Vec<Cow<'a, Ranges>>,
+    distinct: Vec<Ranges>,
+    /// For each of those, its [counts](ScanPositions::split_counts). Before format 26 they were within the ranges.
+    #[serde(default)]
+    rows_scanned: Vec<Vec<u64>>,
     made_by: BTreeMap<RelationId, Fingerprint>,
 }
 
@@ -34,7 +36,9 @@ impl Dataflow {
             for (flow, backfill) in view.build.iter().flat_map(|build| &build.backfills) {
                 let ranges = backfill.progress().ranges();
                 let place = *places.entry(std::ptr::from_ref(ranges)).or_insert_with(|| {
-                    positions.distinct.push(Cow::Borrowed(ranges));
+                    let (ranges, counts) = backfill.progress().split_counts();
+                    positions.distinct.push(ranges);
+                    positions.rows_scanned.push(counts);
                     positions.distinct.len() - 1
                 });
                 positions.by_flow.insert((*id, *flow), place);
@@ -100,8 +104,10 @@ impl Dataflow {
                 places.entry(flow).or_default().push(distinct.len() + place);
             }
             let had = Arc::<[_]>::from_iter(had);
+            let mut counts = theirs.rows_scanned.into_iter();
             for ranges in theirs.distinct {
-                distinct.push((ScanPositions::from_ranges(Arc::clone(&had), ranges.into_owned()), kept));
+                let positions = ScanPositions::from_ranges(Arc::clone(&had), ranges);
+                distinct.push((positions.with_counts(&counts.next().unwrap_or_default()), kept));
             }
         }
 

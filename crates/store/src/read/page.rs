@@ -373,6 +373,18 @@ impl Page {
         (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
     }
 
+    /// Whether a sample says that most of its rows have fewer than `rows` others of their key beside them in their block.
+    pub fn has_small_groups(&self, rows: usize) -> bool {
+        const SAMPLE: usize = 8;
+        let sample = self.picks.iter().step_by(self.picks.len().div_ceil(SAMPLE).max(1));
+        let vote = |pick: &Pick<Partition>| {
+            let (keys, Range { start, end }) = (pick.block.columns(self.layout.key()), pick.rows().next()?);
+            let is_large = start + rows < end && keys.compare(start, &keys, start + rows).is_eq();
+            Some(if is_large { -1 } else { 1 } * pick.block.rows() as i64)
+        };
+        !self.is_one_key() && sample.filter_map(vote).sum::<i64>() > 0
+    }
+
     /// Moves an end of over `max_bytes` back to a prefix of itself, if the page then still gets somewhere. The place of a row is as large as
     /// the row, and a reader holds several copies. The new end is not the place of a row: it only parts the rows before it from the rest.
     pub fn shorten_end(&mut self, max_bytes: usize) {
