@@ -31,7 +31,7 @@ use smallvec::SmallVec;
 use self::padding::Padding;
 pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted};
 use crate::order::{Column, Columns, Values};
-use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};
+use crate::packed::{Dictionary, Integers, Plane, StringPlanes};
 use crate::{Key, Layout, Sorted};
 
 /// The version of the footer, which is the top byte of the four that end a block.
@@ -473,7 +473,7 @@ fn pack_strings(column: &Column, rows: Range<usize>, out: &mut Vec<u8>) -> Strin
     let (mut dictionary, mut codes) = (Dictionary::new(), Vec::with_capacity(rows.len()));
     let repeats = column.try_strings(rows.clone(), |string| {
         codes.push(dictionary.code(string).into());
-        dictionary.entries.len() <= SMALL_DICTIONARY || dictionary.entries.len() * 2 <= codes.len()
+        dictionary.may_pay(codes.len(), rows.len())
     });
     if repeats {
         StringPlanes::pack(dictionary.entries, Some(&codes), out)

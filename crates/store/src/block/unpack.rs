@@ -1,5 +1,6 @@
 //! From rows of many blocks to one batch, with no copy in between.
 
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use arrow::array::{
     ArrayData, ArrayRef, BooleanArray, BooleanBufferBuilder, GenericByteArray, NullArray, UInt32Array, make_array,
 };
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
-use arrow::datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
+use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::{Changes, Partition, dictionary};
 
 use super::Block;
@@ -79,12 +80,21 @@ pub(crate) fn unpack_sorted(layout: &Layout, picks: &[Pick<Partition>], wanted: 
 struct Picked<'a> {
     blocks: Vec<(&'a Block, Places)>,
     len: usize,
+    /// Each row with the index of its block, if blocks have few, as after a lookup. Every access then misses the processor's
+    /// cache, so each kind is made for all rows in one tight loop, where the misses overlap.
+    scattered: Option<Vec<(u32, u32)>>,
 }
 
 impl<'a> Picked<'a> {
     fn new<L>(picks: &'a [Pick<L>]) -> Self {
         let blocks: Vec<_> = picks.iter().map(|pick| (&pick.block, Places::of(pick.rows()))).collect();
-        Self { len: blocks.iter().map(|(_, places)| places.len()).sum(), blocks }
+        let len = blocks.iter().map(|(_, places)| places.len()).sum();
+        let scattered = (blocks.len() > FEW_ROWS && len < blocks.len() * FEW_ROWS).then(|| {
+            let mut rows = Vec::with_capacity(len);
+            (0..).zip(&blocks).for_each(|(block, (_, places))| places.for_each(|row| rows.push((block, row as u32))));
+            rows
+        });
+        Self { blocks, len, scattered }
     }
 
     fn column(&self, column: usize, data_type: &DataType) -> ArrayRef {
@@ -136,9 +146,21 @@ impl<'a> Picked<'a> {
     }
 
     fn integers<T: Clone + Default>(&self, of: impl Fn(&Block) -> Integers, convert: impl Fn(i64) -> T) -> Vec<T> {
+        let planes = Vec::from_iter(self.blocks.iter().map(|(block, _)| of(block)));
+        if let Some(rows) = &self.scattered {
+            return rows.iter().map(|&(block, row)| convert(planes[block as usize].get(row as usize))).collect();
+        }
         let mut values = vec![T::default(); self.len];
         let mut rest = &mut values[..];
-        self.blocks.iter().for_each(|(block, places)| places.unpack(of(block), &mut rest, &convert));
+        for (index, (_, places)) in self.blocks.iter().enumerate() {
+            // A wide table's block has too few bytes of a column for the processor to start fetching ahead by itself.
+            if let Some((_, Places::Ranges(next))) = self.blocks.get(index + 1)
+                && let Some(rows) = next.first()
+            {
+                planes[index + 1].prefetch(rows.clone());
+            }
+            places.unpack(planes[index], &mut rest, &convert);
+        }
         values
     }
 
@@ -178,9 +200,23 @@ impl<'a> Picked<'a> {
     fn strings<T: ByteArrayType>(&self, column: usize, nulls: Option<NullBuffer>) -> ArrayRef {
         let (mut offsets, mut bytes) = (vec![T::Offset::default(); self.len + 1], Vec::new());
         let mut ends = &mut offsets[1..];
-        for (block, places) in &self.blocks {
-            let Values::PackedStrings(strings) = block.values(column) else { panic!("a block of another layout") };
-            strings.unpack(places, &mut bytes, ends.split_off_mut(..places.len()).expect("room"));
+        let planes = self.blocks.iter().map(|(block, _)| match block.values(column) {
+            Values::PackedStrings(strings) => strings,
+            _ => panic!("a block of another layout"),
+        });
+        let planes = Vec::from_iter(planes);
+        if let Some(rows) = &self.scattered {
+            let strings = Vec::from_iter(rows.iter().map(|&(block, row)| planes[block as usize].get(row as usize)));
+            black_box(strings.iter().filter_map(|string| string.first()).fold(0, |all, first| all ^ first));
+            bytes.reserve_exact(strings.iter().map(|string| string.len()).sum());
+            for (string, end) in strings.into_iter().zip(ends) {
+                bytes.extend_from_slice(string);
+                *end = T::Offset::usize_as(bytes.len());
+            }
+        } else {
+            for (strings, (_, places)) in planes.into_iter().zip(&self.blocks) {
+                strings.unpack(places, &mut bytes, ends.split_off_mut(..places.len()).expect("room"));
+            }
         }
         Arc::new(GenericByteArray::<T>::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
     }

@@ -67,7 +67,10 @@ pub fn sort(lead: &[impl Copy + Into<i64>], columns: &[ArrayRef], key: &[SortKey
         if sorter.tied_rows().is_empty() {
             break;
         }
-        sorter.add_column(&Column::new(columns, by));
+        let column = Column::new(columns, by);
+        if !sorter.keeps_all_ties(&column) {
+            sorter.add_column(&column);
+        }
     }
     sorter.refine();
     Sorting { bounds: indices_of(&sorter.starts), rows: sorter.rows }
@@ -118,6 +121,13 @@ impl Sorter {
         let repeats = sample.windows(2).filter(|pair| pair[0] == pair[1]).count();
         // A sample may miss all of a few words that many rows share.
         repeats * 6 > sample.len() || sample.len() * 8 < SAMPLE
+    }
+
+    /// Whether the rows of each tie are known to be equal in `column`, as a row and its retraction are in all. The ties must be current.
+    fn keeps_all_ties(&self, column: &Column) -> bool {
+        let Some((places, rows)) = &self.tied else { return false };
+        let mut pairs = places.iter().skip(1).zip(rows.windows(2)).filter(|(place, _)| !self.starts[**place as usize]);
+        pairs.all(|(_, pair)| column.compare(pair[0] as usize, column, pair[1] as usize).is_eq())
     }
 
     fn add_column(&mut self, column: &Column) {

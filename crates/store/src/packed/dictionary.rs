@@ -1,9 +1,11 @@
 //! Numbering distinct strings. Most strings that repeat are short, and those are handled as integers.
 
-use foldhash::HashMap;
+use std::hash::BuildHasher;
 
-/// So many distinct strings are always worth a dictionary; more, only while most rows repeat one.
-pub(crate) const SMALL_DICTIONARY: usize = 256;
+use foldhash::fast::RandomState;
+
+/// More distinct strings than this are worth a dictionary only while most rows repeat one.
+const SMALL_DICTIONARY: usize = 256;
 
 /// A string that has the rest of its buffer after it, so that a fixed number of bytes can be read whatever its length.
 #[derive(Clone, Copy)]
@@ -31,55 +33,83 @@ impl<'a> Prefix<'a> {
 /// The distinct strings so far, in the order that they came.
 pub(crate) struct Dictionary<'a> {
     pub entries: Vec<&'a [u8]>,
-    short: HashMap<Short, u32>,
-    long: HashMap<&'a [u8], u32>,
-    /// Short strings that were met lately, each with its code plus one.
-    recent: [(Short, u32); RECENT],
+    /// That of each entry.
+    digests: Vec<Digest>,
+    /// Each entry's index, at or after the place of its digest's hash.
+    slots: Vec<u32>,
+    seeds: RandomState,
 }
 
-/// A string's two words, and its length.
-type Short = (u64, u64, u8);
+/// The two words of a string of up to [`SHORT_BYTES`], or the hash of a longer one; and its length.
+type Digest = (u64, u64, usize);
 
-const RECENT: usize = 128;
-/// A dictionary that passes this many entries is given room for [`SMALL_DICTIONARY`] more.
-const FEW_ENTRIES: usize = 14;
+const SHORT_BYTES: usize = 16;
+const EMPTY: u32 = u32::MAX;
+/// The entries that there is room for at first, and the least number of slots for each.
+const FIRST_ENTRIES: usize = 64;
+const SLOTS_PER_ENTRY: usize = 4;
 
 impl<'a> Dictionary<'a> {
     pub fn new() -> Self {
         Self {
-            entries: Vec::new(),
-            short: HashMap::default(),
-            long: HashMap::default(),
-            recent: [Default::default(); _],
+            entries: Vec::with_capacity(FIRST_ENTRIES),
+            digests: Vec::with_capacity(FIRST_ENTRIES),
+            slots: vec![EMPTY; FIRST_ENTRIES * SLOTS_PER_ENTRY],
+            seeds: RandomState::default(),
         }
     }
 
     /// The index of `string` among the entries.
     #[inline(always)]
     pub fn code(&mut self, string: Prefix<'a>) -> u32 {
-        if string.len > 16 {
-            return self.look_up(string.bytes(), None);
+        let is_short = string.len <= SHORT_BYTES;
+        let digest = match is_short {
+            true => (string.word(0), string.word(8), string.len),
+            false => (self.seeds.hash_one(string.bytes()), 0, string.len),
+        };
+        let mut place = self.place(digest);
+        while let code = self.slots[place]
+            && code != EMPTY
+        {
+            if self.digests[code as usize] == digest && (is_short || self.entries[code as usize] == string.bytes()) {
+                return code;
+            }
+            place = (place + 1) & (self.slots.len() - 1);
         }
-        let short = (string.word(0), string.word(8), string.len as u8);
-        let mixed = (short.0 ^ short.0 >> 32 ^ short.1.swap_bytes() ^ short.1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let slot = (mixed >> (u64::BITS - RECENT.ilog2())) as usize;
-        if self.recent[slot].0 != short || self.recent[slot].1 == 0 {
-            self.recent[slot] = (short, self.look_up(string.bytes(), Some(short)) + 1);
+        let code = self.entries.len() as u32;
+        self.slots[place] = code;
+        self.entries.push(string.bytes());
+        self.digests.push(digest);
+        if self.entries.len() * SLOTS_PER_ENTRY > self.slots.len() {
+            self.grow();
         }
-        self.recent[slot].1 - 1
+        code
     }
 
-    fn look_up(&mut self, string: &'a [u8], short: Option<Short>) -> u32 {
-        let next = self.entries.len() as u32;
-        if self.entries.len() == FEW_ENTRIES {
-            // A block is small, so growing the tables step by step would be much of what packing it costs.
-            if short.is_some() { self.short.reserve(SMALL_DICTIONARY) } else { self.long.reserve(SMALL_DICTIONARY) }
+    /// Whether it may be worth having for so many `rows`, of which it has `seen` the first.
+    ///
+    /// Of `n` draws from `d` strings, about `n² / 2d` are repeats. So a few dozen rows show that there are more strings than rows.
+    #[inline]
+    pub fn may_pay(&self, seen: usize, rows: usize) -> bool {
+        /// The repeats that chance may have withheld.
+        const SLACK: usize = 3;
+        let repeats = seen - self.entries.len();
+        2 * repeats >= seen || self.entries.len() <= SMALL_DICTIONARY && seen * seen <= 2 * rows * (repeats + SLACK)
+    }
+
+    #[inline(always)]
+    fn place(&self, digest: Digest) -> usize {
+        self.seeds.hash_one(digest) as usize & (self.slots.len() - 1)
+    }
+
+    fn grow(&mut self) {
+        self.slots = vec![EMPTY; self.slots.len() * 4];
+        for (code, &digest) in (0..).zip(&self.digests) {
+            let mut place = self.place(digest);
+            while self.slots[place] != EMPTY {
+                place = (place + 1) & (self.slots.len() - 1);
+            }
+            self.slots[place] = code;
         }
-        let code = *match short {
-            Some(short) => self.short.entry(short).or_insert(next),
-            None => self.long.entry(string).or_insert(next),
-        };
-        self.entries.extend((code == next).then_some(string));
-        code
     }
 }

@@ -1,5 +1,7 @@
 //! Integers as fixed-width offsets on a grid, so that any one is read in place with a single load.
 
+use std::ops::Range;
+
 use arrow::buffer::NullBuffer;
 use serde::{Deserialize, Serialize};
 
@@ -128,6 +130,21 @@ impl Integers<'_> {
         let bit = row * self.bits;
         let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
         self.base.wrapping_add((word >> (bit % 8) & self.mask).wrapping_mul(self.step) as i64)
+    }
+
+    /// Has the processor start to fetch the first bytes of some rows into its cache.
+    #[inline]
+    pub fn prefetch(self, rows: Range<usize>) {
+        const LINE_BYTES: usize = 64;
+        const MAX_LINES: usize = 16;
+        for _line in self.bytes[rows.start * self.bits / 8..rows.end * self.bits / 8].chunks(LINE_BYTES).take(MAX_LINES)
+        {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: every x86-64 processor has the instruction, which reads nothing.
+            unsafe {
+                std::arch::x86_64::_mm_prefetch(_line.as_ptr().cast(), std::arch::x86_64::_MM_HINT_T0);
+            }
+        }
     }
 
     /// Their one value, if they are all the same.

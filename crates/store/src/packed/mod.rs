@@ -7,7 +7,7 @@ pub(crate) mod narrow;
 mod places;
 mod strings;
 
-pub(crate) use dictionary::{Dictionary, Prefix, SMALL_DICTIONARY};
+pub(crate) use dictionary::{Dictionary, Prefix};
 pub(crate) use grid::{Grid, extremes};
 pub(crate) use integers::{Integers, Plane};
 pub(crate) use places::{FEW_ROWS, Places};
