@@ -185,7 +185,7 @@ impl Operator {
             Self::Window(window) if window.reach.is_some() => {
                 window.scan_range(inputs, range.start.clone()..page.end.clone(), &page.sorted(None), output).await?;
             }
-            Self::Reduce(reduce) if let Some(rows) = reduce.of_small_groups(layout, page, output) => {
+            Self::Reduce(reduce) if let Some(rows) = reduce.scan_small(layout, page, output) => {
                 output.emit(&rows).await
             }
             Self::Window(window) => window.scan_groups(&page.by_key().1, output).await?,

@@ -67,7 +67,7 @@ const SMALL_GROUP_ROWS: usize = 16;
 
 impl Reduce {
     /// Its output for a page of its only input, if that has small groups and it reads only their weights and first rows.
-    pub(super) fn of_small_groups(&self, layout: &Layout, page: &Page, output: &mut Output<'_>) -> Option<Changes> {
+    pub(super) fn scan_small(&self, layout: &Layout, page: &Page, output: &mut Output<'_>) -> Option<Changes> {
         let [FilterProject { filters, .. }] = &self.filter_projects[..] else { return None };
         let depth_of = |(_, reading): &(usize, Reading)| match *reading {
             Reading::Weight => Some(0),
