@@ -9,7 +9,9 @@ One file for each decision: the problem, the options with their numbers, and the
 | [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design. Start here |
 | [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
-| [vectors](vectors.md) | scans in cache-sized vectors, hash aggregation by packed keys, and why views don't share a scan |
+| [vectors](vectors.md) | scans in cache-sized vectors, hash aggregation by packed keys, and a first trial of shared scans |
+| [shared-scans](shared-scans.md) | pages that span partitions, and are unpacked once for many views |
+| [kernels](kernels.md) | filters, small numerics, and wide rows with random keys |
 | [seeds](seeds.md) | starting a filter or a roll-up from another view's state |
 | [fingerprints](fingerprints.md) | why a view that is lowered again has the same flows, and what happens if it hasn't |
 | [hot-keys](hot-keys.md) | scanning one partition on many threads, and salting a hot key |

@@ -86,7 +86,9 @@ def rows_query(table: str, source: str, sizes: dict[str, int], seed: int) -> str
 class LiveLoad:
     """Replaces random rows of every table. Its batches are made beforehand, so that sending them takes little time."""
 
-    def __init__(self, db: duckdb.DuckDBPyConnection, producers: dict[str, Producer], batches: dict[str, list[pa.RecordBatch]]):
+    def __init__(
+        self, db: duckdb.DuckDBPyConnection, producers: dict[str, Producer], batches: dict[str, list[pa.RecordBatch]]
+    ):
         self.db, self.producers, self.batches, self.ticks, self.is_stopped = db, producers, batches, 0, False
 
     def start(self) -> None:
@@ -109,10 +111,14 @@ class LiveLoad:
         for table, batches in self.batches.items():
             self.producers[table].await_commit()
             # No row is twice in half a cycle, and every row is once.
-            latest = pa.Table.from_batches(batches[tick % CYCLE_TICKS] for tick in range(self.first, self.ticks)[-CYCLE_TICKS // 2 :])
+            latest = pa.Table.from_batches(
+                batches[tick % CYCLE_TICKS] for tick in range(self.first, self.ticks)[-CYCLE_TICKS // 2 :]
+            )
             key = latest.column_names[0]
             self.db.register("latest", latest)
-            self.db.execute(f"DELETE FROM {table} WHERE {key} IN (SELECT cast_to_type({key}, (SELECT {key} FROM {table})) FROM latest)")
+            self.db.execute(
+                f"DELETE FROM {table} WHERE {key} IN (SELECT cast_to_type({key}, (SELECT {key} FROM {table})) FROM latest)"
+            )
             self.db.execute(f"INSERT INTO {table} FROM latest")
         return share
 
@@ -121,7 +127,10 @@ def prepare(db: duckdb.DuckDBPyConnection, rows: int, rate: int) -> dict[str, li
     """Fills DuckDB's tables, and returns the batches of one cycle of the live load."""
     seed, sizes, batches = random.getrandbits(30), {table: int(rows * share) for table, share in SHARES.items()}, {}
     for table, size in sizes.items():
-        db.execute(f"CREATE TABLE {table} AS " + rows_query(table, f"(SELECT range AS i, 0 AS version FROM range({size}))", sizes, seed))
+        db.execute(
+            f"CREATE TABLE {table} AS "
+            + rows_query(table, f"(SELECT range AS i, 0 AS version FROM range({size}))", sizes, seed)
+        )
         per_tick = max(1, round(rate * SHARES[table] * TICK_S))
         chosen = f"SELECT range AS i FROM range({size}) ORDER BY hash(range) LIMIT {per_tick * CYCLE_TICKS // 2}"
         changes = rows_query(table, f"({chosen}), (VALUES (1), (2)) v (version) ORDER BY version, hash(i)", sizes, seed)
@@ -148,7 +157,9 @@ def time_duckdb(db: duckdb.DuckDBPyConnection, query: str) -> float:
     return time.perf_counter() - began
 
 
-def time_view(db: duckdb.DuckDBPyConnection, creator: psycopg.Connection, reader: psycopg.Connection, live: LiveLoad, query: str) -> dict:
+def time_view(
+    db: duckdb.DuckDBPyConnection, creator: psycopg.Connection, reader: psycopg.Connection, live: LiveLoad, query: str
+) -> dict:
     live.start()
     time.sleep(2)
     began = time.perf_counter()
@@ -170,8 +181,16 @@ def time_view(db: duckdb.DuckDBPyConnection, creator: psycopg.Connection, reader
 def main() -> None:
     parser = argparse.ArgumentParser(prog="peers/run payments", description=__doc__)
     parser.add_argument("--rows", type=int, default=10_000_000, help="the rows of all tables (10M)")
-    parser.add_argument("--rate", type=int, default=100_000, help="changes a second, up to a tenth of the rows (100,000)")
-    parser.add_argument("--views", type=lambda text: text.split(","), default=list(QUERIES), metavar="NAME,...", help="which to time (all)")
+    parser.add_argument(
+        "--rate", type=int, default=100_000, help="changes a second, up to a tenth of the rows (100,000)"
+    )
+    parser.add_argument(
+        "--views",
+        type=lambda text: text.split(","),
+        default=list(QUERIES),
+        metavar="NAME,...",
+        help="which to time (all)",
+    )
     options = parser.parse_args()
     if options.rate * CYCLE_TICKS / 2 * TICK_S > options.rows:
         parser.error("--rate may be a tenth of --rows at most")
