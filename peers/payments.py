@@ -1,7 +1,8 @@
-"""Times ordinary views of a payments schema under heavy load, and the same queries in DuckDB on its own tables and the same cores.
+"""Times ordinary views of a payments schema under heavy load, and the same queries in DuckDB on its own tables.
 
-Keys are UUIDs and texts, and any of them is as likely to change as another. Rows are wide, and have decimals and JSON. A view's time runs
-from CREATE MATERIALIZED VIEW until another worker has read a row. The load then stops, and all its rows are compared with DuckDB's.
+Keys are UUIDs and texts, and any of them is as likely to change as another. Rows are wide, and have decimals and JSON.
+A view's time runs from CREATE MATERIALIZED VIEW until another worker has read a row. The load then stops, and all the
+view's rows are compared with DuckDB's.
 """
 
 import argparse
@@ -38,13 +39,16 @@ QUERIES = {
     " FROM payments WHERE CAST(details -> 'risk' ->> 'score' AS int) > 50 GROUP BY 1",
     "by_category": "SELECT category, date_trunc('day', created) AS day, sum(amount) AS total"
     " FROM payments JOIN merchants USING (merchant_id) GROUP BY 1, 2",
-    "by_country": "SELECT country, status, sum(amount) AS total FROM payments JOIN accounts USING (account_id) GROUP BY 1, 2",
-    "refund_chain": "SELECT country, category, count(*) AS n, sum(refunded) AS total FROM refunds JOIN payments USING (payment_id)"
+    "by_country": "SELECT country, status, sum(amount) AS total"
+    " FROM payments JOIN accounts USING (account_id) GROUP BY 1, 2",
+    "refund_chain": "SELECT country, category, count(*) AS n, sum(refunded) AS total"
+    " FROM refunds JOIN payments USING (payment_id)"
     " JOIN accounts USING (account_id) JOIN merchants USING (merchant_id) GROUP BY 1, 2",
     "payers": "SELECT merchant_id, count(DISTINCT account_id) AS n FROM payments GROUP BY 1",
     "largest": "SELECT merchant_id, max(amount) AS most FROM payments GROUP BY 1",
     "latest": "SELECT account_id, payment_id, amount FROM (SELECT account_id, payment_id, amount,"
-    " row_number() OVER (PARTITION BY account_id ORDER BY created DESC, payment_id) AS place FROM payments) ranked WHERE place = 1",
+    " row_number() OVER (PARTITION BY account_id ORDER BY created DESC, payment_id) AS place"
+    " FROM payments) ranked WHERE place = 1",
 }
 
 
@@ -69,16 +73,20 @@ def rows_query(table: str, source: str, sizes: dict[str, int], seed: int) -> str
     extras = [f"'tag_' || {draw(30 + n, 10 ** (1 + n % 6))}" if n % 2 else draw(30 + n, 10**n) for n in range(1, 13)]
     columns = {
         "merchants": f"{merchant('i')} AS merchant_id, 'category_' || {draw(1, 40)} AS category",
-        "accounts": f"{uuid('i')} AS account_id, 'country_' || {skewed(2, 100)} AS country, {draw(3, 10**9)} || '@example.com' AS email",
+        "accounts": f"""{uuid("i")} AS account_id, 'country_' || {skewed(2, 100)} AS country,
+            {draw(3, 10**9)} || '@example.com' AS email""",
         "payments": f"""{uuid("i")} AS payment_id, {uuid(skewed(4, sizes["accounts"]))} AS account_id,
             {merchant(skewed(5, sizes["merchants"]))} AS merchant_id, {money(6, 10**6)} AS amount,
-            CASE WHEN {draw(7, 4)} > 0 THEN {money(8, 500)} END AS fee, ({draw(9, 20_000)} * 0.0001)::decimal(8, 4) AS rate,
-            ['paid', 'open', 'failed', 'disputed'][1 + {skewed(10, 4)}] AS status, ['USD', 'EUR', 'JPY'][1 + {draw(11, 3)}] AS currency,
+            CASE WHEN {draw(7, 4)} > 0 THEN {money(8, 500)} END AS fee,
+            ({draw(9, 20_000)} * 0.0001)::decimal(8, 4) AS rate,
+            ['paid', 'open', 'failed', 'disputed'][1 + {skewed(10, 4)}] AS status,
+            ['USD', 'EUR', 'JPY'][1 + {draw(11, 3)}] AS currency,
             make_timestamp({draw(12, 90 * 86400 * 10**6)}) AS created,
             json_object('channel', ['web', 'app', 'store'][1 + {draw(13, 3)}], 'tip', {money(14, 2000)},
                 'risk', json_object('score', {draw(15, 100)})) AS details,
             {", ".join(f"{extra} AS extra_{n}" for n, extra in enumerate(extras))}""",
-        "refunds": f"'re_' || md5(i::text) AS refund_id, {uuid(draw(16, sizes['payments']))} AS payment_id, {money(17, 10**5)} AS refunded",
+        "refunds": f"""'re_' || md5(i::text) AS refund_id, {uuid(draw(16, sizes["payments"]))} AS payment_id,
+            {money(17, 10**5)} AS refunded""",
     }
     return f"SELECT {columns[table]} FROM {source}"
 
@@ -88,7 +96,7 @@ class LiveLoad:
 
     def __init__(
         self, db: duckdb.DuckDBPyConnection, producers: dict[str, Producer], batches: dict[str, list[pa.RecordBatch]]
-    ):
+    ) -> None:
         self.db, self.producers, self.batches, self.ticks, self.is_stopped = db, producers, batches, 0, False
 
     def start(self) -> None:
@@ -116,9 +124,8 @@ class LiveLoad:
             )
             key = latest.column_names[0]
             self.db.register("latest", latest)
-            self.db.execute(
-                f"DELETE FROM {table} WHERE {key} IN (SELECT cast_to_type({key}, (SELECT {key} FROM {table})) FROM latest)"
-            )
+            keys = f"SELECT cast_to_type({key}, (SELECT {key} FROM {table})) FROM latest"
+            self.db.execute(f"DELETE FROM {table} WHERE {key} IN ({keys})")
             self.db.execute(f"INSERT INTO {table} FROM latest")
         return share
 
