@@ -1,6 +1,4 @@
-//! The numerics whose digits fit in 64 bits, as nearly all do. An operation gives `None` where it takes a [`Numeric`].
-
-use super::Numeric;
+//! The numerics whose digits fit in 64 bits, as nearly all do. An operation gives `None` where it takes a big integer.
 
 /// The most digits after the point.
 const MAX_SCALE: u8 = 18;
@@ -17,14 +15,8 @@ const POWERS: [i64; MAX_SCALE as usize + 1] = {
 /// An integer, and how many of its digits follow the point.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SmallNumeric {
-    digits: i64,
+    pub(super) digits: i64,
     scale: u8,
-}
-
-impl From<SmallNumeric> for Numeric {
-    fn from(small: SmallNumeric) -> Self {
-        Self::new(small.digits, small.scale.into())
-    }
 }
 
 impl SmallNumeric {
@@ -82,34 +74,5 @@ impl SmallNumeric {
     #[inline]
     pub fn checked_mul(self, other: Self) -> Option<Self> {
         Self::new(self.digits.checked_mul(other.digits)?, self.scale + other.scale)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn whatever_a_small_numeric_gives_a_large_one_gives_too() {
-        let texts = "0 -0 0.00 1 -1. 007 12.50 -0.001 1000 3037000500 999999999999999999 -99999999.999999999 \
-            0.0000000000000001 9223372036854775807 -9223372036854775808 9223372036854775808 1e30 1e-19 .5 NaN -inf";
-        let mut smalls = Vec::new();
-        for text in texts.split(' ') {
-            let (large, mut stored) = (Numeric::parse(text).unwrap().unwrap(), Vec::new());
-            large.clone().encode(&mut stored).unwrap();
-            for small in [SmallNumeric::parse(text), Numeric::decode_small(&stored)].into_iter().flatten() {
-                assert_eq!(Numeric::from(small), large, "{text}");
-                smalls.push(small);
-            }
-        }
-        assert!(smalls.len() > 25);
-        assert_eq!(["", "-", ".", "1.2.3", "--1", "1 "].map(SmallNumeric::parse), [None; 6]);
-        for (&a, &b) in smalls.iter().flat_map(|a| smalls.iter().map(move |b| (a, b))) {
-            let (x, y) = (Numeric::from(a), Numeric::from(b));
-            let expected = [x.add(&y), x.add(&y.clone().negate()), x.multiply(&y)];
-            for (small, large) in [a.checked_add(b), a.checked_sub(b), a.checked_mul(b)].into_iter().zip(expected) {
-                assert!(small.is_none_or(|small| Numeric::from(small) == large), "{x} and {y}");
-            }
-        }
     }
 }
