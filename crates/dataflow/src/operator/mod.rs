@@ -287,7 +287,7 @@ impl Operator {
             .map(|(filter_project, changes)| filter_project.select(changes, output));
         let mut changes = Vec::from_iter(seen);
         if let (Self::TopN(top_n), Some(cutoffs)) = (self, output.cutoffs)
-            && let Some(by) = top_n.order.first()
+            && let by @ [_, ..] = &top_n.order[..]
         {
             changes[0] = cutoffs.prune(&changes[0], GroupOrder { key: update.before[0].layout().key(), by });
         }

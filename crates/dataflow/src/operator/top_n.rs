@@ -100,7 +100,7 @@ impl TopN {
         };
         let matters = Vec::from_iter(found.by_key(keys.len()).zip(changed.by_key(keys.len())).map(matters));
         if let Some(cutoffs) = cutoffs {
-            cutoffs.note(&found.changes, GroupOrder { key: winners.layout().key(), by: &order[0] }, lasts.into_iter());
+            cutoffs.note(&found.changes, GroupOrder { key: winners.layout().key(), by: order }, lasts.into_iter());
         }
         Ok(changes.filter(&changed.keys.iter().map(|&key| matters[key as usize]).collect()))
     }
@@ -114,7 +114,7 @@ impl TopN {
         output: &mut Output<'_>,
     ) -> Result<()> {
         let (rows, ranked) = self.rank_groups(keys, input, output).await?;
-        if let (Some(cutoffs), Some(by), 1) = (output.cutoffs, self.order.first(), sign) {
+        if let (Some(cutoffs), by @ [_, ..], 1) = (output.cutoffs, &self.order[..], sign) {
             let lasts = ranked.iter().filter(|it| *it.ranks.end() as u64 == self.limit).map(|it| it.row as usize);
             cutoffs.note(&rows, GroupOrder { key: input.layout().key(), by }, lasts);
         }
