@@ -28,6 +28,8 @@ import psycopg
 import pyarrow as pa
 from pyarrow import flight
 
+from duck import convert
+
 CORES = 8
 BATCH_ROWS = 50_000
 #: The changes a second that the live load makes to all tables together, in proportion to their sizes.
@@ -36,10 +38,20 @@ CHANGES_PER_S = 20_000
 CHECKED_ROWS = 50_000
 #: How long the live load runs on with all views kept, before their upkeep is read.
 UPKEEP_S = 10
-QUERIES = Path(__file__).parent.parent / "tests/tpch"
+ROOT = Path(__file__).parent.parent
+#: The tables of each suite, and the file of its queries.
+SUITES = {
+    "tpcds": ("tpcds", None),
+    "tpch": ("tpch", "tests/tpch/queries.sql"),
+    "everyday": ("tpch", "tests/tpch/everyday.sql"),
+    "stateful": ("bench", "peers/stateful.sql"),
+}
+#: The rows of the benchmark's tables at scale 1.
+BENCH_ROWS = 4_000_000
 
 #: The primary keys that are not just a table's first column.
 KEYS = {
+    "tracking": "shipment_id, seq",
     "partsupp": "ps_partkey, ps_suppkey",
     "lineitem": "l_orderkey, l_linenumber",
     "inventory": "inv_date_sk, inv_item_sk, inv_warehouse_sk",
@@ -55,7 +67,8 @@ KEYS = {
 def arguments():
     parser = argparse.ArgumentParser(prog="peers/run tpc", description=__doc__)
     add = parser.add_argument
-    add("suite", choices=["tpcds", "tpch", "everyday"], help="the queries; the everyday ones read TPC-H's tables")
+    add("suite", choices=SUITES, help="the queries; everyday ones read TPC-H's tables, and stateful ones the benchmark's")
+    add("--cores", type=int, default=CORES, help="the cores of each system; Seamline has a worker for every two (8)")
     add("--scale", type=float, default=10, help="the scale factor (10)")
     # Saves the time of the other queries; the saving was not measured. Off so that a total covers them all. Turn it on
     # while you work on a few. No journal entry covers it; the nearest is journal/join-rewrites.md.
@@ -79,10 +92,11 @@ def arguments():
     return parser.parse_args()
 
 
-def open_duckdb(suite, scale, folder):
+def open_duckdb(suite, scale, folder, cores):
     """A database with the suite's tables, which are generated unless `folder` has them, and the suite's queries."""
-    path = folder / f"{'tpcds' if suite == 'tpcds' else 'tpch'}-{scale:g}.duckdb"
-    is_new, db = not path.exists(), duckdb.connect(path, config={"threads": CORES})
+    tables, queries = SUITES[suite]
+    path = folder / f"{tables}-{scale:g}.duckdb"
+    is_new, db = not path.exists(), duckdb.connect(path, config={"threads": cores})
     db.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'; SET integer_division = true")
     db.execute("SET enable_progress_bar = false")
     if suite == "tpcds":
@@ -92,12 +106,22 @@ def open_duckdb(suite, scale, folder):
         return db, {f"q{number}": text.strip().rstrip(";") for number, text in db.execute("FROM tpcds_queries()").fetchall()}
     if is_new:
         with tempfile.TemporaryDirectory(dir=folder) as files:
-            generator = shutil.which("tpchgen-cli") or Path(sys.executable).with_name("tpchgen-cli")
-            subprocess.run([generator, "parquet", "-s", str(scale), "-o", files], check=True, capture_output=True)
+            generate(tables, scale, Path(files))
             for file in Path(files).glob("*.parquet"):
                 db.execute(f"CREATE TABLE {file.stem} AS FROM '{file}'")
-    text = (QUERIES / ("queries.sql" if suite == "tpch" else "everyday.sql")).read_text()
-    return db, dict(re.findall(r"^-- (\w+)\n(.*?);", text, re.S | re.M))
+    return db, dict(re.findall(r"^-- (\w+)\n(.*?);", (ROOT / queries).read_text(), re.S | re.M))
+
+
+def generate(tables: str, scale: float, folder: Path) -> None:
+    """Writes the tables of TPC-H or of the benchmark to `folder`, as Parquet files."""
+    if tables == "tpch":
+        generator = shutil.which("tpchgen-cli") or Path(sys.executable).with_name("tpchgen-cli")
+        command = [generator, "parquet", "-s", str(scale), "-o", folder]
+    else:
+        seed = str(random.getrandbits(32))
+        command = [os.environ["SEAMLINE"], "bench", "--rows", str(int(scale * BENCH_ROWS)), "--seed", seed, "--export", folder]
+    subprocess.run(command, check=True, capture_output=True)
+    convert(folder)
 
 
 @contextlib.contextmanager
@@ -106,7 +130,7 @@ def cluster(listing, cores):
     with contextlib.ExitStack() as stack:
         if listing is None:
             folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="seamline-tpc-"))
-            flags = ["--workers", "4", "--threads", "2", "--memory", "4GiB", "--port", "0", "--dir", folder]
+            flags = ["--workers", str(max(2, len(cores) // 2)), "--threads", "2", "--memory", "4GiB", "--port", "0", "--dir", folder]
             pinned = ["taskset", "--cpu-list", ",".join(map(str, cores)), os.environ["SEAMLINE"]]
             up = stack.enter_context(subprocess.Popen([*pinned, "up", *flags], stdout=sys.stderr))
             stack.callback(up.terminate)
@@ -140,7 +164,7 @@ def load(db, workers, connection):
     tables = [name for (name,) in db.execute("SHOW TABLES").fetchall()]
     for table in set(tables) - existing:
         columns = [column[:2] for column in db.execute(f"DESCRIBE {table}").fetchall()]
-        definitions = ", ".join(" ".join(column) for column in columns)
+        definitions = ", ".join(" ".join(column) for column in columns).replace("DOUBLE", "float8")
         connection.execute(f"CREATE TABLE {table} ({definitions}, PRIMARY KEY ({KEYS.get(table, columns[0][0])}))")
         batches = db.sql(f"FROM {table}").to_arrow_reader(BATCH_ROWS)
         producers = [Producer(worker, table, batches.schema) for worker in workers]
@@ -240,14 +264,14 @@ def pin(cores):
 
 def run(options, folder):
     cores = sorted(os.sched_getaffinity(0))
-    db, queries = open_duckdb(options.suite, options.scale, folder)
+    db, queries = open_duckdb(options.suite, options.scale, folder, options.cores)
     queries = {name: queries[name] for name in options.only or queries}
-    pin(cores[-CORES:])
+    pin(cores[-options.cores :])
     expected = {name: time_duckdb(db, query) for name, query in queries.items()}
-    pin(cores[:-CORES] or cores)
+    pin(cores[: -options.cores] or cores)
 
     results = {}
-    with cluster(options.connect, cores[-CORES:]) as workers:
+    with cluster(options.connect, cores[-options.cores :]) as workers:
         creator, reader = (psycopg.connect(worker["sql"], autocommit=True) for worker in workers[:2])
         live = LiveLoad(db, workers, load(db, workers, creator))
         if not options.idle:
