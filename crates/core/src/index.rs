@@ -54,6 +54,17 @@ pub enum Supply {
     Shared(RelationId),
 }
 
+/// The choice to keep only the best rows of each group for one of a view's minimums, maximums or top-Ns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Truncation {
+    /// Which one, as the engine numbers those that read a relation's rows.
+    pub number: usize,
+    /// The index that it would otherwise be a candidate for, if any.
+    pub index: Option<Index>,
+    /// See [`IndexCandidate::hot_keys`].
+    pub hot_keys: Vec<u16>,
+}
+
 impl Index {
     /// Any of `order` and `columns` that it has already are left out.
     pub fn new(on: RelationId, key: Vec<usize>, order: &[SortKey], columns: impl IntoIterator<Item = usize>) -> Self {

@@ -40,6 +40,7 @@ pub use batch::combiner::Combiner;
 pub use batch::loose::Loose;
 pub use batch::partitioner::RadixPartitioner;
 pub use batch::sorted::Sorted;
+pub use batch::truncator::{Mark, Truncator};
 pub use block::Block;
 pub use bucket::{Bucket, Note, RequestTimes, folder_at, forget_store};
 pub use bundle::{Bundle, Bundler, Grouping};

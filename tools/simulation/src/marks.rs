@@ -32,6 +32,8 @@ marks! {
 
     BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost HotKeySpread
 
+    RowsDropped GroupRanOut
+
     TotalsPending TrailedWithTotalsPending
 
     RebuiltForBacklog RebuiltWhenOutgrown RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped

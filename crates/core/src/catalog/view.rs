@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::physical::{PhysicalPlan, Replanned};
-use crate::index::{Index, IndexCandidate, Supply};
+use crate::index::{Index, IndexCandidate, Supply, Truncation};
 use crate::plan::Plan;
 use crate::seed::Seed;
 use crate::source::EnumLabel;
@@ -88,6 +88,9 @@ pub struct View {
     pub shares_indexes: bool,
     /// The state of other views that it is being built from. That worker lists these too.
     pub seeds: Vec<Seed>,
+    /// Where it keeps only the best rows of each group. That worker chooses these too.
+    #[serde(default)]
+    pub truncations: Vec<Truncation>,
     /// The plan that made its state, if that has been stored since it last changed.
     pub physical: Option<Arc<PhysicalPlan>>,
     /// If it is [pinned](Self::is_pinned), the index candidates that it has when it is next built.
@@ -121,6 +124,7 @@ impl View {
             index_candidates: Vec::new(),
             shares_indexes: true,
             seeds: Vec::new(),
+            truncations: Vec::new(),
             physical: None,
             next_index_candidates: None,
             pinned_key: None,
@@ -158,12 +162,13 @@ impl View {
         }
     }
 
-    /// The same view with partitioned joins in place of its broadcast joins, and its rows by this `key`. Its index
-    /// candidates are yet to be listed.
+    /// The same view with partitioned joins in place of its broadcast joins, without the truncations that need such a join,
+    /// and with its rows by this `key`. Its index candidates are yet to be listed.
     pub fn without_broadcasts(&self, key: Vec<usize>) -> Self {
         let view = self.clone().without_physical_plan();
         let mut view = Self { inherited_key: Some(key), index_candidates: Vec::new(), seeds: Vec::new(), ..view };
         Arc::make_mut(&mut view.plan).partition_joins();
+        view.truncations.clear();
         view
     }
 

@@ -38,6 +38,7 @@ impl Flow {
         (self.inputs[0], self.operator.cut()) == (other.inputs[0], other.operator.cut())
             && !self.operator.reads_across_cuts()
             && !other.operator.reads_across_cuts()
+            && self.operator.as_refill().or(other.operator.as_refill()).is_none()
     }
 }
 

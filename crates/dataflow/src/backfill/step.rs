@@ -190,6 +190,7 @@ impl Step {
     pub(super) fn output<'a>(&'a self, host: &'a Host, meter: &'a Meter) -> Output<'a> {
         let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
         output.rows_ahead = self.max_rows;
+        output.truncators.expected_rows = self.max_rows.div_ceil(2).min(self.inputs[0].stored_rows() as usize);
         output
     }
 
@@ -283,6 +284,9 @@ impl Step {
         let mut output = self.output(host, meter);
         let (mut reached, mut rows_left, mut upkeep_pairs) = (Vec::new(), self.max_rows, 0);
         let mut rows_read = 0;
+        let nothing =
+            self.flow.operator.as_refill().filter(|it| it.drops_all(&self.inputs)).map(|_| self.inputs[0].blank());
+        let scanned = nothing.as_ref().unwrap_or(&self.inputs[0]);
         // A page of changes is whole partitions, as a partition has only one epoch.
         let pages = self.legs.iter().flat_map(|leg| {
             let rows: u64 = leg.backlogs.iter().map(Trace::stored_rows).sum();
@@ -300,7 +304,7 @@ impl Step {
             let mut walk = Walk::new(&self.flow, uncovered.iter().map(|(it, range)| (*it, until_stop(range))));
             while let Some(ahead) = walk.ahead().filter(|_| rows_left > 0) {
                 catching_up.lock().clear();
-                let page = self.flow.operator.page(host, &self.inputs[0], &ahead, rows_left.min(page_rows)).await?;
+                let page = self.flow.operator.page(host, scanned, &ahead, rows_left.min(page_rows)).await?;
                 let bounds = ahead.start..page.end.clone();
                 let page = page.within(&walk.pass(&bounds));
                 self.flow.operator.scan_page(&self.inputs, &bounds, &page, &mut output).await?;

@@ -4,12 +4,13 @@
 //! are estimated from the samples' keys, and the time of the engine's own work from the constants below.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::new_null_array;
+use arrow::array::{BooleanArray, new_null_array};
 use seamline_core::plan::JoinKind;
 use seamline_core::statistics::UNKNOWN_ROWS_PER_VALUE;
-use seamline_store::{ArrangementId, Block, Layout, Sorted};
+use seamline_store::{ArrangementId, Block, Layout, Sorted, Truncator};
 
 use super::rows::Rows;
 use crate::Host;
@@ -44,7 +45,13 @@ pub(super) fn profile(
     for flow in &graph.flows {
         let (scanned, output) = (run.arrangements[&flow.inputs[0]].rows.count, run.operator(flow));
         for Sink { transforms, target } in &flow.sinks {
-            let rows = transforms.iter().fold(output.clone(), |rows, transform| run.transform(transform, rows));
+            let mut rows = transforms.iter().fold(output.clone(), |rows, transform| run.transform(transform, rows));
+            if let Some(&Transform::Truncate(reserve)) = transforms.last() {
+                run.nanos += rows.count * HASH_NANOS;
+                let reserves = rows.count_distinct(&target.layout.key_columns()) * (2 * workers * host.threads) as f64;
+                rows.count =
+                    rows.count.min(reserves * reserve as f64 + rows.count / Truncator::ROWS_PER_KEPT_ROW as f64);
+            }
             profile.arrangements.insert(target.id.index, run.store(target.id, &target.layout, rows));
         }
         let time = Duration::from_nanos(std::mem::take(&mut run.nanos) as u64);
@@ -106,6 +113,13 @@ impl DryRun<'_> {
                 let rows = self.filtered(rows, &top_n.filter_project);
                 Rows { count: rows.count.min(rows.count_distinct(&key) * top_n.limit as f64), ..rows }.with_unknown(1)
             }
+            (Operator::Truncated(truncated), _) => {
+                let count = rows.count.min(rows.count_distinct(&key) * truncated.top_n.limit as f64);
+                let mut rows = Rows { count, ..rows }.without_last();
+                let is_of_kind = [true, false, false].map(|it| BooleanArray::from(vec![it; rows.sample.len()]));
+                rows.sample.columns.extend(is_of_kind.map(|it| Arc::new(it) as _));
+                rows.with_unknown(1)
+            }
             (Operator::Window(window), _) => rows.with_unknown(window.functions.len()),
             (Operator::Compare(_), _) => rows.without_last().with_unknown(1),
             _ => rows,
@@ -135,7 +149,7 @@ impl DryRun<'_> {
                 rows.sample.columns.extend(shards);
                 rows
             }
-            Transform::Broadcast | Transform::Level(_) => rows.with_unknown(1),
+            Transform::Broadcast | Transform::Level(_) | Transform::Truncate(_) => rows.with_unknown(1),
             Transform::PairCount => rows.select(&[]).with_unknown(1),
             Transform::FailAbove(_) => rows.select(&[]).with_unknown(2).times(0.0),
         }

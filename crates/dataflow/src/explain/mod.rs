@@ -167,6 +167,9 @@ impl Teller<'_> {
         }
         match &flow.operator {
             Operator::Pass(_) => (format!("scan {}", titles[0]), inputs.concat()),
+            Operator::Pipeline(pipeline) if pipeline.is_refill => {
+                (format!("refill the groups that run out from {}", titles[0]), inputs[0].clone())
+            }
             Operator::Pipeline(_) => (format!("scan {}", titles[0]), inputs[0].clone()),
             Operator::Join(join) => {
                 let [left_names, right_names] =
@@ -204,6 +207,11 @@ impl Teller<'_> {
             Operator::Compare(_) => {
                 (format!("compare {} with the bound in {}", titles[0], titles[1]), inputs[0].clone())
             }
+            Operator::Truncated(truncated) => {
+                let added = ["winner", "running low", "run out", "rank"].map(String::from);
+                let names = [&inputs[0][..inputs[0].len() - 1], &added].concat();
+                (format!("top {} of {}", truncated.top_n.limit, titles[0]), names)
+            }
             Operator::TopN(top_n) => {
                 (format!("top {} of {}", top_n.limit, titles[0]), [inputs.concat(), vec!["rank".into()]].concat())
             }
@@ -240,6 +248,10 @@ impl Teller<'_> {
                     line +=
                         &format!("{kind} join on ({}) with {title} -> ", pick(&names, probe.key.clone()).join(", "));
                     names.extend(if probe.kind == JoinKind::Mark { vec!["matched".into()] } else { right });
+                }
+                Transform::Truncate(_) => {
+                    line += "keep the best of each group -> ";
+                    names.push("mark".into());
                 }
                 Transform::PairCount => names = vec!["pairs".into()],
                 Transform::FailAbove(limit) => return format!("fail while the join has more than {limit} rows"),

@@ -9,6 +9,7 @@ use super::index_candidate::Input;
 use super::join::Part;
 use super::lower::{Lowering, Stream};
 use super::rows_of;
+use super::truncation::Best;
 use crate::operator::{FilterProject, Operator, Reading, Reduce};
 use crate::output::{Measure, Transform};
 
@@ -187,7 +188,12 @@ impl Lowering<'_> {
             Tally::Values { column, descending } => {
                 let mut values = input.clone().select(&[keys, &[column]].concat());
                 let by_value = SortKey { descending, ..SortKey::ascending(keys.len()) };
-                if keys.is_empty() && self.may_be_large(&values) {
+                if let Some(Best::Winners(best) | Best::Shortlist(best)) =
+                    self.truncate(&values, &group, &[by_value], Ranking::RowNumber, 1)
+                {
+                    values = best.select(&Vec::from_iter(0..=keys.len()));
+                    self.shortlists.push(self.next_arrangement());
+                } else if keys.is_empty() && self.may_be_large(&values) {
                     values = self.shortlist(values, &[by_value], Ranking::RowNumber, 1);
                 } else if let Some(best) = self.shortlist_hot_keys(&values, &group, &[by_value], Ranking::RowNumber, 1)
                 {

@@ -62,17 +62,19 @@ impl Lowering<'_> {
         id
     }
 
-    /// The flow for a sink of the scan `flow` that has probes. Sinks of one stage share one scan.
+    /// The flow for a sink of the scan `flow` that has probes. Sinks of one stage share one scan, but for refills.
     pub(super) fn pipeline_for(&mut self, flow: usize, sink: &Sink) -> usize {
         let scanned = self.flows[flow].inputs[0];
         let inputs = Vec::from_iter([scanned].into_iter().chain(sink.probes().map(|probe| probe.right)));
-        let operator = Operator::Pipeline(Pipeline::default());
+        let is_refill = self.exhausted.contains(&inputs[1]);
+        let operator = Operator::Pipeline(Pipeline { is_refill, ..Pipeline::default() });
         self.flow(operator, inputs, Vec::new(), None);
         let mut new = self.flows.pop().expect("just added");
         let known = self.flows.iter().position(|it| {
-            matches!(it.operator, Operator::Pipeline(_)) && (it.inputs[0], it.stage) == (scanned, new.stage)
+            matches!(it.operator, Operator::Pipeline(Pipeline { is_refill: false, .. }))
+                && (it.inputs[0], it.stage) == (scanned, new.stage)
         });
-        let index = known.unwrap_or_else(|| {
+        let index = known.filter(|_| !is_refill).unwrap_or_else(|| {
             new.inputs.truncate(1);
             self.flows.push(new);
             self.flows.len() - 1

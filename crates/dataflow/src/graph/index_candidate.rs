@@ -32,15 +32,16 @@ impl Lowering<'_> {
 
     /// Some `rows` in the order of `layout`, for an operator that reads the head of each key.
     pub(super) fn ordered(&mut self, rows: &Stream, layout: Layout) -> Input {
-        let shared = self.filter_project(rows).and_then(|(relation, filter_project)| {
-            let key = layout.key().iter().map(|by| filter_project.columns[by.column]).collect();
-            let order = layout.rest().iter().map(|&by| SortKey { column: filter_project.columns[by.column], ..by });
-            self.index_candidate(
-                Index::new(relation, key, &Vec::from_iter(order), filter_project.reads()),
-                &filter_project,
-            )
-        });
+        let shared = self.index_for(rows, &layout).and_then(|(index, seen)| self.index_candidate(index, &seen));
         shared.unwrap_or_else(|| (self.arrange(rows, layout), FilterProject::clear(rows.types.len())))
+    }
+
+    /// The least index that has `rows` in the order of `layout`, and which of its relation's rows and columns they are.
+    pub(super) fn index_for(&mut self, rows: &Stream, layout: &Layout) -> Option<(Index, FilterProject)> {
+        let (relation, filter_project) = self.filter_project(rows)?;
+        let key = layout.key().iter().map(|by| filter_project.columns[by.column]).collect();
+        let order = layout.rest().iter().map(|&by| SortKey { column: filter_project.columns[by.column], ..by });
+        Some((Index::new(relation, key, &Vec::from_iter(order), filter_project.reads()), filter_project))
     }
 
     /// None if the caller is to arrange the rows itself, and that next.

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use seamline_core::catalog::View;
 use seamline_core::expr::Expr;
-use seamline_core::index::{Index, IndexCandidate};
+use seamline_core::index::{Index, IndexCandidate, Truncation};
 use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey, Total};
 use seamline_core::seed::Seed;
 use seamline_core::{RelationId, semantics};
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
+use super::truncation::{Best, Truncatable};
 use super::{Contents, Fingerprint, Flow, Graph, errors_of, rows_of};
 use crate::operator::{Compare, FilterProject, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
@@ -41,6 +42,9 @@ pub(super) fn lower(
         supplies: view.next_index_candidates.as_ref().unwrap_or(&view.index_candidates),
         index_candidates: Vec::new(),
         shortlists: Vec::new(),
+        truncations: &view.truncations,
+        truncatable: Vec::new(),
+        exhausted: Vec::new(),
         seeds,
         contents: Vec::new(),
         replicated: Vec::new(),
@@ -154,6 +158,10 @@ pub(super) struct Lowering<'a> {
     pub index_candidates: Vec<(IndexCandidate, ArrangementId)>,
     /// The arrangements that have only the best rows of each key.
     pub shortlists: Vec<ArrangementId>,
+    /// The view's truncations, all that could have been among them so far, and the arrangements of their exhausted keys.
+    pub truncations: &'a [Truncation],
+    pub truncatable: Vec<Truncatable>,
+    pub exhausted: Vec<ArrangementId>,
     seeds: &'a [Seed],
     contents: Vec<Contents>,
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
@@ -177,13 +185,14 @@ impl Lowering<'_> {
         }
         let wirings = Vec::from_iter(flows.iter().map(|flow| self.wiring(flow)));
         let fingerprint = Fingerprint::of(self.view, &self.layouts, &wirings);
-        let Self { layouts, index_candidates, contents, .. } = self;
+        let Self { layouts, index_candidates, contents, truncatable, .. } = self;
         Graph {
             layouts,
             flows,
             index: view.index.clone(),
             index_candidates,
             contents,
+            truncatable,
             fingerprint,
             finalizer: None,
             dependencies: BTreeSet::new(),
@@ -237,7 +246,13 @@ impl Lowering<'_> {
             Plan::RangeJoin(join) => self.range_join(join),
             Plan::TopN { input, keys, order, ranking, limit, has_many_rows } => {
                 let mut input = self.lower(input);
-                if keys.is_empty() && *limit <= MOST_SHORTLISTED && (*has_many_rows || self.may_be_large(&input)) {
+                if let Some(best) = self.truncate(&input, keys, order, *ranking, *limit) {
+                    match best {
+                        Best::Winners(winners) => return winners,
+                        Best::Shortlist(rows) => input = rows,
+                    }
+                } else if keys.is_empty() && *limit <= MOST_SHORTLISTED && (*has_many_rows || self.may_be_large(&input))
+                {
                     input = self.shortlist(input, order, *ranking, *limit);
                 } else if *limit <= MOST_SHORTLISTED {
                     input = self.shortlist_hot_keys(&input, keys, order, *ranking, *limit).unwrap_or(input);
@@ -271,7 +286,7 @@ impl Lowering<'_> {
         }
     }
 
-    fn top_n(&mut self, input: &Stream, keys: &[usize], order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
+    pub fn top_n(&mut self, input: &Stream, keys: &[usize], order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
         let (rows, filter_project) = self.ordered(input, Layout::new(input.types.clone(), keys, order));
         let columns = filter_project.columns.clone();
         let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();

@@ -28,6 +28,7 @@ mod physical;
 mod range_join;
 mod seed;
 mod skew;
+mod truncation;
 mod upgrade;
 mod winners;
 
@@ -49,6 +50,8 @@ pub use self::finalizer::{Finalizer, pending_of};
 pub(crate) use self::fingerprint::Fingerprint;
 pub use self::seed::list_seeds;
 pub use self::skew::find_hot_keys;
+use self::truncation::Truncatable;
+pub use self::truncation::choose_truncations;
 pub use self::upgrade::{PhysicalPlanner, replan};
 use crate::host::spending::FlowNumber;
 use crate::operator::Operator;
@@ -80,6 +83,8 @@ pub(crate) struct Graph {
     pub index_candidates: Vec<(IndexCandidate, ArrangementId)>,
     /// Those of its arrangements that may have a seed, or be the donor of one.
     contents: Vec<Contents>,
+    /// By their numbers, if it has just been lowered.
+    truncatable: Vec<Truncatable>,
     pub fingerprint: Fingerprint,
     pub finalizer: Option<Arc<Finalizer>>,
     /// The relations whose graphs it was lowered from.
@@ -133,6 +138,7 @@ impl Graph {
             index: None,
             index_candidates: Vec::new(),
             contents: Vec::new(),
+            truncatable: Vec::new(),
             fingerprint: Fingerprint::default(),
             finalizer: None,
             dependencies: BTreeSet::new(),

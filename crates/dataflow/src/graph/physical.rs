@@ -119,6 +119,7 @@ pub(super) fn link(
         index: view.index.clone(),
         index_candidates: stored.index_candidates.into_iter().map(placed).collect(),
         contents: Vec::new(),
+        truncatable: Vec::new(),
         fingerprint: stored.fingerprint,
         finalizer: finalizer(plan),
         dependencies: BTreeSet::new(),

@@ -52,7 +52,8 @@ pub async fn find_hot_keys<F>(
     }
 }
 
-fn hot_keys(Sample { rows, relation_rows, .. }: &Sample) -> Vec<Partition> {
+/// The hashes of the hot keys, by a sample of the keys.
+pub(super) fn hot_keys(Sample { rows, relation_rows, .. }: &Sample) -> Vec<Partition> {
     let mut counts = BTreeMap::<_, usize>::new();
     spread::key_hashes(rows).into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
     let is_skewed = counts.values().any(|count| count * ROWS_PER_HOTTEST_ROW > rows.len());

@@ -140,6 +140,11 @@ impl Tuning {
         (self.batch_rows / 16).max(4)
     }
 
+    /// The rows that a step keeps of each group of a truncation that asks for this `reserve`. Only tests' batches are smaller.
+    pub(crate) fn reserve_rows(&self, reserve: usize) -> usize {
+        reserve.min(self.batch_rows.div_ceil(50))
+    }
+
     /// About the most bytes of blocks that an operator's lookup reads and holds at a time.
     pub(crate) fn lookup_bytes(&self) -> usize {
         4 * self.batch_bytes

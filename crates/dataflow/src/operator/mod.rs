@@ -16,6 +16,7 @@ mod region;
 mod scan;
 mod small_groups;
 mod top_n;
+mod truncated;
 mod window;
 
 use std::ops::Range;
@@ -35,6 +36,7 @@ pub(crate) use self::region::Region;
 pub(crate) use self::small_groups::SharedGroups;
 use self::small_groups::SmallGroups;
 pub(crate) use self::top_n::{TopN, Winners};
+pub(crate) use self::truncated::Truncated;
 pub(crate) use self::window::{Window, measures as window_measures};
 use crate::cutoffs::GroupOrder;
 use crate::output::{Output, ProbeInputs};
@@ -51,6 +53,7 @@ pub(crate) enum Operator {
     Window(Window),
     Compare(Compare),
     RangeJoin(RangeJoin),
+    Truncated(Truncated),
 }
 
 /// Changes to an operator's inputs, and the part of its output that they are to reach.
@@ -121,12 +124,17 @@ impl Operator {
             || matches!(self, Self::RangeJoin(join) if join.kind == JoinKind::Inner)
     }
 
+    /// Itself, if it refills a truncation.
+    pub fn as_refill(&self) -> Option<&Pipeline> {
+        if let Self::Pipeline(pipeline @ Pipeline { is_refill: true, .. }) = self { Some(pipeline) } else { None }
+    }
+
     /// Where the order of its first input may be cut.
     pub fn cut(&self) -> Cut {
         match self {
             Self::Pass(_) | Self::Pipeline(_) | Self::Join(_) | Self::RangeJoin(_) | Self::Compare(_) => Cut::Anywhere,
             Self::Window(Window { reach: Some(_), .. }) => Cut::Anywhere,
-            Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => Cut::BetweenKeys,
+            Self::Reduce(_) | Self::TopN(_) | Self::Truncated(_) | Self::Window(_) => Cut::BetweenKeys,
         }
     }
 
@@ -189,7 +197,7 @@ impl Operator {
                 output.emit(&rows).await
             }
             Self::Window(window) => window.scan_groups(&page.by_key().1, output).await?,
-            Self::Reduce(_) | Self::TopN(_) => {
+            Self::Reduce(_) | Self::TopN(_) | Self::Truncated(_) => {
                 let (keys, first) = page.by_key();
                 let mut slices = Slices::new(store, &inputs[1..], &keys, output.host.tuning.lookup_bytes());
                 while let Some((some, others)) = slices.next_in_each().await? {
@@ -224,7 +232,7 @@ impl Operator {
             Self::RangeJoin(join) => join.update(before, &added_up()?, region, output).await?,
             Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
             Self::Window(window) => window.update(before, &added_up()?[0], region, output).await?,
-            Self::Reduce(_) | Self::TopN(_) => {
+            Self::Reduce(_) | Self::TopN(_) | Self::Truncated(_) => {
                 let seen = self
                     .filter_projects()
                     .iter()
@@ -312,7 +320,7 @@ impl Operator {
         match self {
             Self::Join(join) => &join.filter_projects,
             Self::Reduce(reduce) => &reduce.filter_projects,
-            Self::TopN(top_n) => std::slice::from_ref(&top_n.filter_project),
+            Self::TopN(top_n) | Self::Truncated(Truncated { top_n }) => std::slice::from_ref(&top_n.filter_project),
             Self::Pass(_) | Self::Pipeline(_) | Self::Window(_) | Self::Compare(_) | Self::RangeJoin(_) => &[],
         }
     }
@@ -335,6 +343,7 @@ impl Operator {
                     output.emit(&if sign < 0 { rows.negated() } else { rows }).await;
                 }
                 Self::TopN(top_n) => top_n.emit_groups(&keys, &inputs[0], sign, output).await?,
+                Self::Truncated(truncated) => truncated.emit_groups(&keys, &inputs[0], sign, output).await?,
                 _ => unreachable!("it reads whole groups"),
             }
             if !is_all {

@@ -41,6 +41,9 @@ pub(crate) struct Pipeline {
     pub probes: Vec<Probed>,
     /// For each sink, the first probe that drops its rows without a match; unless an error could be missed by dropping them first.
     pub semi_joins: Vec<Option<ProbeId>>,
+    /// Whether it refills the exhausted groups of a [truncation](super::Truncated), whose keys are its second input.
+    #[serde(default)]
+    pub is_refill: bool,
 }
 
 /// What a pipeline knows of one of its sinks' probes.
@@ -68,6 +71,11 @@ impl Pipeline {
     /// Over how many threads to spread a rescan of `scanned`. It doesn't depend on the view, so that views can share each part.
     pub fn rescan_shards(host: &Host, scanned: &Trace) -> usize {
         (scanned.stored_rows() as usize / host.tuning.batch_rows).clamp(1, host.threads)
+    }
+
+    /// Whether a refill emits nothing, not even an error, whatever rows its first input has.
+    pub fn drops_all(&self, inputs: &[Trace]) -> bool {
+        self.semi_joins[0].is_some() && inputs[1].is_blank()
     }
 
     pub(super) async fn scan(&self, inputs: &[Trace], page: &Page, output: &mut Output<'_>) -> Result<()> {

@@ -41,14 +41,28 @@ pub(crate) struct Winners {
 }
 
 /// A row that is in, with each of its ranks and the weight that it has at each.
-struct Ranked {
-    row: u32,
+pub(super) struct Ranked {
+    pub row: u32,
     /// Row numbers give each copy of a row an output row of its own, and a row may have billions.
-    ranks: RangeInclusive<i64>,
-    weight: i64,
+    pub ranks: RangeInclusive<i64>,
+    pub weight: i64,
 }
 
 impl Ranked {
+    /// Emits those of `rows` that are `ranked`, each with its rank, times `sign`.
+    pub async fn emit(ranked: &[Self], rows: &Changes, sign: i64, output: &mut Output<'_>) {
+        let Tuning { batch_rows, batch_bytes, .. } = output.host.tuning;
+        let (indices, mut copies) = (Self::rows(ranked), Self::copies(ranked, sign).peekable());
+        for Changes { mut columns, weights } in rows.clone().take_in_batches(indices, batch_rows, batch_bytes) {
+            let (ranks, weights): (Vec<_>, Vec<_>) = copies.by_ref().take(weights.len()).unzip();
+            columns.push(Arc::new(Int64Array::from(ranks)));
+            output.emit(&Changes { columns, weights: weights.into() }).await;
+            if copies.peek().is_some() {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
     /// The row of each copy.
     fn rows(all: &[Self]) -> impl Iterator<Item = u32> + Send {
         all.iter().flat_map(|it| it.ranks.clone().map(|_| it.row))
@@ -113,30 +127,26 @@ impl TopN {
         sign: i64,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let (rows, ranked) = self.rank_groups(keys, input, output).await?;
+        let (rows, ranked) = self
+            .rank_groups(keys, input, output, |group, order, rows, ranked| {
+                self.rank(group, order, &rows.weights, ranked)
+            })
+            .await?;
         if let (Some(cutoffs), by @ [_, ..], 1) = (output.cutoffs, &self.order[..], sign) {
             let lasts = ranked.iter().filter(|it| *it.ranks.end() as u64 == self.limit).map(|it| it.row as usize);
             cutoffs.note(&rows, GroupOrder { key: input.layout().key(), by }, lasts);
         }
-        let Tuning { batch_rows, batch_bytes, .. } = output.host.tuning;
-        let (indices, mut copies) = (Ranked::rows(&ranked), Ranked::copies(&ranked, sign).peekable());
-        for Changes { mut columns, weights } in rows.take_in_batches(indices, batch_rows, batch_bytes) {
-            let (ranks, weights): (Vec<_>, Vec<_>) = copies.by_ref().take(weights.len()).unzip();
-            columns.push(Arc::new(Int64Array::from(ranks)));
-            output.emit(&Changes { columns, weights: weights.into() }).await;
-            if copies.peek().is_some() {
-                tokio::task::yield_now().await;
-            }
-        }
+        Ranked::emit(&ranked, &rows, sign, output).await;
         Ok(())
     }
 
-    /// The heads of the groups, and which of their rows are in.
-    async fn rank_groups(
+    /// The heads of the groups, and which of their rows are in by `rank`, which is like [`Self::rank`].
+    pub(super) async fn rank_groups(
         &self,
         keys: &Sorted,
         input: &Located,
         output: &mut Output<'_>,
+        rank: impl Fn(Range<usize>, &Rows, &Changes, &mut Vec<Ranked>) -> bool,
     ) -> Result<(Changes, Vec<Ranked>)> {
         let mut depth = self.depth();
         loop {
@@ -149,7 +159,7 @@ impl TopN {
             // Ties can carry a rank past any depth.
             let complete = found.by_key(keys.len()).all(|group| {
                 let is_whole = group.len() < depth;
-                self.rank(group, &order, &found.changes.weights, &mut ranked) || is_whole
+                rank(group, &order, &found.changes, &mut ranked) || is_whole
             });
             if complete {
                 return Ok((found.changes, ranked));
@@ -159,11 +169,17 @@ impl TopN {
     }
 
     /// Ranks the head of one group, and says whether it reached a row that is out.
-    fn rank(&self, group: Range<usize>, order: &Rows, weights: &[i64], ranked: &mut Vec<Ranked>) -> bool {
+    pub(super) fn rank(
+        &self,
+        group: impl Iterator<Item = usize>,
+        order: &Rows,
+        weights: &[i64],
+        ranked: &mut Vec<Ranked>,
+    ) -> bool {
         let limit = i64::try_from(self.limit).unwrap_or(i64::MAX);
-        let (mut rank, mut ahead) = (0, 0_i64);
-        for row in group.clone() {
-            let is_tied = row > group.start && order.compare(row - 1, order, row).is_eq();
+        let (mut rank, mut ahead, mut last) = (0, 0_i64, None);
+        for row in group {
+            let is_tied = last.replace(row).is_some_and(|last| order.compare(last, order, row).is_eq());
             rank = match self.ranking {
                 Ranking::Rank | Ranking::DenseRank if is_tied => rank,
                 Ranking::DenseRank => rank + 1,

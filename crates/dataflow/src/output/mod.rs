@@ -13,6 +13,7 @@ pub mod level;
 mod overflow;
 mod probe;
 pub mod spread;
+mod truncation;
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 use self::buffer::Buffer;
 pub(crate) use self::probe::{Probe, ProbeId, ProbeInputs};
+use self::truncation::Truncators;
 use crate::broadcast::{Access, BuildSide};
 use crate::cutoffs::Cutoffs;
 use crate::exchange::Piece;
@@ -89,6 +91,8 @@ pub(crate) enum Transform {
     PairCount,
     /// Replaces the row by an error if it says that a join has more rows than this, and otherwise drops it.
     FailAbove(u64),
+    /// Adds a [mark](seamline_store::Mark). It is a sink's last, and lets a scan drop all but this many rows of each key.
+    Truncate(usize),
 }
 
 /// What a row adds to a sum, times its weight.
@@ -108,6 +112,7 @@ pub(crate) struct Output<'a> {
     pub cutoffs: Option<&'a Cutoffs>,
     /// The most rows that its operator is about to scan, over all pages, until that has counted them towards its hash tables.
     pub rows_ahead: usize,
+    pub truncators: Truncators,
     sinks: &'a [Sink],
     errors_target: &'a Target,
     ownership: &'a Ownership,
@@ -156,6 +161,7 @@ impl<'a> Output<'a> {
             meter,
             cutoffs: None,
             rows_ahead: 0,
+            truncators: Truncators::default(),
             sinks,
             errors_target,
             ownership,
@@ -308,7 +314,12 @@ impl<'a> Output<'a> {
         if let Some(collected) = &mut self.collected {
             collected.push(changes.decoded());
             return self.meter.hold(collected[collected.len() - 1].bytes() as i64);
-        } else if sinks.iter().all(|&sink| self.buffers[sink].is_hashing()) {
+        }
+        // They have the same transforms, so all truncate or none does.
+        if sinks.iter().all(|&sink| self.truncate(sink, &changes)) {
+            return;
+        }
+        if sinks.iter().all(|&sink| self.buffers[sink].is_hashing()) {
             return sinks.iter().for_each(|&sink| self.buffer(sink, &changes));
         }
         let (changes, max_bytes) = (changes.decoded(), self.host.tuning.batch_bytes);
@@ -431,6 +442,7 @@ impl<'a> Output<'a> {
     /// All that has been emitted. Fails with `REFUSED` if a row was too large.
     pub fn finish(mut self) -> Result<Vec<Piece>> {
         self.refusal.take().map_or(Ok(()), Err)?;
+        self.finish_truncating();
         for (sink, buffer) in self.sinks.iter().zip(take(&mut self.buffers)) {
             self.meter.hold(-(buffer.bytes() as i64));
             buffer.finish().for_each(|rows| self.push(&sink.target, &rows));
@@ -470,6 +482,7 @@ fn apply(transform: &Transform, changes: Changes) -> Changes {
         Transform::SpreadHot { key, hot } => spread::hot_keys(changes.decoded(), key, hot),
         Transform::Broadcast => spread::every_key(&changes.decoded()),
         Transform::Level(ends) => level::append(changes, *ends),
+        Transform::Truncate(_) => truncation::mark(changes),
         Transform::PairCount => overflow::pair_count(&changes),
         Transform::FailAbove(limit) => overflow::fail_above(&changes, *limit),
         Transform::Measure(kept, measures) => {

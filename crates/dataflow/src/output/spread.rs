@@ -8,7 +8,7 @@ use seamline_core::{Changes, Partition};
 use seamline_store::Layout;
 
 /// More would use more workers, and cost more copies and searches.
-const KEYS: usize = 128;
+pub(crate) const KEYS: usize = 128;
 
 /// Each row, with a last `Int32` column that its values pick.
 pub(crate) fn one_key(mut rows: Changes) -> Changes {

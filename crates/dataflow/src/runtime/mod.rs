@@ -18,6 +18,7 @@ mod fusion;
 mod hot_state;
 mod pacing;
 mod rebuild;
+mod refills;
 mod round;
 mod scheduler;
 mod shared_lookups;
@@ -97,6 +98,7 @@ pub struct Dataflow {
     reservations: Reservations,
     pacing: Pacing,
     slow_rescans: SlowRescans,
+    refills: refills::Refills,
     gains: Gains,
     fusions: Fusions,
     hot_state: HotState,
@@ -137,6 +139,7 @@ impl Dataflow {
             reservations: Reservations::default(),
             pacing: Pacing::new(&host, workers.len()),
             slow_rescans: SlowRescans::default(),
+            refills: refills::Refills::default(),
             gains: Gains::new(),
             fusions: Fusions::default(),
             hot_state: HotState::default(),

@@ -12,7 +12,7 @@ use super::Dataflow;
 use super::view::View;
 use crate::backfill::Lags;
 use crate::graph::{ERRORS, Flow, list_index_candidates, rows_of};
-use crate::operator::{Operator, Probed};
+use crate::operator::{Operator, Pipeline, Probed};
 use crate::{Host, Tuning};
 
 /// The nanoseconds that a rescan takes for a row if it only compares stored columns in memory, and at least if it does more.
@@ -47,13 +47,14 @@ impl Dataflow {
     /// The ready views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
     /// estimate, as the first rescan of a table that has grown may already be too long.
     pub(super) fn outgrown(&mut self) -> Vec<Outgrown> {
-        let slow = self.slow_rescans.take();
+        let slow = &self.slow_rescans.take() | &self.refills.outgrown(&self.host, &self.state, &self.views);
         let outgrown = |(&id, view): (&RelationId, &View)| {
             view.graph.flows.iter().find(|flow| slow.contains(&id) || is_outgrown(&self.host, &self.state, flow))?;
             let definition =
                 self.catalog.get(id).filter(|it| it.is_ready())?.view().filter(|it| !it.keeps_broadcasts)?;
             let key = view.graph.layout().key_columns();
-            let mut new = Some(definition.without_broadcasts(key.clone())).filter(|new| new.plan != definition.plan)?;
+            let mut new = Some(definition.without_broadcasts(key.clone()))
+                .filter(|new| new.plan != definition.plan || new.truncations != definition.truncations)?;
             list_index_candidates(&self.catalog, &mut new);
             Some(Outgrown { view: id, key, index_candidates: new.index_candidates })
         };
@@ -91,7 +92,7 @@ fn live_rows(trace: &Trace) -> u64 {
 
 /// Whether a flow's broadcast joins are too large: for the time of a rescan, or for the memory of a small side.
 fn is_outgrown(host: &Host, state: &State, flow: &Flow) -> bool {
-    let Operator::Pipeline(pipeline) = &flow.operator else { return false };
+    let Operator::Pipeline(pipeline @ Pipeline { is_refill: false, .. }) = &flow.operator else { return false };
     let scanned = state.trace(flow.inputs[0]);
     let is_stored = |probe: &Probed| {
         probe.key.as_ref().is_some_and(|key| key.iter().all(|value| matches!(value.expr(), Expr::Column(_))))

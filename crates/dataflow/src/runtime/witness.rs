@@ -18,7 +18,7 @@ use crate::backfill::chunked_catch_up::Cursor;
 use crate::exchange::Exchange;
 use crate::graph::{Flow, pending_of};
 use crate::host::meter::Meter;
-use crate::output::{Output, negate};
+use crate::output::{Output, Transform, negate};
 use crate::runtime::view::View;
 
 /// One worker's part of the unfinished and trailing views, at the end of an epoch.
@@ -103,6 +103,12 @@ impl Witness {
             flows,
             ownership: exchange.ownership.clone(),
         }
+    }
+
+    /// Whether an arrangement is [truncated](seamline_store::Truncator), and so holds what is due only up to each key's fence.
+    pub fn is_truncated(&self, id: ArrangementId) -> bool {
+        let mut sinks = self.flows.iter().flat_map(|(flow, _)| &flow.sinks);
+        sinks.any(|sink| sink.target.id == id && matches!(sink.transforms.last(), Some(Transform::Truncate(_))))
     }
 
     /// The attached flows' output over this worker's covered rows, each as of its partition's epoch, computed afresh.

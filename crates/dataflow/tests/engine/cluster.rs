@@ -58,6 +58,8 @@ pub struct Cluster {
     /// The views that trail as of the last epoch, and those that are to try the next.
     pub trailing: BTreeMap<RelationId, Overrun>,
     rejoining: Vec<RelationId>,
+    /// The truncations that new views get, as far as they can have them.
+    pub truncations: Vec<index::Truncation>,
     /// The views that the next barrier sheds.
     pub shed: Vec<RelationId>,
     writes: Vec<(usize, Write)>,
@@ -109,6 +111,7 @@ impl Cluster {
             trailing: BTreeMap::new(),
             rejoining: Vec::new(),
             shed: Vec::new(),
+            truncations: Vec::new(),
             history: BTreeMap::new(),
             writes: Vec::new(),
             uploading: None,
@@ -159,7 +162,8 @@ impl Cluster {
     }
 
     pub fn create_view(&mut self, plan: Plan, rate_limit: Option<u64>, placement: Placement) -> RelationId {
-        let mut view = View { rate_limit, placement, ..View::new(Default::default(), plan) };
+        let truncations = self.truncations.clone();
+        let mut view = View { rate_limit, placement, truncations, ..View::new(Default::default(), plan) };
         seamline_dataflow::list_index_candidates(&self.catalog, &mut view);
         self.create(view.plan.width(), Kind::View(view))
     }

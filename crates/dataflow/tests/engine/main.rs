@@ -8,4 +8,5 @@ mod fusion;
 mod long_keys;
 mod operators;
 mod sharing;
+mod truncation;
 mod writes;

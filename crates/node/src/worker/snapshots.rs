@@ -28,7 +28,7 @@ use seamline_core::statistics::SAMPLE_ROWS;
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, Lineage, RelationId, Result, SqlState, Trailing};
-use seamline_dataflow::{Caller, Host, explain, find_hot_keys, list_index_candidates, list_seeds};
+use seamline_dataflow::{Caller, Host, choose_truncations, explain, find_hot_keys, list_seeds};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -64,14 +64,14 @@ enum Wanted {
 }
 
 impl Snapshots {
-    /// Lists the index candidates of a view that is about to be created, with their hot keys. A relation that can't be
-    /// sampled has none.
+    /// Lists the truncations and the index candidates of a view that is about to be created, with their hot keys. A relation
+    /// that can't be sampled has no hot keys, and isn't truncated.
     pub async fn list_index_candidates(&self, commit: &Commit, catalog: &Catalog, view: &mut View) {
-        list_index_candidates(catalog, view);
         let sample = |relation, columns| {
             seamline_dataflow::sample(&self.host, &self.caller, (commit, catalog), relation, columns, SAMPLE_ROWS)
                 .map(Result::ok)
         };
+        choose_truncations(catalog, view, (&self.host, commit.members.len()), sample).await;
         find_hot_keys(catalog, view, &self.host.tuning, sample).await;
     }
 

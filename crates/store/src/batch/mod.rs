@@ -8,3 +8,4 @@ pub mod consolidate;
 pub mod loose;
 pub mod partitioner;
 pub mod sorted;
+pub mod truncator;

@@ -218,6 +218,15 @@ impl<'a> Column<'a> {
         if self.descending { !rising } else { rising }
     }
 
+    /// The abbreviated keys of its rows, of which there are `len`.
+    pub fn all_abbreviated(&self, len: usize) -> Vec<i64> {
+        let flip = -i64::from(self.descending);
+        match self.nulls.is_none() && self.width.is_some() && self.high_halves().is_none() {
+            true => self.low_halves(len).iter().map(|value| value ^ flip).collect(),
+            false => (0..len).map(|row| self.abbreviated(row)).collect(),
+        }
+    }
+
     /// Marks each row that differs from the one before it.
     pub fn mark_changes(&self, changed: &mut [bool]) {
         fn mark<T: PartialEq>(changed: &mut [bool], values: &[T]) {

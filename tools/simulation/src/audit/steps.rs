@@ -5,6 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::AsArray;
+use arrow::datatypes::Int16Type;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::PartitionScan;
 use seamline_core::{Barrier, Epoch, EpochReport, Generation, Overrun, RelationId, Result};
@@ -166,6 +168,7 @@ impl Audit {
         Mark::StepChecked.hit_if(!accounts.is_empty());
         for (id, ArrangementTally { layout, held, due }) in accounts {
             let [held, due] = [held, due].map(|parts| Sorted::merge(&layout, &parts));
+            let [held, due] = if witness.is_truncated(id) { before_fences(&layout, held, due) } else { [held, due] };
             assert!(
                 held == due,
                 "the invariant breaks at epoch {epoch}: {id:?} holds {:?}, but the covered rows give {:?}",
@@ -186,6 +189,22 @@ impl Audit {
         }
         Ok(())
     }
+}
+
+/// The true rows that a truncated arrangement has `held`, and those that are `due`, up to the first fence of each key.
+fn before_fences(layout: &Layout, held: Sorted, due: Sorted) -> [Sorted; 2] {
+    use seamline_store::Mark::{Fence, Row};
+    let mark =
+        |rows: &Sorted, row| rows.changes().columns[layout.types().len() - 1].as_primitive::<Int16Type>().value(row);
+    let places = |rows: &Sorted, row| (rows.rows_by_key(layout).key(row), rows.rows(layout).key(row));
+    let is_fence = |row: &usize| mark(&held, *row) == Fence as i16;
+    let fences = BTreeMap::from_iter((0..held.len()).rev().filter(is_fence).map(|row| places(&held, row)));
+    Mark::RowsDropped.hit_if(!fences.is_empty());
+    Mark::GroupRanOut.hit_if(held.rows_by_key(layout).firsts().iter().any(|&row| is_fence(&(row as usize))));
+    [&held, &due].map(|rows| {
+        let is_before = |(key, place)| fences.get(&key).is_none_or(|fence| place < *fence);
+        rows.filter(&(0..rows.len()).map(|row| mark(rows, row) == Row as i16 && is_before(places(rows, row))).collect())
+    })
 }
 
 fn describe(rows: &Sorted) -> Vec<(seamline_model::Row, i64)> {

@@ -8,6 +8,7 @@ use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
+use seamline_core::index::Truncation;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_model::{Planner, SHAPES, Shape, recompute, with_long_keys};
@@ -334,7 +335,10 @@ pub(super) fn view_of(
         with_long_keys(&mut plan, prefix);
     }
     let (rate_limit, placement) = (dice::pick(&RATE_LIMITS), dice::pick(&[Placement::Owner, Placement::Other]));
-    Some(View { rate_limit, placement, ..View::new(Default::default(), plan) })
+    // These tables are too small for a truncation to be chosen by its gain.
+    let truncation = Truncation { number: 0, index: None, hot_keys: Vec::new() };
+    let truncations = Vec::from_iter((placement == Placement::Other).then_some(truncation));
+    Some(View { rate_limit, placement, truncations, ..View::new(Default::default(), plan) })
 }
 
 /// How many leading columns views may read: also the first that was added, which is never changed again.

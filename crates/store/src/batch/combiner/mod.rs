@@ -4,21 +4,19 @@
 //! number. A group's weight and sums lie together, so that a row touches one cache line of them.
 
 mod groups;
+mod keys;
 mod strings;
 mod term_totals;
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use seamline_core::{Changes, dictionary, terms};
 
-use self::groups::{Groups, Part};
-use self::strings::StringIds;
+pub(crate) use self::keys::KeyNumbers;
 use self::term_totals::TermTotals;
 use crate::Layout;
-use crate::order::Column;
 
 /// The rows that are added at a time. Their groups' cache lines stay in the CPU's cache from one column to the next.
 const CHUNK_ROWS: usize = 2048;
@@ -28,9 +26,7 @@ const GROUP_BYTES: usize = 32;
 /// The sum of some changes so far, in no order.
 pub struct Combiner {
     layout: Arc<Layout>,
-    /// One for each ordered column. It stays empty unless that has strings.
-    strings: Vec<StringIds>,
-    groups: Groups,
+    groups: KeyNumbers,
     /// The ordered columns of each group's first row, and their size in bytes.
     keys: Vec<Changes>,
     key_bytes: usize,
@@ -65,8 +61,7 @@ impl Combiner {
         let sums = Vec::from_iter(layout.types()[layout.first_sum()..].iter().map(sum_of));
         (layout.rest().is_empty() || !sums.is_empty()).then(|| Self {
             layout: layout.clone(),
-            strings: layout.order().iter().map(|_| StringIds::default()).collect(),
-            groups: Groups::default(),
+            groups: KeyNumbers::new(layout, layout.order()),
             keys: Vec::new(),
             key_bytes: 0,
             totals: Vec::new(),
@@ -140,8 +135,8 @@ impl Combiner {
 
     /// The group of each row, and the rows that start a new group.
     pub(crate) fn number(&mut self, changes: &Changes) -> (Vec<u32>, Vec<u32>) {
-        let (parts, mut firsts) = (self.parts(changes), Vec::new());
-        (self.groups.number(&parts, changes.len(), &mut firsts), firsts)
+        let mut firsts = Vec::new();
+        (self.groups.of(changes, &mut firsts), firsts)
     }
 
     /// The sum of all that was added.
@@ -163,33 +158,6 @@ impl Combiner {
             });
         }
         Changes { columns, weights: totals().map(|it| it[0] as i64).collect() }
-    }
-
-    /// Three parts for each ordered column: its low half, the rest of a wide decimal, and whether it is NULL.
-    fn parts<'a>(&mut self, changes: &'a Changes) -> Vec<Part<'a>> {
-        let mut parts = Vec::new();
-        for (&by, strings) in self.layout.order().iter().zip(&mut self.strings) {
-            let values = &changes.columns[by.column];
-            let mut halves = match self.layout.types()[by.column] {
-                DataType::Utf8 | DataType::Binary | DataType::LargeBinary => [Some(strings.of(values).into()), None],
-                _ => {
-                    let column = Column::new(&changes.columns, by);
-                    let low = column.low_halves(changes.len());
-                    let excess = |high: Vec<i64>| high.iter().zip(&*low).map(|(high, low)| high ^ low >> 63).collect();
-                    let high = column.high_halves().map(excess);
-                    [Some(low), high]
-                }
-            };
-            let nulls = values.nulls().filter(|nulls| nulls.null_count() > 0);
-            let is_null = nulls.map(|nulls| nulls.iter().map(|is_valid| i64::from(!is_valid)).collect::<Cow<_>>());
-            if let Some(is_null) = &is_null {
-                for half in halves.iter_mut().flatten() {
-                    half.to_mut().iter_mut().zip(&**is_null).for_each(|(value, is_null)| *value &= is_null - 1);
-                }
-            }
-            parts.extend(halves.into_iter().chain([is_null]));
-        }
-        parts
     }
 }
 
