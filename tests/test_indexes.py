@@ -78,7 +78,7 @@ def test_views_share_one_index_whatever_their_filters_and_it_goes_with_the_last(
         create_in_turn(oracle, {"last": joined("o.weight > 400")})
         # A many-to-many join keeps its size and a bound on that, to notice an overflow; that is all the state that "pairs" feeds.
         await_storage(cluster, [SHARED], ["first", "pairs"])
-        assert re.findall(r"into state \d+ (.*)", explain(cluster, "MATERIALIZED VIEW pairs")) == ["()", "(sum(pairs), count(pairs))"]
+        assert re.findall(r"into state \d+ (.*)", explain(cluster, "MATERIALIZED VIEW pairs")) == ["()", "(bucket)", "(bucket)", "(sum(pairs), count(pairs))"]
         for name in ["second", "last", "wider", "cheapest", "first", "third", "pairs"]:
             drop(oracle, name)
             oracle.check_as_writes_flow(epochs=2)

@@ -17,7 +17,7 @@ use crate::Host;
 use crate::graph::{Flow, Graph};
 use crate::host::spending::{FlowWork, Work};
 use crate::operator::{FilterProject, Join, Operator};
-use crate::output::{Sink, Transform, not_null, spread};
+use crate::output::{Sink, Transform, not_null, overflow, spread};
 use crate::profile::{Profile, Size};
 use crate::scalar::Scalar;
 
@@ -150,6 +150,10 @@ impl DryRun<'_> {
                 rows
             }
             Transform::Broadcast | Transform::Level(_) | Transform::Truncate(_) => rows.with_unknown(1),
+            Transform::Bucket => {
+                let known = Vec::from_iter((0..rows.width()).filter(|&column| rows.is_known(column)));
+                Rows { sample: overflow::buckets(&rows.sample.project(&known)), ..rows }
+            }
             Transform::PairCount => rows.select(&[]).with_unknown(1),
             Transform::FailAbove(_) => rows.select(&[]).with_unknown(2).times(0.0),
         }

@@ -253,6 +253,7 @@ impl Teller<'_> {
                     line += "keep the best of each group -> ";
                     names.push("mark".into());
                 }
+                Transform::Bucket => names = vec!["bucket".into()],
                 Transform::PairCount => names = vec!["pairs".into()],
                 Transform::FailAbove(limit) => return format!("fail while the join has more than {limit} rows"),
                 Transform::NotNull(_) => {}

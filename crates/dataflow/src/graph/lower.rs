@@ -329,7 +329,12 @@ impl Lowering<'_> {
     pub fn scan(&mut self, relation: RelationId, columns: &[usize]) -> Stream {
         let layout = (self.upstream)(relation).layout().clone();
         let (types, key) = (layout.types().to_vec(), Some(layout.key_columns()));
-        let is_scan = |flow: &Flow| flow.inputs == [rows_of(relation)] && matches!(flow.operator, Operator::Pass(_));
+        let is_built_in = [RelationId::UNIT, RelationId::CLOCK].contains(&relation);
+        let is_scan = |flow: &Flow| {
+            flow.inputs == [rows_of(relation)]
+                && matches!(flow.operator, Operator::Pass(_))
+                && (is_built_in || flow.upstream.is_some())
+        };
         let rows = match self.flows.iter().position(is_scan) {
             Some(index) => Stream { branches: vec![(index, Vec::new())], types, key },
             None => self.flow(Operator::Pass(Vec::new()), vec![rows_of(relation)], types, key),

@@ -5,7 +5,8 @@
 //! can make more rows than were ever written, so each such join keeps two totals:
 //!
 //! * its *size*, the sum of the weights that it emits. That is the true row count, but only modulo 2^64.
-//! * a *bound* on its size, in 128 bits: the pairs with equal keys, before any range or other condition is tested.
+//! * a *bound* on its size, in 128 bits: the pairs whose keys fall into the same of a few thousand buckets. That takes
+//!   only a count of each side's rows for each bucket.
 //!
 //! While the bound is below 2^63 the size has not wrapped, and the view has an error just when the size is over its limit.
 //! A larger bound is an error too. Both totals are functions of the arrangements as they are stored, wrapped or not, so
@@ -16,7 +17,7 @@ use seamline_core::plan::{JoinKind, JoinStrategy, Plan, Ranking};
 
 use super::errors_of;
 use super::lower::{Lowering, Stream};
-use crate::operator::Reading;
+use crate::operator::{Operator, Reading};
 use crate::output::{Measure, Transform};
 
 /// The factor by which views on this view may multiply its rows, by unions.
@@ -35,10 +36,27 @@ impl Lowering<'_> {
         if !is_many_to_many {
             return;
         }
-        let sides = self.flows[rows.branches[0].0].inputs.clone().into_iter().map(|side| self.whole(side)).collect();
-        let counts = self.reduce(sides, vec![(0, Reading::Weight), (1, Reading::Weight)]);
-        let key = Vec::from_iter(0..counts.types.len() - 2);
-        let mut pairs = counts.then(Transform::NotNull(key)).then(Transform::PairCount);
+        let inputs = self.flows[rows.branches[0].0].inputs.clone();
+        let sides = [0, 1].map(|side| {
+            let layout = self.layout(inputs[side]);
+            let rows = self.flow(Operator::Pass(Vec::new()), vec![inputs[side]], layout.types().to_vec(), None);
+            // The join's own scan is the one to count and to limit.
+            self.flows[rows.branches[0].0].upstream = None;
+            (rows, layout.key_columns())
+        });
+        self.check_overflow_of(join, sides, rows);
+    }
+
+    /// The same, given the rows and the key of each side.
+    pub(super) fn check_overflow_of(&mut self, join: &Plan, sides: [(Stream, Vec<usize>); 2], rows: &Stream) {
+        let counts = sides.map(|(side, key)| {
+            let keys = side.select(&key).then(Transform::NotNull((0..key.len()).collect()));
+            let buckets = Stream { types: vec![DataType::Int32], ..keys.then(Transform::Bucket) };
+            let counts = self.totals(&buckets, &[0], &[0], Vec::new());
+            self.whole(counts)
+        });
+        let counts = self.reduce(counts.into(), vec![(0, Reading::Weight), (1, Reading::Weight)]);
+        let mut pairs = counts.then(Transform::PairCount);
         pairs.types = vec![DataType::Decimal128(38, 0)];
         let bound = self.totals(&pairs, &[], &[], vec![Measure::Sum(0), Measure::Count(0)]);
         let size = self.totals(&rows.clone().select(&[]), &[], &[], Vec::new());

@@ -10,7 +10,7 @@
 
 mod buffer;
 pub mod level;
-mod overflow;
+pub mod overflow;
 mod probe;
 pub mod spread;
 mod truncation;
@@ -87,6 +87,8 @@ pub(crate) enum Transform {
     Broadcast,
     /// Adds the [`level`] of the range between these two columns.
     Level([usize; 2]),
+    /// Replaces the row by a short hash: see [`overflow::buckets`].
+    Bucket,
     /// Replaces the row by the product of its last two columns: see [`overflow::pair_count`].
     PairCount,
     /// Replaces the row by an error if it says that a join has more rows than this, and otherwise drops it.
@@ -483,6 +485,7 @@ fn apply(transform: &Transform, changes: Changes) -> Changes {
         Transform::Broadcast => spread::every_key(&changes.decoded()),
         Transform::Level(ends) => level::append(changes, *ends),
         Transform::Truncate(_) => truncation::mark(changes),
+        Transform::Bucket => overflow::buckets(&changes.decoded()),
         Transform::PairCount => overflow::pair_count(&changes),
         Transform::FailAbove(limit) => overflow::fail_above(&changes, *limit),
         Transform::Measure(kept, measures) => {

@@ -2,9 +2,20 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Decimal128Array, StringArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Decimal128Array, Int32Array, StringArray};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use seamline_core::{Changes, SqlState};
+
+use super::spread::key_hashes;
+
+/// The bits of a bucket's number. With even keys, the bound holds for sides of up to 190 billion rows each.
+const BUCKET_BITS: u32 = 12;
+
+/// The bucket of each key.
+pub(crate) fn buckets(keys: &Changes) -> Changes {
+    let buckets = key_hashes(keys).into_iter().map(|hash| i32::from(hash >> (u16::BITS - BUCKET_BITS)));
+    Changes { columns: vec![Arc::new(Int32Array::from_iter_values(buckets))], weights: keys.weights.clone() }
+}
 
 /// The product of each row's last two columns, which are counts of rows. A count that has wrapped below zero gives 0,
 /// so that it can't hide the overflow that caused it.
