@@ -127,6 +127,9 @@ pub struct RangeJoin {
     pub ranges: [[usize; 2]; 2],
     /// What else a match needs, over the columns of both.
     pub condition: Option<Expr>,
+    /// Whether it is run like a [`JoinStrategy::Broadcast`] instead, which tests the ranges of all pairs with equal keys.
+    #[serde(default)]
+    pub is_broadcast: bool,
 }
 
 impl Plan {
@@ -203,6 +206,8 @@ impl Plan {
             && !on.is_empty()
         {
             *strategy = JoinStrategy::ToOne;
+        } else if let Self::RangeJoin(join) = self {
+            join.is_broadcast = false;
         }
         self.inputs_mut().into_iter().for_each(Self::partition_joins);
     }

@@ -222,7 +222,7 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
             }
         }
         Plan::RangeJoin(join) => {
-            let RangeJoin { inputs: [left, right], kind, on, ranges: [ours, theirs], condition } = &**join;
+            let RangeJoin { inputs: [left, right], kind, on, ranges: [ours, theirs], condition, .. } = &**join;
             let (left_key, right_key): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
             let right_rows = group(input(right)?, &right_key);
             for left in input(left)? {

@@ -142,7 +142,8 @@ impl Planner<'_> {
                     Plan::Project(Box::new(rows), (0..3).map(Expr::Column).chain(ends).collect())
                 });
                 let ranges = [(); 2].map(|()| [3, self.rng.random_range(3..5)]);
-                let join = Plan::RangeJoin(Box::new(RangeJoin { inputs, kind, on, ranges, condition }));
+                let is_broadcast = bits == 2;
+                let join = Plan::RangeJoin(Box::new(RangeJoin { inputs, kind, on, ranges, condition, is_broadcast }));
                 let shown = if kind == JoinKind::Mark { vec![0, 1, 2, 5] } else { vec![0, 1, 2, 6, 7, 5] };
                 Plan::Project(Box::new(join), shown.into_iter().map(Expr::Column).collect())
             }

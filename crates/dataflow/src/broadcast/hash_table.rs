@@ -27,7 +27,7 @@ pub(crate) struct HashTable {
     nexts: Vec<u32>,
     /// Whether each key has one row, of weight 1.
     pub is_unique: bool,
-    /// The size of its widest row, in bytes.
+    /// The most bytes that the rows of one key have.
     pub widest: usize,
     /// About the memory that it takes.
     pub bytes: usize,
@@ -108,7 +108,12 @@ impl HashTable {
             nexts = Vec::new();
         }
         let is_unique = nexts.is_empty() && rows.weights.iter().all(|&weight| weight == 1);
-        let (widest, filters) = (rows.row_bytes().into_iter().max().unwrap_or(0), key.iter().map(|_| OnceLock::new()));
+        // A row's next one is an earlier one.
+        let mut chain_bytes = rows.row_bytes();
+        for (row, &next) in nexts.iter().enumerate().filter(|(_, next)| **next != NO_MATCH) {
+            chain_bytes[row] += chain_bytes[next as usize];
+        }
+        let (widest, filters) = (chain_bytes.into_iter().max().unwrap_or(0), key.iter().map(|_| OnceLock::new()));
         let index_bytes = match &firsts {
             Index::Dense { slots, .. } => size_of_val(&slots[..]),
             Index::Integers(_) | Index::Bytes(..) => keys.bytes() + INDEX_BYTES_PER_ROW * keys.len(),
@@ -152,10 +157,10 @@ impl HashTable {
         BooleanBuffer::collect_bool(found.len(), |row| found[row] != NO_MATCH)
     }
 
-    /// All rows with the key of `first`, which [`Self::find`] gave.
-    pub fn chain(&self, first: u32) -> impl Iterator<Item = u32> {
-        let rows = std::iter::successors(Some(first), |&row| self.nexts.get(row as usize).copied());
-        rows.take_while(|&row| row != NO_MATCH)
+    /// The next row with the key of `row`, or [`NO_MATCH`].
+    #[inline]
+    pub fn next(&self, row: u32) -> u32 {
+        self.nexts.get(row as usize).copied().unwrap_or(NO_MATCH)
     }
 }
 
@@ -180,7 +185,11 @@ mod tests {
         for (far, as_text) in [(9, false), (i64::MAX, false), (9, true)] {
             let table = HashTable::new(keys(&[Some(0), Some(-3), Some(far), Some(-3)], as_text), &[0]);
             let asked = keys(&[Some(-3), None, Some(far), Some(-4), Some(10), Some(i64::MIN), Some(0)], as_text);
-            let rows = table.find(&asked).into_iter().map(|first| Vec::from_iter(table.chain(first)));
+            let chain = |first| std::iter::successors(Some(first), |&row| Some(table.next(row)));
+            let rows = table
+                .find(&asked)
+                .into_iter()
+                .map(|first| Vec::from_iter(chain(first).take_while(|&row| row != NO_MATCH)));
             assert_eq!(Vec::from_iter(rows), [vec![3, 1], vec![], vec![2], vec![], vec![], vec![], vec![0]]);
             assert!(!table.is_unique);
         }

@@ -123,7 +123,7 @@ fn broadcast_joins(
         let (id, scanned_key) = (input as _, key.iter().all(|it| it.input == 0).then(|| scalars(key)));
         probes.push(Probed { id, key: scanned_key, kind, is_test_of_existence: kind == JoinKind::Mark });
         let (right, key, width) = (flow.inputs[input], key.iter().map(place).collect(), starts[input]);
-        transforms.push(Transform::Probe(Probe { id, right, kind, key, width, condition: None }));
+        transforms.push(Transform::Probe(Probe { id, right, kind, key, width, ranges: None, condition: None }));
     }
     transforms.push(Transform::Project(scalars(wanted)));
     (Operator::Pipeline(Pipeline { columns: read.into_iter().collect(), probes, ..Pipeline::default() }), transforms)

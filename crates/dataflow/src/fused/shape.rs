@@ -107,7 +107,7 @@ impl<'a> SinkShape<'a> {
                     measures = sums.iter().map(|measure| measure.over(row[measure.column()])).collect();
                     row = kept.iter().map(|&column| row[column]).collect();
                 }
-                Transform::Probe(probe) if probe.condition.is_none() && !can_fail => {
+                Transform::Probe(probe) if probe.condition.is_none() && probe.ranges.is_none() && !can_fail => {
                     let key = probe.key.iter().map(|&column| values.as_column(row[column])).collect::<Option<_>>()?;
                     let lookup = Lookup::of(probe.kind, key, probe.right, graph)?;
                     row.extend((0..lookup.width()).map(|column| values.column(lookups.len() + 1, column)));

@@ -16,10 +16,10 @@ use crate::scalar::Scalar;
 impl Lowering<'_> {
     pub(super) fn broadcast_join(
         &mut self,
-        left: &Plan,
-        right: &Plan,
+        [left, right]: [&Plan; 2],
         kind: JoinKind,
         on: &[(usize, usize)],
+        ranges: Option<[[usize; 2]; 2]>,
         condition: Option<&Expr>,
     ) -> Stream {
         let (left_key, right_key): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
@@ -31,7 +31,7 @@ impl Lowering<'_> {
         }
         for (_, transforms) in &mut rows.branches {
             let (id, key, condition) = (self.probe_count, left_key.clone(), condition.map(Scalar::from));
-            transforms.push(Transform::Probe(Probe { id, right, kind, key, width, condition }));
+            transforms.push(Transform::Probe(Probe { id, right, kind, key, width, ranges, condition }));
             self.probe_count += 1;
         }
         rows
@@ -88,7 +88,8 @@ impl Lowering<'_> {
             {
                 let key = probe.key.iter().map(|&column| origin(&sink.transforms[..place], Expr::Column(column)));
                 let key = key.map(|value| Some(Scalar::from(&value?))).collect();
-                let is_test_of_existence = probe.kind == JoinKind::Mark && probe.condition.is_none();
+                let is_test_of_existence =
+                    probe.kind == JoinKind::Mark && probe.condition.is_none() && probe.ranges.is_none();
                 pipeline.probes.push(Probed { id: probe.id, key, kind: probe.kind, is_test_of_existence });
                 flow.inputs.push(probe.right);
             }

@@ -240,10 +240,10 @@ impl Lowering<'_> {
                 self.aggregate(input, keys, aggregates, *has_small_groups)
             }
             Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::Broadcast } => {
-                self.broadcast_join(left, right, *kind, on, condition.as_ref())
+                self.broadcast_join([left, right], *kind, on, None, condition.as_ref())
             }
             Plan::Join { left, right, kind, on, condition, .. } => self.join(left, right, *kind, on, condition.clone()),
-            Plan::RangeJoin(join) => self.range_join(join),
+            Plan::RangeJoin(join) => self.range_join(plan, join),
             Plan::TopN { input, keys, order, ranking, limit, has_many_rows } => {
                 let mut input = self.lower(input);
                 if let Some(best) = self.truncate(&input, keys, order, *ranking, *limit) {

@@ -26,11 +26,11 @@ const DOWNSTREAM_GROWTH: u64 = 1 << 15;
 const UNNEST_GROWTH: u64 = 1 << 23;
 
 impl Lowering<'_> {
-    /// Adds the flows that raise the error, if `join` is many-to-many. `rows` are what its flow emits.
+    /// Adds the flows that raise the error, if `join` is partitioned and many-to-many. `rows` are what its flow emits.
     pub(super) fn check_overflow(&mut self, join: &Plan, rows: &Stream) {
         let is_many_to_many = match join {
             Plan::Join { strategy, kind, .. } => *strategy == JoinStrategy::ManyToMany && *kind != JoinKind::Mark,
-            Plan::RangeJoin(join) => join.kind != JoinKind::Mark,
+            Plan::RangeJoin(join) => join.kind != JoinKind::Mark && !join.is_broadcast,
             _ => false,
         };
         if !is_many_to_many {

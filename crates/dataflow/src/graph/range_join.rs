@@ -1,7 +1,8 @@
-//! Lowering a range join. Each side gets an arrangement of its own, in the order that the operator searches.
+//! Lowering a range join. Each side gets an arrangement of its own, in the order that the operator searches; unless
+//! the right one is broadcast.
 
 use arrow::datatypes::DataType;
-use seamline_core::plan::{self, JoinKind, SortKey};
+use seamline_core::plan::{self, JoinKind, Plan, SortKey};
 use seamline_store::Layout;
 
 use super::lower::{Lowering, Stream};
@@ -10,8 +11,18 @@ use crate::output::Transform;
 use crate::scalar::Scalar;
 
 impl Lowering<'_> {
-    pub(super) fn range_join(&mut self, join: &plan::RangeJoin) -> Stream {
-        let &plan::RangeJoin { ref inputs, kind, ref on, ranges, ref condition } = join;
+    /// `join` is that of `plan`.
+    pub(super) fn range_join(&mut self, plan: &Plan, join: &plan::RangeJoin) -> Stream {
+        let &plan::RangeJoin { ref inputs, kind, ref on, ranges, ref condition, is_broadcast } = join;
+        if is_broadcast {
+            let rows = self.broadcast_join(inputs.each_ref(), kind, on, Some(ranges), condition.as_ref());
+            let (left_key, right_key) = on.iter().copied().unzip();
+            let sides = [(self.lower(&inputs[0]), left_key), (self.lower(&inputs[1]), right_key)];
+            if kind != JoinKind::Mark {
+                self.check_overflow_of(plan, sides, &rows);
+            }
+            return rows;
+        }
         let (streams, keys): (_, (Vec<_>, Vec<_>)) =
             (inputs.each_ref().map(|it| self.lower(it)), on.iter().copied().unzip());
         let arranged = [(0, keys.0), (1, keys.1)].map(|(side, key)| {

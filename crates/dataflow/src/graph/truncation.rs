@@ -203,7 +203,7 @@ impl Lowering<'_> {
         let (id, key) = (self.probe_count, keys.to_vec());
         self.probe_count += 1;
         self.exhausted.push(exhausted);
-        let probe = Probe { id, right: exhausted, kind: JoinKind::Mark, key, width, condition: None };
+        let probe = Probe { id, right: exhausted, kind: JoinKind::Mark, key, width, ranges: None, condition: None };
         let refilled = rows.clone().then(Transform::Probe(probe)).then(passing(width)).select(&columns);
         let first_of_refill = self.flows.len();
         let others = self.top_n(&refilled, keys, order, ranking, limit);

@@ -592,7 +592,8 @@ pub(crate) fn is_read(transforms: &[Transform], column: usize) -> bool {
         [Transform::Filter(test), later @ ..] => test.expr().columns().contains(&column) || is_read(later, column),
         [Transform::Probe(probe), later @ ..] => {
             let is_tested = probe.condition.as_ref().is_some_and(|test| test.expr().columns().contains(&column));
-            probe.key.contains(&column) || is_tested || is_read(later, column)
+            let is_end = probe.ranges.is_some_and(|[ends, _]| ends.contains(&column));
+            probe.key.contains(&column) || is_tested || is_end || is_read(later, column)
         }
         [Transform::Project(values), ..] => values.iter().any(|value| value.expr().columns().contains(&column)),
         _ => true,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, NullArray, UInt32Array, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, NullArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result, dictionary};
@@ -32,6 +32,9 @@ pub(crate) struct Probe {
     pub key: Vec<usize>,
     /// How many columns the row has.
     pub width: usize,
+    /// The ranges that must overlap, as in a [`RangeJoin`](seamline_core::plan::RangeJoin).
+    #[serde(default)]
+    pub ranges: Option<[[usize; 2]; 2]>,
     /// What else a match needs, over the columns of both.
     pub condition: Option<Scalar>,
 }
@@ -52,6 +55,49 @@ fn gather(columns: &[ArrayRef], rows: &UInt32Array, first: usize, is_read: &dyn 
         true => dictionary::gather(column, rows),
     };
     columns.iter().zip(first..).map(gather).collect()
+}
+
+fn ends(rows: &Changes, columns: [usize; 2]) -> [&Int64Array; 2] {
+    columns.map(|column| rows.columns[column].as_primitive())
+}
+
+/// The left and the right rows of the pairs with equal keys that `is_kept`, given the row of `table` that each left row has `found`.
+/// Each pass takes one more match of every row that has one, so that no branch depends on a row.
+fn pairs(table: &HashTable, found: &[u32], is_kept: impl Fn(usize, usize) -> bool) -> (Vec<u32>, Vec<u32>) {
+    let (mut left_rows, mut right_rows) = (Vec::new(), Vec::new());
+    let mut open = Vec::from_iter((0..found.len() as u32).zip(found.iter().copied()));
+    loop {
+        let mut len = 0;
+        for at in 0..open.len() {
+            open[len] = open[at];
+            len += usize::from(open[at].1 != NO_MATCH);
+        }
+        if len == 0 {
+            return (left_rows, right_rows);
+        }
+        open.truncate(len);
+        let mut count = left_rows.len();
+        left_rows.resize(count + len, 0);
+        right_rows.resize(count + len, 0);
+        for (ours, theirs) in &mut open {
+            (left_rows[count], right_rows[count]) = (*ours, *theirs);
+            count += usize::from(is_kept(*ours as usize, *theirs as usize));
+            *theirs = table.next(*theirs);
+        }
+        left_rows.truncate(count);
+        right_rows.truncate(count);
+    }
+}
+
+/// A test of whether the ranges of a left and a right row overlap, given each side's low and high `ends`.
+fn overlap(ends: [[&Int64Array; 2]; 2]) -> impl Fn(usize, usize) -> bool {
+    let [[our_lows, our_highs], [their_lows, their_highs]] = ends.map(|side| side.map(|end| &end.values()[..]));
+    let nulls = ends.map(|[low, high]| NullBuffer::union(low.nulls(), high.nulls()));
+    move |ours, theirs| {
+        let has_range = |side: usize, row| nulls[side].as_ref().is_none_or(|nulls| nulls.is_valid(row));
+        let is_overlapping = (our_lows[ours] <= their_highs[theirs]) & (their_lows[theirs] <= our_highs[ours]);
+        is_overlapping & has_range(0, ours) & has_range(1, theirs)
+    }
 }
 
 impl Probe {
@@ -90,7 +136,7 @@ impl Probe {
         };
 
         // The usual case: a row has one match at most, and keeps its weight.
-        if self.condition.is_none() && (table.is_unique || self.kind == JoinKind::Mark) {
+        if self.condition.is_none() && self.ranges.is_none() && (table.is_unique || self.kind == JoinKind::Mark) {
             if self.kind == JoinKind::Mark {
                 left.columns.push(Arc::new(BooleanArray::from(is_matched)));
             } else if self.kind == JoinKind::Left || is_matched.count_set_bits() == left.len() {
@@ -106,8 +152,10 @@ impl Probe {
             return left;
         }
 
-        let pairs = (0..).zip(&found).flat_map(|(row, &first)| table.chain(first).map(move |other| (row, other)));
-        let (mut left_rows, mut right_rows): (Vec<u32>, Vec<u32>) = pairs.unzip();
+        let (mut left_rows, mut right_rows) = match self.ranges {
+            Some([ours, theirs]) => pairs(table, &found, overlap([ends(&left, ours), ends(&table.rows, theirs)])),
+            None => pairs(table, &found, |_, _| true),
+        };
         let weigh =
             |(&row, &other): (&u32, &u32)| left.weights[row as usize].wrapping_mul(table.rows.weights[other as usize]);
         let mut weights = Vec::from_iter(left_rows.iter().zip(&right_rows).map(weigh));
@@ -117,6 +165,8 @@ impl Probe {
             let kept = || holds.values().set_indices();
             (left_rows, right_rows) = kept().map(|pair| (left_rows[pair], right_rows[pair])).unzip();
             weights = kept().map(|pair| weights[pair]).collect();
+        }
+        if self.kind != JoinKind::Inner {
             let mut marks = vec![false; left.len()];
             left_rows.iter().for_each(|&row| marks[row as usize] = true);
             is_matched = marks.into();

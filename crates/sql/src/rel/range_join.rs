@@ -117,6 +117,7 @@ pub(super) fn plan(
     on: Vec<(usize, usize)>,
     ranges: [[Scalar; 2]; 2],
     tests: &[Scalar],
+    is_broadcast: bool,
 ) -> Plan {
     let (mut row, mut shown, mut places, mut plans) = (Vec::new(), Vec::new(), [[0; 2]; 2], Vec::new());
     for (((input, plan), ends), places) in inputs.into_iter().zip(plans_of_inputs).zip(ranges).zip(&mut places) {
@@ -138,6 +139,6 @@ pub(super) fn plan(
     }
     let (inputs, condition) =
         (plans.try_into().expect("two inputs"), Scalar::all(tests.to_vec()).map(|it| it.encode(&row)));
-    let join = plan::RangeJoin { inputs, kind, on, ranges: places, condition };
+    let join = plan::RangeJoin { inputs, kind, on, ranges: places, condition, is_broadcast };
     Plan::Project(Box::new(Plan::RangeJoin(Box::new(join))), shown.into_iter().map(Expr::Column).collect())
 }

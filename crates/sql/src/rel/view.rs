@@ -133,7 +133,7 @@ fn join(
     if strategy == JoinStrategy::ManyToMany
         && let Some(ranges) = range_join::ranges(tests, &left.ids(), &right.ids())
     {
-        return Ok(range_join::plan([left, right], sides, kind, on, ranges, tests));
+        return Ok(range_join::plan([left, right], sides, kind, on, ranges, tests, method == JoinMethod::Broadcast));
     }
     let [left, right] = sides.map(Box::new);
     Ok(Plan::Join { left, right, kind, on, condition, strategy })

@@ -124,7 +124,7 @@ impl Memory {
                 join(self.compute(left)?, self.compute(right)?, *kind, on, condition.as_ref(), |_, _| true)?
             }
             Plan::RangeJoin(range_join) => {
-                let RangeJoin { inputs, kind, on, ranges, condition } = &**range_join;
+                let RangeJoin { inputs, kind, on, ranges, condition, .. } = &**range_join;
                 let sides = [self.compute(&inputs[0])?, self.compute(&inputs[1])?];
                 let end = |side: usize, end: usize, row| {
                     sides[side].column(ranges[side][end]).as_primitive::<Int64Type>().iter().nth(row).flatten()

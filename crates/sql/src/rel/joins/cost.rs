@@ -23,7 +23,7 @@ use super::graph::{Graph, Set, Test, members};
 use super::{Broadcasts, JoinPlanner};
 use crate::rel::keys::split;
 use crate::rel::unique::{self, UniqueKey, covers};
-use crate::rel::{JoinKind, JoinMethod, Rel, Source};
+use crate::rel::{JoinKind, JoinMethod, Rel, Source, range_join};
 use crate::scalar::{Fold, Function, Id, Ids, Node, Scalar};
 
 /// The cost of a row that is stored on every worker, for each worker. It is held in a hash table too, and takes memory.
@@ -54,6 +54,8 @@ const MAX_RESCAN_ROWS: f64 = 16e6;
 /// comes from another join.
 const MAX_PRIVATE_RESCAN_ROWS: f64 = 2e6;
 
+/// The most right rows with its key that a row of a broadcast range join may have, on average.
+const MAX_TESTED_PAIRS_PER_ROW: f64 = 32.0;
 /// The largest share of its rows that a reduced input may keep. A reduced copy of a `WITH` query is computed by itself.
 const MAX_REDUCED_SHARE: f64 = 0.5;
 
@@ -173,9 +175,14 @@ impl<'a> CostModel<'a> {
         self.rows.borrow_mut().insert(set, rows);
 
         let is_to_one = covers(&right.unique_keys, on.iter().map(|pair| &pair.1));
+        let is_range_join = !is_to_one && !covers(&left.unique_keys, on.iter().map(|pair| &pair.0)) && {
+            let others = tests.iter().filter(|test| test.keys(left.set, right.set).is_none());
+            let others = outer.map_or_else(|| others.map(|test| test.scalar.clone()).collect(), |it| it.tests.clone());
+            !others.is_empty() && range_join::ranges(&others, &graph.ids(left.set), &graph.ids(right.set)).is_some()
+        };
         let grouping = self.grouping.as_ref().filter(|_| set == graph.all()).map(|grouping| {
             let is_below = outer.is_none() || kind == JoinKind::Left && tests.is_empty();
-            (grouping, is_below && grouping.summed.is_subset(&graph.ids(left.set)))
+            (grouping, is_below && !is_range_join && grouping.summed.is_subset(&graph.ids(left.set)))
         });
         let pairing = Pairing { sides: [left, right], on: &on, rows, is_to_one, grouping };
         let methods: &[_] = match kind {
@@ -186,11 +193,12 @@ impl<'a> CostModel<'a> {
         let is_existence = matches!(kind, JoinKind::Mark(_)) && outer.is_some_and(|outer| outer.tests.is_empty());
         let cost_of = |&method: &JoinMethod| {
             let cost = match method {
-                JoinMethod::Broadcast if is_to_one || is_existence => {
+                JoinMethod::Broadcast if is_to_one || is_existence || is_range_join => {
+                    let tested = if is_range_join { self.tested_ranges(&pairing)? } else { 0.0 };
                     let grouped = grouping.map_or(0.0, |(grouping, _)| grouping.row_cost * rows);
                     let text = right.text
                         * (BROADCAST_ROW * right.rows * self.planner.statistics.workers() + MERGED_ROW * rows);
-                    self.probe(&pairing, 0, left.rows, left.scan)? + text + grouped
+                    self.probe(&pairing, 0, left.rows, left.scan)? + tested + text + grouped
                 }
                 JoinMethod::Reduced(side) => self.reduced(&pairing, side)?,
                 _ => return None,
@@ -284,6 +292,18 @@ impl<'a> CostModel<'a> {
             (_, None) => stage + skew * (left_row * left_rows + joined),
         };
         left_cost + right_cost
+    }
+
+    /// The cost of testing the ranges of all pairs with equal keys in a range join, if it has few for each row.
+    fn tested_ranges(&self, pairing: &Pairing) -> Option<f64> {
+        let Pairing { sides: [left, right], on, .. } = *pairing;
+        let pairs_per_row = right.rows * self.selectivity(on, right.set);
+        let is_fit = match self.planner.broadcasts {
+            Broadcasts::Always => !on.is_empty(),
+            _ => pairs_per_row <= MAX_TESTED_PAIRS_PER_ROW,
+        };
+        // The check for overflow counts each row too.
+        is_fit.then_some(PROBED_ROW * left.rows * (1.0 + pairs_per_row))
     }
 
     /// The cost of a partitioned join whose `side` is first reduced to the rows with a match, if it can be.
