@@ -5,11 +5,10 @@ use std::sync::OnceLock;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
-use arrow::row::{RowConverter, SortField};
-use foldhash::HashMap;
 use seamline_core::Changes;
 use seamline_store::RuntimeFilter;
 
+use super::bytes_index::BytesIndex;
 use super::integer_index::{IntegerIndex, NO_MATCH};
 
 /// Integer keys are looked up in an array if it has at most this many slots, or this many for each row. Such an array is
@@ -41,8 +40,8 @@ enum Index {
     Dense { least: i64, slots: Vec<u32> },
     /// For any other key of integer columns.
     Integers(IntegerIndex),
-    /// For any other key, in Arrow's row format.
-    Bytes(RowConverter, HashMap<Box<[u8]>, u32>),
+    /// For any other key.
+    Bytes(Box<BytesIndex>),
 }
 
 /// Calls `each` on every value of a column whose values are integers, NULL or not; `None` for any other column.
@@ -72,15 +71,6 @@ fn dense_range(values: &[i64]) -> Option<(i64, usize)> {
     is_dense.then(|| (least, most.abs_diff(least) as usize + 1))
 }
 
-/// Calls `each` on the key of every row, as bytes. With no columns, every row has the empty key.
-fn map_bytes<T>(converter: &RowConverter, keys: &Changes, mut each: impl FnMut(&[u8]) -> T) -> Vec<T> {
-    if keys.columns.is_empty() {
-        return (0..keys.len()).map(|_| each(&[])).collect();
-    }
-    let encoded = converter.convert_columns(&keys.columns).expect("keys of the table's types");
-    encoded.iter().map(|key| each(key.data())).collect()
-}
-
 impl HashTable {
     /// `rows` by their columns `key`, none of which has a NULL.
     pub fn new(rows: Changes, key: &[usize]) -> Self {
@@ -98,10 +88,8 @@ impl HashTable {
                 (Index::Integers(index), nexts)
             }
             _ => {
-                let fields = keys.columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
-                let (converter, mut map) = (RowConverter::new(fields).expect("stored types"), HashMap::default());
-                let nexts = map_bytes(&converter, &keys, |key| link(map.entry(key.into()).or_insert(NO_MATCH)));
-                (Index::Bytes(converter, map), nexts)
+                let (index, nexts) = BytesIndex::new(&keys);
+                (Index::Bytes(Box::new(index)), nexts)
             }
         };
         if nexts.iter().all(|&next| next == NO_MATCH) {
@@ -140,9 +128,7 @@ impl HashTable {
                 })
             }
             Index::Integers(index) => integer_columns(keys).map(|columns| index.find(&columns)),
-            Index::Bytes(converter, map) => {
-                Some(map_bytes(converter, keys, |key| map.get(key).copied().unwrap_or(NO_MATCH)))
-            }
+            Index::Bytes(index) => Some(index.find(keys)),
         };
         let mut found = found.expect("keys of the table's types");
         for nulls in keys.columns.iter().filter_map(|column| column.nulls()) {

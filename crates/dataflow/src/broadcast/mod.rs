@@ -4,6 +4,7 @@
 //! discarded, or a new generation, leaves nothing that could be wrong.
 
 mod build_side;
+mod bytes_index;
 mod cache;
 mod hash_table;
 mod integer_index;
