@@ -8,7 +8,6 @@ use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
 use super::{Column, Key};
-use crate::packed::Integers;
 
 /// Some leading columns of an order, to compare rows of one partition by.
 pub(crate) struct Columns<'a>(pub Vec<Column<'a>>);
@@ -49,11 +48,6 @@ impl<'a> Columns<'a> {
             }
             _ => rows.start,
         }
-    }
-
-    /// Its values, if it is one packed column of integers without NULLs. Such keys get loops of their own.
-    pub fn as_integers(&self) -> Option<Integers<'a>> {
-        if let [column] = &self.0[..] { column.as_integers() } else { None }
     }
 
     fn write_key(&self, partition: Partition, row: usize, key: &mut Key) {

@@ -16,6 +16,7 @@ mod cuts;
 mod decoded;
 mod gap;
 mod heads;
+mod intersect;
 mod locate;
 mod prelocated;
 mod rank;

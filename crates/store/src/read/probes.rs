@@ -12,6 +12,7 @@ use std::ops::Range;
 use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
+use super::intersect::{merge, pair};
 use crate::order::{Column, Columns, gallop};
 use crate::{Block, Layout, Sorted};
 
@@ -29,6 +30,9 @@ pub(crate) struct Stretch {
 const IN_STEP: usize = 16;
 /// So few keys are searched for sooner than a cache miss could show that they lie above a stretch.
 const FEW_KEYS: usize = 3;
+
+/// Keys and rows are merged if neither are more than this many times the others. Beyond that, galloping is quicker.
+const MAX_MERGED_RATIO: usize = 4;
 
 /// The keys that are looked for.
 pub(crate) struct Probes<'a> {
@@ -110,10 +114,23 @@ impl<'a> Probes<'a> {
     }
 
     fn walk(&self, ours: &Columns, keys: Range<usize>, rows: Range<usize>, found: &mut Vec<Candidates>) {
-        if let (Some(ours), [Some(theirs)]) = (ours.as_integers(), &self.integers[..]) {
-            intersect(keys, rows, |row, key| ours.get(row).cmp(&theirs[key]), found);
-        } else {
-            intersect(keys, rows, |row, key| ours.compare(row, &self.columns, key), found);
+        let integers = Vec::from_iter(ours.0.iter().map(Column::as_integers));
+        let are_even = rows.len().max(keys.len()) <= MAX_MERGED_RATIO * rows.len().min(keys.len());
+        match (&integers[..], &self.integers[..]) {
+            ([Some(ours)], [Some(theirs)]) if are_even => {
+                let ours = Vec::from_iter(rows.clone().map(|row| ours.get(row)));
+                merge((&theirs[keys.clone()], keys.start), (&ours, rows.start), found);
+            }
+            ([Some(ours)], [Some(theirs)]) => intersect(keys, rows, |row, key| ours.get(row).cmp(&theirs[key]), found),
+            ([Some(a), Some(b)], [Some(x), Some(y)]) => {
+                let (ours, theirs) = (|row| pair(a.get(row), b.get(row)), |key: usize| pair(x[key], y[key]));
+                if !are_even {
+                    return intersect(keys, rows, |row, key| ours(row).cmp(&theirs(key)), found);
+                }
+                let (ours, theirs) = (Vec::from_iter(rows.clone().map(ours)), Vec::from_iter(keys.clone().map(theirs)));
+                merge((&theirs, keys.start), (&ours, rows.start), found);
+            }
+            _ => intersect(keys, rows, |row, key| ours.compare(row, &self.columns, key), found),
         }
     }
 }
