@@ -126,11 +126,14 @@ impl Planner<'_> {
             }
             Shape::Join(kind) => {
                 let (right, fewest_keys) = (Box::new(self.plan(0)), self.rng.random_bool(0.8).into());
-                let on = self.columns(fewest_keys..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
+                let on: Vec<_> = self.columns(fewest_keys..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
                 let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
                 let (left, right) = (self.sift(input), self.sift(right));
                 let strategy = *[JoinStrategy::ManyToMany, JoinStrategy::Broadcast].choose(self.rng).unwrap();
-                Plan::Join { left, right, kind, on, condition, strategy }
+                match (strategy, &on[..]) {
+                    (JoinStrategy::ManyToMany, [(0, _), ..]) => self.group_join(left, right, kind, &on, condition),
+                    _ => Plan::Join { left, right, kind, on, condition, strategy },
+                }
             }
             Shape::RangeJoin => {
                 let kind = *[JoinKind::Inner, JoinKind::Left, JoinKind::Mark].choose(self.rng).unwrap();
@@ -186,6 +189,28 @@ impl Planner<'_> {
             }
         };
         self.three_columns(plan)
+    }
+
+    /// A join with the groups of `right` by its columns in `on`, whose `left` input may itself be one on the same columns.
+    fn group_join(
+        &mut self,
+        mut left: Box<Plan>,
+        right: Box<Plan>,
+        kind: JoinKind,
+        on: &[(usize, usize)],
+        condition: Option<Expr>,
+    ) -> Plan {
+        if self.rng.random() {
+            let (other, kind) = (Box::new(self.plan(0)), *[JoinKind::Inner, JoinKind::Left].choose(self.rng).unwrap());
+            let join = Box::new(self.group_join(left, other, kind, on, None));
+            left = self.sift(Box::new(Plan::Project(join, [0, 1, 5].map(Expr::Column).into())));
+        }
+        let (keys, aggregates) = (on.iter().map(|pair| pair.1).collect(), vec![self.aggregate(), self.aggregate()]);
+        let groups = Box::new(Plan::Aggregate { input: right, keys, aggregates, has_small_groups: false });
+        let values = [Op::Constant(1).of(&[]), Op::Integer.of(&[on.len() + 1])].into_iter().skip(on.len() - 1);
+        let right = Box::new(Plan::Project(groups, (0..on.len()).map(Expr::Column).chain(values).collect()));
+        let on = on.iter().map(|pair| pair.0).zip(0..).collect();
+        Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::ToOne }
     }
 
     fn three_columns(&mut self, plan: Plan) -> Plan {

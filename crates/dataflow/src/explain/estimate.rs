@@ -120,6 +120,17 @@ impl DryRun<'_> {
                 rows.sample.columns.extend(is_of_kind.map(|it| Arc::new(it) as _));
                 rows.with_unknown(1)
             }
+            (Operator::GroupJoin(join), _) => {
+                self.nanos += rows.count * MERGE_NANOS * (flow.inputs.len() - 1) as f64;
+                let left = self.filtered(rows, &join.filter_project);
+                let (keys, len) = (left.sample.project(&key).columns, left.sample.len());
+                join.aggregates.iter().fold(left.select(&join.filter_project.columns), |mut rows, aggregate| {
+                    rows.sample.columns.extend(keys.clone());
+                    rows = rows.with_unknown(aggregate.readings.len());
+                    rows.sample.columns.push(Arc::new(BooleanArray::from(vec![true; len])));
+                    rows
+                })
+            }
             (Operator::Window(window), _) => rows.with_unknown(window.functions.len()),
             (Operator::Compare(_), _) => rows.without_last().with_unknown(1),
             _ => rows,
@@ -130,7 +141,9 @@ impl DryRun<'_> {
         let compiler = &*self.host.compiler;
         match transform {
             Transform::Filter(test) => self.timed(rows, |rows| rows.filter(compiler, test)),
-            Transform::Project(values) => self.timed(rows, |rows| rows.project(compiler, values)),
+            Transform::Project(values) | Transform::ProjectMatched(_, values) => {
+                self.timed(rows, |rows| rows.project(compiler, values))
+            }
             Transform::NotNull(columns) => match not_null(&rows.sample, columns) {
                 Some(has_values) => rows.keep(&has_values),
                 None => rows,

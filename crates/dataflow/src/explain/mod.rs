@@ -34,7 +34,7 @@ use self::rows::Rows;
 use crate::graph::{Flow, Graph, Graphs};
 use crate::host::panics::contain;
 use crate::host::run_on;
-use crate::operator::{FilterProject, Operator, Reading};
+use crate::operator::{FilterProject, Operator, Reading, Reduce};
 use crate::output::{Measure, Sink, Transform};
 use crate::profile::Profile;
 use crate::read::access::Access;
@@ -156,6 +156,13 @@ impl Teller<'_> {
         }
     }
 
+    fn key_len(&self, id: ArrangementId) -> usize {
+        match self.state.contains_key(&id) {
+            true => self.graph.layouts[id.index as usize].key().len(),
+            false => Graphs::default().get(self.catalog, id.relation).layout().key().len(),
+        }
+    }
+
     /// What it does, and the columns that come of that.
     fn operator(&self, flow: &Flow) -> (String, Names) {
         let (mut titles, inputs): (Vec<_>, Vec<_>) = flow.inputs.iter().map(|&input| self.input(input)).unzip();
@@ -185,20 +192,17 @@ impl Teller<'_> {
                 (format!("{kind} range join: scan {}; search {}", titles[0], titles[1]), [left, right].concat())
             }
             Operator::Reduce(reduce) => {
-                let ArrangementId { relation, index } = flow.inputs[0];
-                let key_len = match self.state.contains_key(&flow.inputs[0]) {
-                    true => self.graph.layouts[index as usize].key().len(),
-                    false => Graphs::default().get(self.catalog, relation).layout().key().len(),
-                };
-                let readings = reduce.readings.iter().map(|&(input, reading)| match reading {
-                    Reading::Weight => "count(*)".into(),
-                    Reading::Percentile(column, _) => format!("percentile({})", name(&inputs[input], column)),
-                    Reading::Count(column) | Reading::Sum { sum: column, .. } | Reading::Value(column) => {
-                        name(&inputs[input], column)
-                    }
-                });
-                let names = pick(&inputs[0], 0..key_len).into_iter().chain(readings).collect();
+                let names = names_of_groups(reduce, &inputs, self.key_len(flow.inputs[0]));
                 (format!("aggregate {}", titles.join(" and ")), names)
+            }
+            Operator::GroupJoin(join) => {
+                let (mut names, mut rest) = (pick(&inputs[0], join.filter_project.columns.clone()), &inputs[1..]);
+                for aggregate in &join.aggregates {
+                    let own = rest.split_off(..aggregate.filter_projects.len()).expect("the aggregate's inputs");
+                    names.extend(names_of_groups(aggregate, own, self.key_len(flow.inputs[0])));
+                    names.push("matched".into());
+                }
+                (format!("group join: scan {}; aggregate {}", titles[0], titles[1..].join(" and ")), names)
             }
             Operator::Window(window) => {
                 let added = window.functions.iter().map(|_| "window".into());
@@ -223,7 +227,7 @@ impl Teller<'_> {
         for transform in transforms {
             match transform {
                 Transform::Filter(test) => line += &format!("filter on ({}) -> ", arguments(&names, test.expr())),
-                Transform::Project(values) => {
+                Transform::Project(values) | Transform::ProjectMatched(_, values) => {
                     let value = |expr: &Expr| match expr {
                         Expr::Column(column) => name(&names, *column),
                         call => format!("f({})", arguments(&names, call)),
@@ -278,6 +282,17 @@ impl Teller<'_> {
         let verb = if target.layout.is_replicated() { "broadcast" } else { "exchange" };
         format!("{line}{verb} by ({key}) into {title} ({}){note}", names.join(", "))
     }
+}
+
+fn names_of_groups(reduce: &Reduce, inputs: &[Names], key_len: usize) -> Names {
+    let readings = reduce.readings.iter().map(|&(input, reading)| match reading {
+        Reading::Weight => "count(*)".into(),
+        Reading::Percentile(column, _) => format!("percentile({})", name(&inputs[input], column)),
+        Reading::Count(column) | Reading::Sum { sum: column, .. } | Reading::Value(column) => {
+            name(&inputs[input], column)
+        }
+    });
+    pick(&inputs[0], 0..key_len).into_iter().chain(readings).collect()
 }
 
 fn title(catalog: &Catalog, relation: &Relation) -> String {

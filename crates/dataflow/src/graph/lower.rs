@@ -242,6 +242,11 @@ impl Lowering<'_> {
             Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::Broadcast } => {
                 self.broadcast_join([left, right], *kind, on, None, condition.as_ref())
             }
+            Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::ToOne }
+                if let Some(rows) = self.group_join([left, right], *kind, on, condition.as_ref()) =>
+            {
+                rows
+            }
             Plan::Join { left, right, kind, on, condition, .. } => self.join(left, right, *kind, on, condition.clone()),
             Plan::RangeJoin(join) => self.range_join(plan, join),
             Plan::TopN { input, keys, order, ranking, limit, has_many_rows } => {
@@ -321,7 +326,7 @@ impl Lowering<'_> {
     pub fn may_be_large(&self, rows: &Stream) -> bool {
         rows.branches.iter().map(|(flow, _)| &self.flows[*flow]).any(|flow| match flow.operator {
             Operator::Pass(_) => flow.upstream.is_some() || flow.inputs[0].relation == self.view,
-            _ => matches!(flow.operator, Operator::Join(_) | Operator::RangeJoin(_)),
+            _ => matches!(flow.operator, Operator::Join(_) | Operator::GroupJoin(_) | Operator::RangeJoin(_)),
         })
     }
 

@@ -20,6 +20,7 @@ mod aggregate;
 mod broadcast;
 mod finalizer;
 mod fingerprint;
+mod group_join;
 mod index_candidate;
 mod join;
 mod lower;

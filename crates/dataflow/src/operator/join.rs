@@ -268,7 +268,7 @@ impl Left {
 }
 
 /// One key may match more rows than memory holds.
-fn matches<'a>(host: &'a Host, trace: &'a Trace, keys: &'a Sorted) -> Matches<'a> {
+pub(super) fn matches<'a>(host: &'a Host, trace: &'a Trace, keys: &'a Sorted) -> Matches<'a> {
     let rows =
         trace.rows_in((host.tuning.output_bytes as usize / 128).min(batches::MAX_BYTES / 4)).min(host.tuning.step_rows);
     trace.matches(&host.store, keys, rows)

@@ -8,6 +8,7 @@
 
 mod compare;
 mod filter_project;
+mod group_join;
 mod join;
 mod pipeline;
 mod range_join;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compare::Compare;
 pub(crate) use self::filter_project::FilterProject;
+pub(crate) use self::group_join::GroupJoin;
 pub(crate) use self::join::Join;
 pub(crate) use self::pipeline::{Pipeline, Probed};
 pub(crate) use self::range_join::RangeJoin;
@@ -54,6 +56,7 @@ pub(crate) enum Operator {
     Compare(Compare),
     RangeJoin(RangeJoin),
     Truncated(Truncated),
+    GroupJoin(GroupJoin),
 }
 
 /// Changes to an operator's inputs, and the part of its output that they are to reach.
@@ -133,7 +136,7 @@ impl Operator {
     pub fn cut(&self) -> Cut {
         match self {
             Self::Pass(_) | Self::Pipeline(_) | Self::Join(_) | Self::RangeJoin(_) | Self::Compare(_) => Cut::Anywhere,
-            Self::Window(Window { reach: Some(_), .. }) => Cut::Anywhere,
+            Self::GroupJoin(_) | Self::Window(Window { reach: Some(_), .. }) => Cut::Anywhere,
             Self::Reduce(_) | Self::TopN(_) | Self::Truncated(_) | Self::Window(_) => Cut::BetweenKeys,
         }
     }
@@ -185,6 +188,7 @@ impl Operator {
             }
             Self::Pipeline(pipeline) => pipeline.scan(inputs, page, output).await?,
             Self::Join(join) => join.scan(inputs, range, page, output).await?,
+            Self::GroupJoin(join) => join.scan(inputs, page, output).await?,
             Self::RangeJoin(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
             Self::Compare(_) => {
                 let rows = Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?;
@@ -229,6 +233,7 @@ impl Operator {
             }
             Self::Pipeline(pipeline) => pipeline.update(update, output).await?,
             Self::Join(join) => join.update(before, &added_up()?, region, output).await?,
+            Self::GroupJoin(join) => join.update(before, &added_up()?, region, output).await?,
             Self::RangeJoin(join) => join.update(before, &added_up()?, region, output).await?,
             Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
             Self::Window(window) => window.update(before, &added_up()?[0], region, output).await?,
@@ -322,6 +327,7 @@ impl Operator {
             Self::Reduce(reduce) => &reduce.filter_projects,
             Self::TopN(top_n) | Self::Truncated(Truncated { top_n }) => std::slice::from_ref(&top_n.filter_project),
             Self::Pass(_) | Self::Pipeline(_) | Self::Window(_) | Self::Compare(_) | Self::RangeJoin(_) => &[],
+            Self::GroupJoin(_) => &[],
         }
     }
 

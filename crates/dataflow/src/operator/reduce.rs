@@ -17,7 +17,7 @@ use super::filter_project::FilterProject;
 use crate::output::Output;
 
 /// One row for each key of its first input: that key, then the readings.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Reduce {
     /// One for each input. Sums are never read through filters, and only the filters are used.
     pub filter_projects: Vec<FilterProject>,
@@ -105,6 +105,17 @@ impl Reduce {
         inputs: &[Located],
         output: &mut Output<'_>,
     ) -> Result<Changes> {
+        let (rows, exists) = self.of_keys(keys, inputs, output).await?;
+        Ok(rows.filter(&exists.into()))
+    }
+
+    /// A row for each key, and whether each key has a group.
+    pub(super) async fn of_keys(
+        &self,
+        keys: &Sorted,
+        inputs: &[Located],
+        output: &mut Output<'_>,
+    ) -> Result<(Changes, BooleanBuffer)> {
         // A group exists if it has weight. Behind a filter that takes all its rows to tell, so a first row is looked for
         // instead, unless they are counted anyway.
         let is_counted = self.readings.iter().any(|reading| matches!(reading, (0, Reading::Weight)));
@@ -149,6 +160,6 @@ impl Reduce {
             Reading::Weight => weights[&0].iter().map(|&weight| weight > 0).collect(),
             _ => firsts[&0].by_key(keys.len()).map(|rows| !rows.is_empty()).collect(),
         };
-        Ok(Changes { columns, weights: vec![1; keys.len()].into() }.filter(&exists.into()))
+        Ok((Changes { columns, weights: vec![1; keys.len()].into() }, exists))
     }
 }

@@ -10,6 +10,7 @@
 
 mod buffer;
 pub mod level;
+mod matched;
 pub mod overflow;
 mod probe;
 pub mod spread;
@@ -71,6 +72,8 @@ pub(crate) enum Transform {
     /// Keeps the rows with a value in each of these columns.
     NotNull(Vec<usize>),
     Project(Vec<Scalar>),
+    /// A projection whose expressions give NULL, and no error, for the rows in which this `Boolean` column is false.
+    ProjectMatched(usize, Vec<Scalar>),
     /// Keeps these columns, and adds the elements of these lists: see [`Changes::unnest`].
     Unnest(Vec<usize>, Vec<Scalar>),
     /// Keeps these columns, and adds a sum for each measure.
@@ -278,6 +281,13 @@ impl<'a> Output<'a> {
                     }
                     Changes { columns, weights: changes.weights }
                 }
+                Some(Transform::ProjectMatched(mark, scalars)) => {
+                    let Some(mut columns) = self.evaluate_if_room(scalars, &matched::weigh(&changes, *mark)) else {
+                        return self.run_parts(sinks, place, slices(changes, len.div_ceil(2)), probed).await;
+                    };
+                    matched::pad(&mut columns, scalars, &changes.columns[*mark]);
+                    Changes { columns, weights: changes.weights }
+                }
                 Some(Transform::Filter(predicate)) => {
                     let Some(passes) = self.evaluate_if_room(std::slice::from_ref(predicate), &changes) else {
                         return self.run_parts(sinks, place, slices(changes, len.div_ceil(2)), probed).await;
@@ -477,7 +487,11 @@ fn apply(transform: &Transform, changes: Changes) -> Changes {
             Some(has_values) => changes.filter(&has_values),
             None => changes,
         },
-        Transform::Filter(_) | Transform::Project(_) | Transform::Unnest(..) | Transform::Probe(_) => {
+        Transform::Filter(_)
+        | Transform::Project(_)
+        | Transform::ProjectMatched(..)
+        | Transform::Unnest(..)
+        | Transform::Probe(_) => {
             unreachable!("it may give its rows in parts")
         }
         Transform::Spread => spread::one_key(changes.decoded()),
@@ -532,7 +546,9 @@ impl Transform {
     pub fn can_fail(&self) -> bool {
         match self {
             Self::Filter(test) | Self::Probe(Probe { condition: Some(test), .. }) => test.expr().can_fail(),
-            Self::Project(values) | Self::Unnest(_, values) => values.iter().any(|value| value.expr().can_fail()),
+            Self::Project(values) | Self::ProjectMatched(_, values) | Self::Unnest(_, values) => {
+                values.iter().any(|value| value.expr().can_fail())
+            }
             _ => false,
         }
     }
