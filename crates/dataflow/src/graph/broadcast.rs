@@ -44,7 +44,9 @@ impl Lowering<'_> {
         let computed = Stream { branches: rows.branches.extract_if(.., is_computed).collect(), ..rows.clone() };
         if !computed.branches.is_empty() {
             let columns = Vec::from_iter(0..rows.types.len());
-            let stored = self.arrange_once(&computed, Layout::new(rows.types.clone(), &columns, &[]));
+            // By that key they mostly come in order already, and stay on their worker.
+            let key = rows.key.as_ref().filter(|key| !key.is_empty()).unwrap_or(&columns);
+            let stored = self.arrange_once(&computed, Layout::new(rows.types.clone(), key, &[]));
             rows.branches.extend(self.flow(Operator::Pass(columns), vec![stored], computed.types, None).branches);
         }
         rows
