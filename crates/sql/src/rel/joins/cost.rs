@@ -51,7 +51,7 @@ const MIN_SCAN_ROWS: f64 = 1e5;
 /// which is half of what a worker allows all its rescans before it has views built again.
 const MAX_RESCAN_ROWS: f64 = 16e6;
 /// The same where the scan reads the disk, or where no other view can share it: it is of an intermediate result, or the key
-/// comes from another join. It is also the limit for keys with strings.
+/// comes from another join.
 const MAX_PRIVATE_RESCAN_ROWS: f64 = 2e6;
 
 /// The most right rows with its key that a row of a broadcast range join may have, on average.
@@ -87,11 +87,6 @@ struct Pairing<'a> {
 }
 
 impl Pairing<'_> {
-    fn has_string_key(&self) -> bool {
-        self.key(0)
-            .any(|value| matches!(value.ty.data_type(), DataType::Utf8 | DataType::Binary | DataType::LargeBinary))
-    }
-
     fn key(&self, side: usize) -> impl Iterator<Item = &Scalar> {
         self.on.iter().map(move |(left, right)| [left, right][side])
     }
@@ -322,9 +317,7 @@ impl<'a> CostModel<'a> {
             (None, Some(grouped)) if is_by_group => grouped,
             _ => return None,
         };
-        let text = if pairing.has_string_key() { small.text.min(1.0) } else { 0.0 };
-        let text = text * BROADCAST_ROW * small.rows * self.planner.statistics.workers();
-        let probe = self.probe(pairing, side, probed, Some(scan))? + text;
+        let probe = self.probe(pairing, side, probed, Some(scan))?;
         let share = (small.rows * self.selectivity(pairing.on, pairing.sides[1].set)).min(1.0);
         if share > MAX_REDUCED_SHARE && self.planner.broadcasts != Broadcasts::Always {
             return None;
@@ -343,8 +336,7 @@ impl<'a> CostModel<'a> {
         let (probed, broadcast) = (pairing.sides[side], pairing.sides[1 - side]);
         let stored = if scan.is_some() { 0.0 } else { (1.0 + probed.text) * rows + STAGE * statistics.threads() };
         let is_of_scan = |value: &Scalar| !value.can_fail() && self.graph.read_by(value) & !probed.scanned == 0;
-        // A rescan tests integers where they lie, but has to unpack and hash strings.
-        let is_key_scanned = !pairing.has_string_key() && (scan.is_none() || pairing.key(side).all(is_of_scan));
+        let is_key_scanned = scan.is_none() || pairing.key(side).all(is_of_scan);
         let scan = scan.unwrap_or(Scan { rows, is_of_relations: false });
         let most = if scan.is_of_relations && is_key_scanned { MAX_RESCAN_ROWS } else { MAX_PRIVATE_RESCAN_ROWS };
         let is_fit =
