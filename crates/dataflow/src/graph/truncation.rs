@@ -35,6 +35,10 @@ use crate::scalar::{Scalar, truth};
 const MAX_LIMIT: u64 = 1000;
 /// About how many steps each thread cuts its share of a scan into. Each step keeps a reserve of every group.
 const STEPS_PER_THREAD: f64 = 2.0;
+/// A step ends once it holds one part in this many of the memory.
+const STEP_MEMORY_SHARE: u64 = 64;
+/// About what a step holds for a row that it has yet to drop, in bytes.
+const HELD_ROW_BYTES: u64 = 48;
 
 /// A minimum, maximum or top-N of rows that come straight from a relation, so that a rescan can find them again.
 pub(super) struct Truncatable {
@@ -75,7 +79,9 @@ pub async fn choose_truncations<F>(
     let is_open = !view.has_state() && view.truncations.is_empty() && !view.keeps_broadcasts;
     if is_open && view.plan.upstream().into_iter().all(|upstream| catalog.get(upstream).is_some()) {
         let mut graphs = Graphs::default();
-        for (number, it) in graphs.lower(catalog, catalog.next_id(), view).truncatable.into_iter().enumerate() {
+        let all = graphs.lower(catalog, catalog.next_id(), view).truncatable;
+        let max_rows = (host.tuning.output_bytes / STEP_MEMORY_SHARE / HELD_ROW_BYTES) as f64 / all.len() as f64;
+        for (number, it) in all.into_iter().enumerate() {
             if view.shares_indexes && it.index.as_ref().is_some_and(|index| is_worth_sharing(catalog, index)) {
                 continue;
             }
@@ -88,7 +94,7 @@ pub async fn choose_truncations<F>(
                 && let Some(keys) = it.keys_of(sample, &read, &*host.compiler)
                 && let nanos = (host.processor_time)().saturating_sub(began).as_nanos() as f64 / sampled
                 && Truncated::can_refill(&host.tuning, rows_per_thread, nanos)
-                && it.pays(&keys, host, threads)
+                && it.pays(&keys, host, threads, max_rows)
             {
                 let hot_keys = if it.keys.is_empty() { Vec::new() } else { hot_keys(&keys) };
                 view.truncations.push(Truncation { number, index: it.index, hot_keys });
@@ -126,16 +132,18 @@ impl Truncatable {
         Some(Sample { rows: rows.project(&self.keys), relation_rows, ..sample })
     }
 
-    /// Whether the steps of so many `threads` are likely to drop most rows, by a sample of their `keys`.
-    fn pays(&self, keys: &Sample, host: &Host, threads: f64) -> bool {
+    /// Whether the steps of so many `threads` are likely to drop most rows, by a sample of their `keys`. They must begin
+    /// to within `max_rows`, or they end for want of memory.
+    fn pays(&self, keys: &Sample, host: &Host, threads: f64, max_rows: f64) -> bool {
         let rows = (keys.relation_rows as f64 / threads / STEPS_PER_THREAD).min(host.tuning.step_rows as f64);
         let reserve = host.tuning.reserve_rows(reserve(self.limit)) as f64;
+        let (is_large, rows) = (rows >= host.tuning.sort_rows as f64, rows.min(max_rows));
         let kept = match SampledKeys::of(&keys.rows.columns) {
             // Thinning the rows by the reserve leaves about the groups that are larger, and the others in proportion to their rows.
             Some(keys) => keys.distinct_in(rows / reserve) * reserve,
             None => spread::KEYS as f64 * reserve,
         };
-        rows >= host.tuning.sort_rows as f64 && 2.0 * kept <= rows
+        is_large && 3.0 * kept <= rows
     }
 }
 
