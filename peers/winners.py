@@ -1,7 +1,7 @@
 """The worst case for minimums, maximums and top-Ns: their winners are deleted again and again.
 
-Each attack creates two views on the benchmark's bids, and deletes bids from the highest down. It reports the worst staleness
-and the workers' processor time, checks both views against DuckDB, and puts the bids back.
+Each attack creates two views on the benchmark's bids, and deletes bids in some order. It reports the worst
+staleness and the workers' processor time, checks both views against DuckDB, and puts the bids back.
 """
 
 import argparse

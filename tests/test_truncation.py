@@ -1,4 +1,4 @@
-"""Minimums, maximums and top-Ns that keep only each group's best rows, while their winners are deleted again and again."""
+"""Minimums, maximums and top-Ns that keep only each group's best rows, while their winners are deleted."""
 
 import re
 
@@ -13,7 +13,8 @@ VIEWS = {
     "computed": "SELECT key % 50 AS part, min(n * 2), max(n / 7::float8) FROM t WHERE id % 10 > 0 GROUP BY 1",
     "by_text": "SELECT kind, min(price), min(label) AS label FROM t GROUP BY kind",
     "top": "SELECT id, label FROM t ORDER BY n DESC NULLS LAST, id LIMIT 100",
-    "ranked": "SELECT key, id FROM (SELECT *, rank() OVER (PARTITION BY key ORDER BY price) AS place FROM t) it WHERE place <= 3",
+    "ranked": "SELECT key, id FROM (SELECT *, rank() OVER (PARTITION BY key ORDER BY price) AS place FROM t) it"
+    " WHERE place <= 3",
 }
 
 
@@ -22,9 +23,8 @@ def loaded(launch):
     cluster = launch(workers=2, threads=2)
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, key int, kind text, n bigint, price numeric(12, 2), label text)")
     values = "nullif(g % 300, 7), 'kind ' || g % 3, nullif(n, 0), n / 10 * 0.01, lpad(n::text, 9, '0')"
-    cluster.sql(
-        f"INSERT INTO t SELECT g, {values} FROM (SELECT g, g * 7919::bigint % 999983 AS n FROM generate_series(1, {ROWS}) g) it"
-    )
+    numbers = f"SELECT g, g * 7919::bigint % 999983 AS n FROM generate_series(1, {ROWS}) g"
+    cluster.sql(f"INSERT INTO t SELECT g, {values} FROM ({numbers}) it")
     for name, query in VIEWS.items():
         cluster.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
         assert is_truncated(cluster, name), name
@@ -58,9 +58,10 @@ def test_few_rows_are_stored_and_a_group_that_runs_out_is_refilled(loaded):
 
 def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(loaded):
     for step in range(1, 15):
-        check_after(
-            loaded,
-            f"DELETE FROM t WHERE n NOT BETWEEN {step * 2500} AND {999983 - step * 2500} OR key = {step} AND n < 500000",
-        )
-    until(lambda: not any(is_truncated(loaded, name) for name in VIEWS), "the views keep all their rows")
-    check_after(loaded, "DELETE FROM t WHERE n NOT BETWEEN 100000 AND 900000")
+        is_extreme = f"n NOT BETWEEN {step * 2500} AND {999983 - step * 2500}"
+        check_after(loaded, f"DELETE FROM t WHERE {is_extreme} OR key = {step} AND n < 500000")
+    # The first has refilled a small group at each step, and the second has large groups that have run low.
+    until(
+        lambda: not any(is_truncated(loaded, name) for name in ["extremes", "by_text"]), "the views keep all their rows"
+    )
+    check_after(loaded, "DELETE FROM t WHERE n NOT BETWEEN 300000 AND 700000")
