@@ -7,9 +7,8 @@ use seamline_store::{ArrangementId, Layout};
 
 use super::index_candidate::Input;
 use super::join::Part;
-use super::lower::{Lowering, Stream};
+use super::lower::{Best, Lowering, Stream};
 use super::rows_of;
-use super::truncation::Best;
 use crate::operator::{FilterProject, Operator, Reading, Reduce};
 use crate::output::{Measure, Transform};
 

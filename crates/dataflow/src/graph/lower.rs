@@ -13,8 +13,7 @@ use seamline_core::{RelationId, semantics};
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
-use super::truncation::{Best, Truncatable};
-use super::{Contents, Fingerprint, Flow, Graph, errors_of, rows_of};
+use super::{Contents, Fingerprint, Flow, Graph, Truncatable, errors_of, rows_of};
 use crate::operator::{Compare, FilterProject, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
 use crate::scalar::Scalar;
@@ -140,6 +139,14 @@ impl Stream {
     pub fn select(self, columns: &[usize]) -> Self {
         self.project(&columns.iter().copied().map(Expr::Column).collect::<Vec<_>>())
     }
+}
+
+/// What a truncation gives.
+pub(super) enum Best {
+    /// The rows that are within the limit, each with its rank.
+    Winners(Stream),
+    /// A few rows among which those are.
+    Shortlist(Stream),
 }
 
 pub(super) struct Lowering<'a> {

@@ -51,7 +51,6 @@ pub use self::finalizer::{Finalizer, pending_of};
 pub(crate) use self::fingerprint::Fingerprint;
 pub use self::seed::list_seeds;
 pub use self::skew::find_hot_keys;
-use self::truncation::Truncatable;
 pub use self::truncation::choose_truncations;
 pub use self::upgrade::{PhysicalPlanner, replan};
 use crate::host::spending::FlowNumber;
@@ -98,6 +97,17 @@ struct Contents {
     rows: Plan,
     kept: Vec<usize>,
     measures: Vec<Measure>,
+}
+
+/// A minimum, maximum or top-N of rows that come straight from a relation, so that a rescan can find them again.
+struct Truncatable {
+    relation: RelationId,
+    /// Filters and projections only.
+    transforms: Vec<Transform>,
+    keys: Vec<usize>,
+    limit: u64,
+    /// See [`seamline_core::index::Truncation::index`].
+    index: Option<Index>,
 }
 
 /// Reads arrangements through an operator, and feeds others.

@@ -23,9 +23,9 @@ use seamline_core::statistics::SampledKeys;
 use seamline_core::{Catalog, Changes, RelationId};
 use seamline_store::Layout;
 
-use super::lower::{Lowering, Stream};
+use super::lower::{Best, Lowering, Stream};
 use super::skew::hot_keys;
-use super::{Flow, Graphs, list_index_candidates};
+use super::{Flow, Graphs, Truncatable, list_index_candidates};
 use crate::Host;
 use crate::operator::{FilterProject, Operator, TopN, Truncated};
 use crate::output::{Probe, Transform, is_read, spread};
@@ -39,25 +39,6 @@ const STEPS_PER_THREAD: f64 = 2.0;
 const STEP_MEMORY_SHARE: u64 = 64;
 /// About what a step holds for a row that it has yet to drop, in bytes.
 const HELD_ROW_BYTES: u64 = 48;
-
-/// A minimum, maximum or top-N of rows that come straight from a relation, so that a rescan can find them again.
-pub(super) struct Truncatable {
-    relation: RelationId,
-    /// Filters and projections only.
-    transforms: Vec<Transform>,
-    keys: Vec<usize>,
-    limit: u64,
-    /// See [`Truncation::index`].
-    index: Option<Index>,
-}
-
-/// What a truncation gives.
-pub(super) enum Best {
-    /// The rows that are within the limit, each with its rank.
-    Winners(Stream),
-    /// A few rows among which those are.
-    Shortlist(Stream),
-}
 
 /// The fewest rows that a step keeps of a group whose best `limit` are wanted. Under random churn, a group that S steps have
 /// truncated to R rows each lacks a winner for a share of about S / (S + 1)^R of the time.
