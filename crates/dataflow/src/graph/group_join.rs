@@ -36,9 +36,10 @@ impl Lowering<'_> {
         let (aggregate, right_inputs) = (aggregate.clone(), self.flows[*flow].inputs.clone());
         let pair_for = |key| on.iter().copied().find(|pair| origin(projections, pair.1) == Some(key));
         let on: Vec<_> = (0..on.len()).map(pair_for).collect::<Option<_>>()?;
-        // A filter on the groups would keep most of their changes from the left rows.
+        // A filter on the groups would keep most of their changes from the left rows. An expression that can fail has to
+        // meet the groups without a match too.
         if self.layout(right_inputs[0]).key().len() != on.len()
-            || !projections.iter().all(|it| matches!(it, Transform::Project(_)))
+            || !projections.iter().all(|it| matches!(it, Transform::Project(_)) && !it.can_fail())
             || self.in_stored_order(on.clone(), &left, |pair| pair.0) != on
         {
             return None;
