@@ -18,6 +18,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
+| [truncation](truncation.md) | `min`, `max` and top N from each group's best rows, and refilling a group that runs out |
+| [join-state](join-state.md) | group joins, broadcast range joins, and a cheaper guard against overflow |
 | [join-rewrites](join-rewrites.md) | grouping before joins, runtime filters, shared rescans; TPC-DS and TPC-H beside DuckDB |
 | [idioms](idioms.md) | parts of lists, windows over whole partitions, `HOP` and filtered distinct counts, rewritten to cheaper plans |
 | [stage-latency](stage-latency.md) | why a stage with no rows took 30 ms, and now takes 5 |
