@@ -47,4 +47,20 @@ tomorrow. So only those are dropped that were in the topic when `start_at` was s
 
 ## Measured
 
-`tests/load_speed.py` measures it. No figures have been taken yet.
+`tests/load_speed.py 6` at `3021fc47`: a release build, two workers with two threads and 512 MiB each, files and store in memory. It was run once, on a machine with a load of 90 on 32 cores.
+The rates are rows for each second of all nodes' processor time, until the commit; later merges are not counted. The first release can't load files, so there is nothing to compare with.
+
+| | no key | a key, into an empty table | a key, a second month | goal |
+| --- | --- | --- | --- | --- |
+| Parquet, 4 columns, 6M rows | 1,579,000 | 1,846,000 | 1,770,000 | 1,000,000 |
+| CSV, 4 columns | | 648,000 | 758,000 | 500,000 |
+| Parquet, 20 columns, 1.2M rows | 214,000 | 200,000 | 225,000 | 1,000,000 |
+| CSV, 20 columns | | 109,000 | 109,000 | 500,000 |
+
+Another table's view stayed within 1.8 s. **Wide rows miss the goal by a factor of five.** They have 190 bytes, with eight strings. Nothing has been tuned.
+
+Two workers of 128 MiB loaded 7M wide rows, or 1,293 MiB, into a keyed table that had 500,000. They held 113 MiB at most, and the other view stayed within 2.3 s. That took 125 s, at only 48,000 rows for each second of a core.
+Its profile is flat: of the first 22 functions most are the kernel's, for switches of threads and page faults, and the only one that decodes is Snappy, at 1%. An epoch takes 2 MiB of rows there, so the likely cause is the fixed cost of
+epochs, and of merging their small runs. If so, readers that write runs themselves are the next thing to try.
+
+Of 70 variants of one CSV, as people and spreadsheets save them, 31 were refused with their line, among them those with empty lines. The rest were read as written, so `,,,` is a row of NULLs. Nothing was changed for them, as `COPY` keeps PostgreSQL's rules.
