@@ -32,12 +32,28 @@ Quotients still take big integers.
 `peers/run payments` has UUID and text keys that change at random, decimals, JSON and 22 columns. **Its first result,** with 5M rows, 100,000 changes a second, 2 workers of 2 threads, and the load on the same cores:
 six views were exact after 0.6, 2.7, 3.3, 4.3, 5.3 and 67 s, where DuckDB takes 0.03 to 0.44. Four were refused. The scans were not the cause, as the tables alone filled the cores:
 
-| share | work | change |
+| share, before and after | work | change |
 | --: | --- | --- |
-| 15% | packing strings: a block has under 300 rows, and hashed 257 strings before it gave up on a dictionary | it judges by the repeats among a few dozen, in one small table |
-| 10% | sorting, in which a row and its retraction stay tied through every column | a column that is equal within all ties is skipped |
-| 10% | unpacking old rows, one cache miss after another | scattered rows are read in tight loops, so that misses overlap |
-| 3% | parsing UUIDs | no allocations |
+| 15%, about 4% | packing strings: a block has under 300 rows, and hashed 257 strings before it gave up on a dictionary | it judges by the repeats among a few dozen, in one small table |
+| 10%, about 8% | sorting, in which a row and its retraction stay tied through every column | a column that is equal within all ties is skipped |
+| 10%, 10%: no clear gain | unpacking old rows, one cache miss after another | scattered rows are read in tight loops, so that misses overlap |
+| 3%, under 1% | parsing UUIDs | no allocations |
+
+With all of this entry's changes none was refused, and all were exact; but only two met the goal of twice DuckDB's time plus 0.5 s. One run each, in seconds, before
+the single executor and truncated groups. The machine's load differed between the runs.
+
+| view | first | then | DuckDB |
+| --- | --: | --: | --: |
+| `by_status` | 0.60 | 0.85 | 0.03 |
+| `by_account` | 66.58 | 0.73 | 0.22 |
+| `net_by_merchant` | 4.33 | 0.67 | 0.07 |
+| `by_channel` | 5.26 | 6.95 | 0.45 |
+| `by_category` | 3.27 | 0.43 | 0.09 |
+| `by_country` | refused | 4.32 | 0.26 |
+| `refund_chain` | refused | 5.53 | 0.39 |
+| `payers` | refused | 3.31 | 0.38 |
+| `largest` | 2.69 | 2.80 | 0.03 |
+| `latest` | refused | 8.53 | 0.49 |
 
 ## Two columns of forty
 
