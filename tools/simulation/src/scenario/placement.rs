@@ -70,9 +70,10 @@ impl Scenario {
             assert_eq!(members(), workers.len(), "a sound worker is left out");
             self.work_for(FAILOVER / 2, |_| {});
         }
+        let without_it = generation();
         self.work_for(TIMEOUT / 2, |_| {
-            let share = world.share_of(victim);
-            assert!(share == 0.0 || share < full_share && !is_throttled, "a worker that still fails slowly is back");
+            assert!(world.share_of(victim) < full_share, "a worker that still fails slowly is back");
+            assert!(!is_throttled || generation() == without_it, "a worker that is still paused is tried again");
         });
         world.heal();
         self.await_even_shares();
