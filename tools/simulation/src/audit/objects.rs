@@ -80,7 +80,8 @@ impl Audit {
         }
         let latest = self.latest().expect("nothing is deleted before the first commit");
         assert!(!latest.objects.contains(&object), "{object} goes while the latest commit names it");
-        if self.objects.present.remove(&object) {
+        if let Some(stored) = self.objects.present.take(&object) {
+            assert_eq!(object.to_string(), stored.to_string(), "an object is deleted under another spelling");
             Mark::ObjectDeleted.hit();
             let is_orphan = object.generation < latest.commit.generation && !self.objects.committed.contains(&object);
             Mark::OrphanDeleted.hit_if(is_orphan);

@@ -260,3 +260,16 @@ fn a_worker_that_is_slow_every_other_minute_soon_keeps_its_small_share() {
     (0..60).for_each(|_| _ = race.run(30, second_worker_takes(2.5)).run(30, |_| 1.0));
     assert!(race.generations <= 7 && race.share(1) < 0.5, "{} generations", race.generations);
 }
+
+#[test]
+fn waits_for_the_store_count_only_as_far_as_a_workers_latency_is_its_own() {
+    let counted_millis = |latency| {
+        let (quick, slow) = (Duration::from_millis(1_300), Duration::from_millis(4_100));
+        let wait = |time, latency| crate::message::StoreWait { time, latency: Duration::from_millis(latency) };
+        let mut times = [Some(quick), Some(slow)];
+        excuse_store_waits(&mut times, &[wait(quick, 400), wait(Duration::from_secs(4), latency)]);
+        times.map(|time| time.unwrap().as_millis())
+    };
+    assert_eq!(counted_millis(500), [1_300, 1_300], "it has more requests to make");
+    assert_eq!(counted_millis(2_400), [1_300, 3_100]);
+}
