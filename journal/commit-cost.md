@@ -55,10 +55,30 @@ The S3 client repeats a 503 by itself. That looked like silence, which was hedge
 Requests are now spaced beneath the client, and not hedged meanwhile. Refusals of one object alone don't count, or one bad object would slow all others.
 On a virtual clock, 64 clients that want 1,067 requests a second make 240 while the store takes 200, and are back at full speed two seconds after it relents.
 
-## Not done
+## Prefixes (`core/commit`)
 
-Objects' names still begin with their generation, so each generation starts on a prefix that S3 hasn't split yet. A hashed prefix needs a mark in each name that
-tells it from the first release's, as trying both paths would blur the verdict that an object is missing.
+Names began with their generation, so each generation started on a prefix that S3 hadn't split yet. Three digits now come first. Each reference has a mark that tells this spelling from the older,
+as trying both paths would blur the verdict that an object is missing. A jump in the generations' numbers would have needed no mark, but would show in every log. The gain was not measured, for lack of S3.
+The simulation missed `listed_name_loses_its_prefix` until it compared spellings; seed 1 now catches it.
+
+## Measured
+
+`cargo run --release --workspace --example commits` gives the first two. These are single runs of a debug build.
+
+| mean bytes of metadata for a commit of 25,000 rows | from 2M rows | from 20M rows |
+| --- | --: | --: |
+| segments of 2 MiB | 1,845 | 1,984 |
+| forty times smaller | 15,958 | 19,979 |
+
+- So metadata follows the segments that are written, and hardly the state. The largest, 863 KB, is far above the mean; a merge's output is listed at once.
+- A folder in memory deleted 13,523 objects a second, and **SeaweedFS 1,868, against a goal of 5,000.** We have not looked whether the server is the limit. The collector's judging was not timed.
+- Among 24 workers with the benchmark's skew, the busiest spent 1.12 times the mean on epochs and storing. Counting all threads it was **1.6 times**, on two workers, probably those that served the clients.
+- One run of 24 workers and 900 views on eight cores, behind a relay with S3's latencies, reached **4.3 s against a goal of 3.5**. A fault of the benchmark ended it after seconds, and it was not repeated.
+
+## Not built: an epoch by the clock while the last uploads
+
+A full inbox already starts one. Otherwise a slow upload U makes staleness peak at period + epoch + U, and the next commit at epoch + U + epoch + upload. An earlier start lowers only the second,
+which is the lower one whenever a period is longer than an epoch and its upload.
 
 ## Planted mistakes
 

@@ -42,3 +42,23 @@ The simulation's seeds from 6,500,000 found both.
 - **A slow link always has another to compare with.** Between two workers it has only its other direction.
 
 Sleeps of 20 ms all the time made twelve seeds take 12.8 s of processor time instead of 9.1. They now last 157 ms until one has ended late.
+
+## Measured
+
+As for [the cost of a generation](generation-cost.md#measured-again), with one worker stopped for a part of every 200 ms, for 45 s. Each figure is one run's peak staleness, in seconds.
+
+| | `dc78ed2b` | now | goal |
+| --- | --- | --- | --- |
+| a fifth of its speed | 33.1, and the new view is refused | 7.5, 7.8; under 5 again after 7 s | 8, and 5 after 15 s |
+| half speed | 7.9, [earlier](stragglers.md#measured) | **5.3**; 4.4 on SeaweedFS | 5 |
+
+At a fifth, the verdict came 1.1 s after the barrier. The narrow links were not run under the benchmark, only in their two tests, which now pass.
+Half an hour on a crowded machine was not run. Nor was slowness of any kind that shows no pauses.
+
+## Planted mistakes
+
+They were tried in one build, each behind a switch. Seed 6500002 catches `pauses_judged_alone` and `paused_worker_taken_back`; 6500000 `uploads_judged_without_witnesses` and
+`slow_worker_judged_only_at_commits`; and 6500001 `slow_link_blamed_on_its_sound_end`.
+
+- `paused_worker_taken_back` escaped at first. The worker was left out again before it had committed, so its share never showed. The check now counts generations.
+- **A mistake that excuses no waits for the store is not caught,** by those twenty seeds or by 710057, whose story has changed. A unit test has that seed's times instead.

@@ -46,3 +46,45 @@ Two more rolling restarts ran to their checks, with no old build beside them, an
 - **Loading a joiner's memory cache** while it warms. A joiner's first epoch is now the longest of a rolling restart.
 - **Larger epochs while behind.** With a fixed cost of 0.8 s, quotas let an epoch grow by only a quarter each time, so a backlog of 3 s takes ten to clear.
 - The simulation runs all of this, but judges no staleness, so no planted mistake covers it. The leader's stories do.
+
+## A second look
+
+The same logs, at `dc78ed2b` and about 300,000 changes a second. A kill at the worst moment cost 6.35 s:
+
+| | s |
+| --- | --: |
+| the age of the last committed data epoch: a period of 2 s, and an epoch that was nearly done | 2.9 |
+| waiting for the lost worker to return | 0.55 |
+| opening the generation, while producers reconnect | 0.26 |
+| the first data epoch, with the whole backlog | 2.3 |
+| its upload, and the read | 0.3 |
+
+| change | what it gains by itself, in the logs |
+| --- | --- |
+| A busy cluster fails over at once, if a majority survives and has all partitions cached. | The next generation starts 0.01 s after the verdict instead of 0.55 s. |
+| A newcomer fills its memory cache while it warms. | Its first data epoch takes 1.0 to 1.3 s instead of 1.4 to 3.9. |
+| A busy cluster's handover commits without data. | Each step had forced two data epochs of about a second. It now falls between two regular ones. |
+| The first data epoch waits up to 0.75 s for as many producers as the last had. | **Not measured.** In two runs the first commit had lowered staleness not at all, which cost 1.6 and 1.8 s. We take that for a producer that came just too late. Seed 6500008 catches `producers_awaited_for_ever`. |
+
+**A wrong guess:** that rolling restarts collapse because the tables grow tenfold meanwhile. Without a disturbance, epochs still took 1.0 s after 200 s. Profiles before and after were alike, and flat.
+What the logs show is a cluster that, once behind, ran epochs of 400,000 rows back to back, where its steady ones had 650,000.
+
+**A restart still moves partitions twice.** Waiting for the worker would cost, by these figures, 1.2 s of age, about a second to restart and open, and a cold epoch of over 3 s.
+
+### Measured again
+
+`seamline bench --scenario disturbed`, with six workers of one thread on six cores, 6M rows and 300 standing views, at half of the capacity that each run measured. Builds kept the rest of the host overloaded.
+The versions did not alternate. "Now" has the first three changes, or where starred only the first; it lacks fused flows and the new load control. All its runs were exact, and repeated under 1.9 s of scanning.
+
+| peak staleness, s | `dc78ed2b` | now |
+| --- | --- | --- |
+| none | 3.7 | 3.3 and 3.5, with 24 workers |
+| rolling restart | 18.7, 8.1, 53.7, each ended by the refusal of its view | **5.8**, 4.97 |
+| join; drain | | 3.5; 3.7 |
+| a worker is killed | 6.35 | 3.6*; **5.8** on SeaweedFS with etcd |
+| a worker is silent | | **8.3***, **5.9** |
+| the leader is killed; is silent | | 3.65; 4.85 |
+| a zone of three is lost | | 5.9, and under 5 after 3 s |
+
+**A lost worker still misses the 5 s** unless it goes early in a period. The first row of the first table is the cause, and a silent worker adds 1.5 s to it. Next: data epochs about a second apart at such a load, and a first
+data epoch that takes only the oldest part of the backlog. Neither has been tried. Two earlier runs on SeaweedFS are left out, as that server was starved of processor time, and views were late before the disturbance.

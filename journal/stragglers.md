@@ -32,7 +32,7 @@ Such a worker should be left out altogether, which needs a probe that shows when
 A narrow link between peers makes all workers wait alike, so it isn't seen. Half an hour on a crowded machine was not run; in one overloaded rolling restart a worker that nobody had slowed lost a third of its share.
 
 **A straggler is judged only at commits,** so one that lets no epoch end is never relieved. Seed 6410010 of the simulation has no commit for 60 s, and fails. Its slow worker was still uploading within one epoch.
-Earlier epochs had spent their time on writes, so the likely cause is puts that spill (above 500 bytes, in that seed), one upload of 2.5 s after another. That is not confirmed, and not fixed.
+Earlier epochs had spent their time on writes, so the likely cause is puts that spill (above 500 bytes, in that seed), one upload of 2.5 s after another. That is not confirmed.
 
 **A store that is slow for all can still make a straggler.** In seed 710057, one of two workers takes 4.1 s against 1.3 s, and loses two thirds of its share, though no fault is its alone. The simulation rightly calls that a recovery without cause.
-With two workers the median is the quicker one, and a time counts a worker's requests as well as their latency. This is not fixed.
+With two workers the median is the quicker one, and a time counts a worker's requests as well as their latency. [Readings of speed](fail-slow.md) came later, for all of these.
