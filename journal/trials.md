@@ -22,8 +22,19 @@ After one long epoch, the youngest views are on trial in the next. That gives wh
 - **The budget ignored rank.** It stopped any view that took over 10 µs for a change, once an epoch had run for a second. At half speed nine views of ten trailed, and the youngest stayed.
   A view now also earns twice its usual time, and one on trial has only the deadline.
 - **Of sixteen views of 12% each, none became ready.** They shared the spare time equally, so all fell behind. *Put the oldest view that is behind first* failed: it lost its place whenever it had
-  caught up. *Put the oldest first while any is behind* failed too, as younger views' long steps held the slots. With the rank as a handicap in the executor, five were ready, at a load of 65%.
+  caught up. *Put the oldest first while any is behind* failed too, as younger views' long steps held the slots. With the rank as a handicap in the executor, five were ready, at a load of 65%; and six once that order was strict.
 - **A cheap view waited for a costly one,** since turns were by steps and its own were short. The view with the fewest running steps now goes next.
+
+At half speed under a load of 70%, the oldest view's most staleness varied from run to run, since generated keys did. Each row adds to those above it.
+
+| build | most staleness, s |
+| --- | --- |
+| as many views on trial as would be shed | 4.8 to 5.1 |
+| data epochs up to 0.15 s closer at that load, so that one may double | 4.65 to 6.3. That the first slow epoch was to blame was a wrong guess. |
+| more views on trial, oldest first, as a slowdown that begins within an epoch looks milder than it is; and no trial of return without room | 4.6 to 5.1; two of thirty were late |
+| the next deadline also counts the time of the views that were stopped | 4.35 to 4.9, in eighty |
+
+The table now has a key, so that runs repeat. On a real worker, two runs of the first of those builds failed `tests/test_overload.py`'s drill, and it has not been run since.
 
 With twenty rows a second, each of them dear, the first version of that test said more about the quotas' cap on a row's cost than about anything else.
 
@@ -43,6 +54,9 @@ The last four had `--workers 2 --threads 1 --rows 20000000 --standing 60`, a fif
 
 **The last is a miss, and was not traced.** The machine's load rose by half during it, so 90% of the measured capacity may have been more than there was. But that build also trusted the executor's
 weights alone, and stopped no backfill on a full cluster. Uploads, fetches and caches are outside the executor, so that stop is back, for views that have had over half a second of each thread.
+
+[The day at the target's density](who-goes-first.md#a-day-at-the-targets-density) ran once, with seed 983108296 and fused flows. All 40 views became ready and were exact, and staleness was at most 2.91 s in its 150 s.
+**It reached 6.26 s afterwards,** while all views were read and checked; that was not traced. Views took 24 s at the median and 86 s at most, as their steps got about one core of the four.
 
 ## What remains
 

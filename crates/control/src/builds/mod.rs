@@ -245,7 +245,8 @@ impl Builds {
                     (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, &parts).into_iter().chain([ready])));
                 let needs_room = was_shed || is_new && !view.has_had_capacity();
                 if needs_room && conditions.keeps_reserve && !self.load.is_quiet() {
-                    entering.push((id, Entrant { is_new, is_retry: is_ready }, definitions));
+                    let may_pass = is_new || self.load.may_take_back();
+                    entering.extend(may_pass.then_some((id, Entrant { is_new, is_retry: is_ready }, definitions)));
                 } else {
                     build.wait.attempt(conditions.now, !is_ready);
                     steps.enter(id, definitions);
@@ -254,7 +255,7 @@ impl Builds {
         }
         if begin_trial(&Vec::from_iter(entering.iter().map(|(_, entrant, _)| *entrant))) {
             for (id, entrant, definitions) in entering {
-                self.builds.entry(id).or_default().wait.attempt(conditions.now, true);
+                self.builds.entry(id).or_default().wait.attempt(conditions.now, entrant.is_new);
                 self.load.enter(id, entrant);
                 steps.enter(id, definitions);
             }

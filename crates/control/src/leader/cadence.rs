@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use seamline_core::Epoch;
+use seamline_core::{EPOCH_DEADLINE, Epoch};
 
 use crate::Settings;
 use crate::load::{DataEpoch, Entrant, MAX_PERIOD};
@@ -257,9 +257,11 @@ impl Cadence {
     }
 
     /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so a busy
-    /// cluster pays it as seldom as the promise allows.
+    /// cluster pays it as seldom as the promise allows: if it has the time, so that the next may take twice as long.
     fn spacing(&self) -> Duration {
-        (self.data_epoch_took * DATA_EPOCH_SPACING).min(MAX_PERIOD)
+        let took = self.data_epoch_took;
+        let with_reserve = (2 * EPOCH_DEADLINE).saturating_sub(2 * took).max(took * 4 / 3);
+        (took * DATA_EPOCH_SPACING).min(with_reserve).min(MAX_PERIOD)
     }
 
     fn commit_due_at(&self) -> Duration {

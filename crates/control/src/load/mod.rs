@@ -29,6 +29,8 @@ pub(crate) const MAX_PERIOD: Duration = Duration::from_secs(2);
 const MAX_LOAD: f64 = 0.8;
 /// The load up to which views return. It lies between what shedding leaves and the deadline, so they are not shed again at once.
 const MAX_RETURN_LOAD: f64 = 0.9;
+/// The load of the views that are not on trial after a long epoch. A slowdown may have begun late in that, and be worse than it showed.
+const SAFE_LOAD: f64 = 0.5;
 /// The part of the reserve that a view may take all the same, as nothing is gained by keeping out one so cheap.
 const NEGLIGIBLE_SHARE: f64 = 0.02;
 /// A view that takes under one part in this many of the mean is never shed. All such views together take less than that part.
@@ -62,6 +64,8 @@ pub(crate) struct Load {
     steady: f64,
     /// The steady part of the last data epoch.
     last_took: Duration,
+    /// The same, with the time of the views that were stopped in it, or entered.
+    last_length: Duration,
     /// Whether that epoch left no reserve, be it for a flood.
     was_full: bool,
     /// For how much longer data epochs must be empty until the cluster is [quiet](Self::is_quiet).
@@ -84,6 +88,11 @@ impl Load {
         self.busy_for.is_zero()
     }
 
+    /// Whether a view that was shed could pass a trial. One that can't would only keep the older views from catching up.
+    pub(crate) fn may_take_back(&self) -> bool {
+        self.steady < MAX_RETURN_LOAD
+    }
+
     /// Puts a view on trial in the next epoch, which must be a data epoch.
     pub(crate) fn enter(&mut self, view: RelationId, entrant: Entrant) {
         self.entrants.insert(view, entrant);
@@ -98,7 +107,9 @@ impl Load {
     pub(crate) fn trial(&self) -> Trial {
         let deadline = match self.suspects.is_empty() {
             true => MAX_PERIOD.mul_f64(MAX_RETURN_LOAD),
-            false => (2 * EPOCH_DEADLINE).saturating_sub(self.last_took).max(MAX_PERIOD.mul_f64(MAX_LOAD)),
+            false => (2 * EPOCH_DEADLINE)
+                .saturating_sub(self.last_length)
+                .clamp(MAX_PERIOD.mul_f64(MAX_LOAD), EPOCH_DEADLINE),
         };
         Trial { views: self.entrants.keys().chain(&self.suspects).copied().collect(), deadline }
     }
@@ -124,6 +135,7 @@ impl Load {
         let joining_time = reports.iter().map(|report| report.joining_time).max().unwrap_or_default();
         let (steady, all) = reports.iter().fold((0.0, 0.0), |sum, it| (sum.0 + it.steady_cost, sum.1 + it.cost));
         let steady_part = |time: Duration| time.mul_f64(if steady > 0.0 { steady / all } else { 0.0 });
+        self.last_length = steady_part(took);
         let took = steady_part(took.saturating_sub(joining_time + outside.values().sum::<Duration>()));
         times.values_mut().for_each(|time| *time = steady_part(*time));
 
@@ -134,9 +146,11 @@ impl Load {
 
         let before = replace(&mut self.last_took, took);
         let before = if self.is_overloaded { took } else { before };
-        self.suspects = if took > MAX_PERIOD { choose(took, &times, catalog) } else { Vec::new() };
-        let misses_again = before > MAX_PERIOD && before + took > 2 * EPOCH_DEADLINE;
-        let mut shed = if misses_again { take(&mut self.suspects) } else { Vec::new() };
+        let excess = if self.last_length > MAX_PERIOD { choose(took, MAX_LOAD, &times, catalog) } else { Vec::new() };
+        let wider = if excess.is_empty() { Vec::new() } else { choose(took, SAFE_LOAD, &times, catalog) };
+        self.suspects = if wider.is_empty() { excess.clone() } else { wider };
+        let misses_again = before.min(took) > MAX_PERIOD && before + took > 2 * EPOCH_DEADLINE;
+        let mut shed = if misses_again { excess } else { Vec::new() };
 
         let ranked = if entrants.is_empty() { Vec::new() } else { by_rank(catalog) };
         for view in ranked.into_iter().filter(|view| !trailing.contains(view)) {
@@ -159,16 +173,16 @@ fn share(time: Duration, period: Duration) -> f64 {
     time.div_duration_f64(period.clamp(Duration::from_millis(1), MAX_PERIOD))
 }
 
-/// The views without whose `times` an epoch that `took` so long would have left the reserve. If the tables' own writes are too
+/// The views without whose `times` an epoch that `took` so long would have had this `load`. If the tables' own writes are too
 /// much for that, there are none.
-fn choose(mut took: Duration, times: &BTreeMap<RelationId, Duration>, catalog: &Catalog) -> Vec<RelationId> {
+fn choose(mut took: Duration, load: f64, times: &BTreeMap<RelationId, Duration>, catalog: &Catalog) -> Vec<RelationId> {
     let negligible = times.values().sum::<Duration>() / (NEGLIGIBLE_PART * times.len().max(1) as u32);
     let mut shed = Vec::new();
     for view in by_rank(catalog).into_iter().rev() {
         let Some(&time) = times.get(&view).filter(|&&time| time > negligible) else { continue };
         shed.push(view);
         took = took.saturating_sub(time);
-        if took <= MAX_PERIOD.mul_f64(MAX_LOAD) {
+        if took <= MAX_PERIOD.mul_f64(load) {
             return shed;
         }
     }

@@ -125,9 +125,9 @@ impl Wait {
         now >= self.next_attempt
     }
 
-    /// Notes that it does. Trials that keep failing come more seldom, as they take the spare time from the backfills.
-    pub fn attempt(&mut self, now: Duration, is_trial: bool) {
-        self.next_attempt = now + if is_trial { (self.total / 2).min(3 * BETWEEN_ATTEMPTS) } else { BETWEEN_ATTEMPTS };
+    /// Notes that it does. A new view's trials that keep failing come more seldom, as they take the spare time from the backfills.
+    pub fn attempt(&mut self, now: Duration, is_new: bool) {
+        self.next_attempt = now + if is_new { (self.total / 2).min(3 * BETWEEN_ATTEMPTS) } else { BETWEEN_ATTEMPTS };
     }
 }
 

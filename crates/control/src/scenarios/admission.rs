@@ -132,6 +132,16 @@ fn a_view_that_has_caught_up_does_not_wait_for_a_bulk_load_to_end() {
 }
 
 #[test]
+fn a_view_that_a_full_cluster_stops_for_good_is_refused_within_ten_minutes_or_one_if_it_falls_behind() {
+    for (is_flood, milliseconds) in [(true, 300), (false, 1800)] {
+        assert_eq!(committed_state(backfilling(true).live(620, is_flood, |_| milliseconds)), "failed");
+        let mut story = backfilling(true);
+        story.symptoms(|_, report| fall_behind(report));
+        assert_eq!(committed_state(story.live(65, is_flood, |_| milliseconds)), "failed");
+    }
+}
+
+#[test]
 fn a_full_cluster_neither_refuses_a_paused_view_nor_keeps_out_one_that_has_trailed() {
     let mut story = backfilling(true);
     story.command(Command::SetRateLimit("v".into(), Some(0))).live(100, true, |_| 300).resume();

@@ -35,7 +35,7 @@ fn at_half_speed_the_youngest_views_trail_and_they_return_only_once_there_is_roo
     story.has_caught_up = true;
     assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
     assert_eq!(run(story.skip(), 1800, 2), "v5 v6 v7 v8 v9");
-    assert_eq!(run(&mut story, 12, 1), "");
+    assert_eq!(run(&mut story, 8, 1), "");
 }
 
 #[test]

@@ -27,11 +27,12 @@ fn held_commits_throttle_nothing() {
 }
 
 #[test]
-fn a_full_cluster_is_shown_as_what_holds_a_backfill_back() {
+fn a_full_cluster_stops_a_backfill_until_it_has_capacity_again() {
     let shown = |fill: fn(&mut Story) -> &mut Story| {
         let mut story = backfilling(true);
-        fill(&mut story).expect_views("v stage0 10/16 live load");
+        assert!(fill(&mut story).expect_views("v stage0 10/16 live load").stops_new_views);
         story.symptoms(|_, _| {}).live(8, false, |_| 1500).expect_views("v stage0 10/16 -");
+        assert!(!story.stops_new_views);
     };
     shown(|story| story.live(20, false, |_| 1700));
     shown(|story| story.live(10, true, |_| 300));

@@ -139,10 +139,10 @@ impl EpochBudget {
         }
     }
 
-    /// Where a view's flows run.
+    /// Where a view's flows run. Those on trial go last, oldest first.
     pub fn pool_for(&self, host: &Host, view: RelationId) -> Pool {
         let Trial { views, deadline } = &self.workload.trial;
-        host.foreground.behind_by(if views.contains(&view) { *deadline } else { Duration::ZERO })
+        host.foreground.behind_by(if views.contains(&view) { *deadline * view.0 } else { Duration::ZERO })
     }
 
     /// The processor time of each view that has had work so far.

@@ -47,6 +47,8 @@ const MAX_CONCURRENT_STEPS: usize = 16;
 const SCAN_TIME_PER_CATCH_UP: u32 = 3;
 /// The processor time for each thread that a trailing view gets ahead of other views: all that fits into the promised staleness.
 const URGENT_TIME: Duration = Duration::from_secs(5);
+/// How long an urgent step lets that of the next older view run first. It is so long that the order is strict.
+const HANDICAP: Duration = Duration::from_secs(60);
 /// The most parts that the step of one large partition is cut into. Each buffers half of what a step may.
 const MAX_PARTS: usize = 16;
 /// A join of large inputs may form this many pairs for each of their rows.
@@ -427,7 +429,9 @@ impl Scheduler {
         let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
         let other = scanner.clone().or(other).map(|other| (self.caller.clone(), other));
         let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
-        let background = self.host.background.for_class(class).behind_by(ENOUGH_TIME * rank.unwrap_or(0) as u32);
+        // Ranks shift as views finish, and ids don't.
+        let place = if self.is_urgent(build) { view.0 } else { view.0 | 1 << 31 };
+        let background = self.host.background.for_class(class).behind_by(HANDICAP * rank.map_or(0, |_| place));
         let host = Host { background, ..self.host.in_background() };
         let results = if steps.len() > 1 {
             start_shared_scan(&host, steps)

@@ -78,12 +78,13 @@ pub struct Rig {
 impl Rig {
     /// A cluster led by `leader`, with the workers `a` and `b`, and the [`TABLE`].
     pub async fn start() -> (Self, Worker, Worker) {
-        Self::start_with(Self::start_nodes).await
+        Self::start_with(Vec::new(), Self::start_nodes).await
     }
 
     /// The same, but each worker has an executor with one core, on which work takes as long as it advances `processor_time`.
     pub async fn start_with_costs(processor_time: fn() -> Duration) -> (Self, Worker, Worker) {
-        Self::start_with(|rig| {
+        // Generated keys would fall to the two workers differently in each run.
+        Self::start_with(vec![0], |rig| {
             let leader = rig.coordinator("leader");
             tokio::spawn(async move { leader.run().await });
             (rig.worker_with_costs("a", processor_time), rig.worker_with_costs("b", processor_time))
@@ -101,7 +102,10 @@ impl Rig {
         Worker::start(name.into(), addresses(name, &environment), host, environment)
     }
 
-    async fn start_with(start_nodes: impl FnOnce(&Self) -> (Worker, Worker)) -> (Self, Worker, Worker) {
+    async fn start_with(
+        key: Vec<usize>,
+        start_nodes: impl FnOnce(&Self) -> (Worker, Worker),
+    ) -> (Self, Worker, Worker) {
         let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
         let rig = Self { switch: Arc::default(), log: CommitLog::in_memory(), bucket };
         let (a, b) = start_nodes(&rig);
@@ -112,7 +116,7 @@ impl Rig {
             not_null: false,
             default: None,
         };
-        let relation = Relation::new("t".into(), vec![column], Kind::Table { key: Vec::new() });
+        let relation = Relation::new("t".into(), vec![column], Kind::Table { key });
         a.command(Command::Create { relation, if_not_exists: false }).await.unwrap();
         (rig, a, b)
     }
