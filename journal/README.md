@@ -79,6 +79,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
 | [threads](threads.md) | one table and one flow on all of a worker's threads |
 | [many-views](many-views.md) | lookups that views share; an hour with 900 views; the cost of 30 to 3,000 |
+| [fused-flows](fused-flows.md) | one operator for the views that read the same rows; small groups; cut-offs |
 | [pending-totals](pending-totals.md) | views of sums whose rows are computed by reads |
 | [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |

@@ -41,6 +41,6 @@ With 900 views, peak staleness fell from 2.8 to 2.9 s to 1.8 to 2.2 s. Reads of 
 - **Seven views already cost 13.6 µs a change,** of which their flows take under 2. The rest is ingestion, the tables, and the benchmark's own reads. A goal of 20 µs needs that floor to fall too.
 - **Manifests are about 110 of the bytes,** by their size and number: 1 MiB for each worker and commit, written twice.
 - Not deferred: sums of floats and of unconstrained numerics, `round(avg(x), 2)`, aggregates without a key, and anything with `min` or `max`.
-- Each view still filters, groups, sorts and stores by itself. Fusing the views of one table and key is the next step, and now has no lookups to share.
+- Each view still filtered, grouped, sorted and stored by itself. [Fusing](fused-flows.md) came next.
 - **Against `0a942d44` the whole gain is only [about 9%](../BENCHMARKS.md#this-version),** on another VM that had two clusters and not four. Whether that is the machine, or other changes that took
   some of it back, was not traced.

@@ -58,3 +58,8 @@ The planner's charge and the hash tables. Buying starts many more shadows, each 
 It is the next thing to measure on quiet cores. The coalescing went too, as it showed no gain. So the limit of 200 ms stands, and rescans below it go on.
 
 Shadows are still needed for an outgrown join, and can't be built on a full cluster. The estimate for a first rescan remains too.
+
+## Buying, again
+
+Once flows were [fused](fused-flows.md), the rescans of the few views that were still broadcast took 3.7 of 62 µs a change at 50M rows, in one profile. So buying came back, beside the limit of 200 ms and in
+a smaller form (`dataflow/host/rescan_times`). Its gain by itself has still not been measured. Views that share a pass widely never buy, as their shares are below a partitioned join's upkeep.
