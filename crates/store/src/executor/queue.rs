@@ -192,6 +192,8 @@ mod tests {
     /// The percentage of one core that each of these endless tasks gets, if its turns take so many milliseconds.
     fn shares<const N: usize>(queue: &mut Queue<usize>, tasks: [(Class, u32); N]) -> [u32; N] {
         let (mut now, mut had) = (Duration::ZERO, [0; N]);
+        // Its clock starts anew.
+        queue.kept_until.clear();
         tasks.iter().enumerate().for_each(|(task, &(class, _))| queue.push(class, Duration::ZERO, false, task));
         while let Some((turn, task)) = queue.begin(now) {
             (now, had[task]) = (now + tasks[task].1 * MS, had[task] + tasks[task].1);
