@@ -49,7 +49,7 @@ impl Lowering<'_> {
         let Unfinished { mut operator, inputs, transforms } = self.continued(&left, &key).unwrap_or_else(|| {
             let (input, filter_project) =
                 self.side(&left, &key, if kind == JoinKind::Inner { Part::Matched } else { Part::Kept });
-            let operator = GroupJoin { filter_project, aggregates: Vec::new() };
+            let operator = GroupJoin { filter_project, key: key.clone(), aggregates: Vec::new() };
             Unfinished { operator, inputs: vec![input], transforms: Vec::new() }
         });
         let earlier: usize = operator.aggregates.iter().map(|it| key.len() + it.readings.len() + 1).sum();
@@ -75,8 +75,8 @@ impl Lowering<'_> {
         let [(flow, transforms)] = &rows.branches[..] else { return None };
         let Operator::GroupJoin(operator) = &self.flows[*flow].operator else { return None };
         let (operator, inputs) = (operator.clone(), self.flows[*flow].inputs.clone());
-        let stored = |&column: &usize| operator.filter_project.columns.get(origin(transforms, column)?).copied();
-        let has_same_key = key.iter().map(stored).eq(self.layout(inputs[0]).key_columns().into_iter().map(Some));
+        // The input's layout can't decide this, as it depends on which index the view is given.
+        let has_same_key = key.iter().map(|&it| origin(transforms, it)).eq(operator.key.iter().copied().map(Some));
         has_same_key.then(|| Unfinished { operator, inputs, transforms: transforms.clone() })
     }
 }

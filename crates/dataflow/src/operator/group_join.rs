@@ -29,6 +29,9 @@ use crate::output::{Output, not_null};
 pub(crate) struct GroupJoin {
     /// What it sees of its first input.
     pub filter_project: FilterProject,
+    /// Which of the columns that it sees are the key. Only the lowering needs them.
+    #[serde(skip)]
+    pub key: Vec<usize>,
     /// Their inputs are its others, in turn.
     pub aggregates: Vec<Reduce>,
 }
