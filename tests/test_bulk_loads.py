@@ -403,3 +403,13 @@ def test_a_load_replaces_the_rows_that_others_write_while_its_keys_are_looked_up
         assert copying.result() == (count, [])
     assert cluster.sql("SELECT n, count(*) FROM t GROUP BY n ORDER BY n") == [(0, 600_000), (1, count), (2, count)]
     assert cluster.sql("SELECT * FROM totals") == [(600_000 + 2 * count, sum(range(-600_000, 2 * count)))]
+
+
+@pytest.mark.parametrize("before", [7000, 8000], ids=["within a piece", "at the end of a piece"])
+def test_no_data_may_follow_an_end_marker(cluster, folder, before):
+    line = b"z" * 99 + b"\n"
+    (folder / "t.csv").write_bytes(line * before + b"\\.\n" + line * (16_000 - before))
+    cluster.sql("CREATE TABLE t (note text)")
+    with refused("22P04", "end-of-copy marker"):
+        cluster.sql(f"COPY t FROM '{folder}/t.csv' (FORMAT csv)")
+    assert cluster.value("SELECT count(*) FROM t") == 0

@@ -92,6 +92,12 @@ def test_a_table_that_skips_rejects_loses_no_update_to_a_doubt(follow, type, lar
     assert "was stored" in reason and "replica_identity = 'full'" in reason and reason.endswith("bigint[]")
 
 
+def test_a_table_that_skips_rejects_loses_no_update_with_a_schema_either(follow):
+    table = follow(on_error="skip")
+    table.send(EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).update(id=1, a=None))
+    assert table.rows() == [(1, None)]
+
+
 @pytest.mark.parametrize("deletion_first", [True, False])
 @pytest.mark.parametrize("format", ["debezium-json", "upsert-json"])
 def test_a_table_that_skips_rejects_applies_a_change_of_key_beside_a_reject(follow, format, deletion_first):

@@ -155,3 +155,16 @@ def test_an_asof_join_is_the_lateral_join_that_it_stands_for(cluster):
     with refused("42601"):
         cluster.sql("SELECT * FROM trades t ASOF JOIN quotes q ON q.k = t.k")
     assert cluster.sql("SELECT count(asof.id) FROM trades AS asof JOIN trades USING (id)") == [(400,)]
+
+
+@pytest.mark.parametrize("kind", ["INNER", "LEFT"])
+def test_a_join_with_groups_fails_as_its_query_does_for_a_group_without_a_match(cluster, kind):
+    cluster.sql("CREATE TABLE a (k int PRIMARY KEY)", "CREATE TABLE b (k int, n int)")
+    cluster.sql("INSERT INTO a VALUES (1)", "INSERT INTO b VALUES (1, 1), (2, 5)")
+    query = f"SELECT k, x FROM a {kind} JOIN (SELECT k, 10 / sum(n) AS x FROM b GROUP BY k) g USING (k)"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}", "UPDATE b SET n = 0 WHERE k = 2")
+    for read in query, "SELECT * FROM v":
+        with refused("22012"):
+            cluster.sql(read)
+    assert cluster.sql("VERIFY MATERIALIZED VIEW v") == []
+    assert cluster.sql("DELETE FROM b WHERE k = 2", "SELECT * FROM v") == [(1, 10)]

@@ -137,3 +137,14 @@ def test_only_a_table_that_could_have_been_created_so_is_given_a_topic(cluster, 
             cluster.sql(f"ALTER TABLE {table} SET {mock.source('t').removeprefix('WITH ')}")
     with refused("22023", "kafka"):
         cluster.sql("ALTER TABLE t SET (connector = 'postgres')")
+
+
+def test_a_truncation_upstream_empties_no_other_table(cluster, mock):
+    """`other` has the id that the rejects of `t` would have had, had it been created with its topic."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", "CREATE TABLE other (id int)")
+    cluster.sql("INSERT INTO t VALUES (1)", "INSERT INTO other VALUES (7)")
+    mock.send("t", [({"id": 2}, b"{")])
+    attach(cluster, mock, format="debezium-json", on_error="skip")
+    until(lambda: cluster.sql("SELECT 1 FROM t_rejected"), "the bad message is rejected")
+    cluster.sql("ALTER TABLE t SET (truncated_at = '1000/5')")
+    assert (cluster.sql("SELECT * FROM t"), cluster.sql("SELECT * FROM other")) == ([], [(7,)])
