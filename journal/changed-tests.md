@@ -65,3 +65,25 @@ A third model, which had written none of them, reviewed the changes up to `2954c
 | New shapes in `tools/model` and `fuzz/queries.py`; zones from seed 6,000,000 | No check is eased, but every seed draws other plans. So the 37 seeds that once failed are now ordinary seeds, and prove nothing about their bugs. |
 | `test_large_transactions`: two marks of known issues, removed | Stricter. |
 | Call sites in the tests of the store, placement, credits and scenarios; `Pick` in the in-memory cluster | No assertion is gone. |
+
+## After `dc78ed2b`
+
+A fourth model, which had written none of them, reviewed the changes up to `a85a4f0c`, by reading. It ran no Rust test and planted no mistakes.
+
+**One limit of a fault test had been eased, and three more tests had become weaker. All four are restored.**
+
+| tests | verdict |
+| --- | --- |
+| `scenarios/shedding`: shed views return within 12 s, not 8 | Eased. It is 8 again. |
+| `scenarios/governor` became `throttling` | The share's curve is gone with the share. That a full cluster stops new views was no longer asserted, and is again. |
+| `scenarios/admission`: sampled maintenance gave way to trials | Gone with their mechanism, and no commit may now have more views readable than fit. No test had a full cluster refuse a view whose scan it stops; one does again. That takes up to ten minutes, not one, unless the view falls behind, and the next `CREATE` is no longer refused at once. |
+| `test_debezium_arrays`: an update under `on_error = 'skip'` | Stricter, but it had lost its case with schemas. That is back. |
+| `scenarios/shedding`: no attempt to return in half an hour | Gone, as attempts are now trials. Only the last commit is looked at, so a view that came and went meanwhile would pass. |
+| Threads' priorities, the stand-in pool, a small share, the maintenance sampler | Gone with their mechanisms. The executor has its own tests. None now compares two equal views' progress. |
+| `test_memory`: a long read's time by its threads' name | The same inequality. It no longer shows that those threads give way, which the executor's tests do. |
+| `test_memory`, `test_row_sizes`, and the gluttonous write in `outside` | Right, as a plain `INSERT` or `COPY` now has no limit. They demand `54000` of the forms that have one. |
+| `test_large_transactions`: a string beside a stream | The part that passes sleeps 0.3 s, not 0.5, but had been expected to fail. It also demands every batch. The rest is still a known issue. |
+| `test_debezium_events`: `integer_arrays` | It demanded a wrong answer. A new test demands the error, and follows its remedy. |
+| The simulation's audit of truncated arrangements | Right: it compares up to each key's first fence. Views' rows are still compared whole with the model. |
+| Three seeds lose `should_panic`; new shapes in `tools/model`; deletions that fail partway | No check is eased, but seeds tell other stories, so those three prove little about their bugs. Scenarios of `control` cover each. The seeds from 6,500,000 are new, and skip the check of recoveries' causes. |
+| Marks of known issues, removed; objects' names; `test_indexes`; lists of what isn't built; `live_changes_twice`; call sites | As strict. |
