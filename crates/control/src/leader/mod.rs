@@ -183,7 +183,11 @@ impl Leader {
         match event {
             Event::Tick if now.elapsed < self.next_tick => {}
             Event::Tick => self.tick(now.elapsed, &mut out),
-            Event::Arrived(link, introduction) => self.arrived(now.elapsed, link, introduction, &mut out),
+            Event::Arrived(link, introduction) => {
+                self.arrived(now.elapsed, link, introduction, &mut out);
+                // A generation may start with it before the next tick, and its peers must not take it for gone by then.
+                self.announce_live_peers(&mut out);
+            }
             Event::Refused(link, introduction, why) => drop(self.refused.insert(link, (introduction, why))),
             Event::Heard(link, message) => self.heard(now, link, message, &mut out),
             Event::Lost(link) | Event::Silent(link) => {
