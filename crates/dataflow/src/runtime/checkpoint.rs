@@ -4,6 +4,7 @@
 //! and goes to whichever worker owns that partition next. The two built-in rows follow from the commit's record, so they
 //! are made anew instead, and no damage to them outlasts a generation.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -19,10 +20,10 @@ use crate::graph::{ERRORS, Fingerprint, rows_of};
 
 /// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
 #[derive(Default, Serialize, Deserialize)]
-struct Positions {
+struct Positions<'a> {
     /// Each flow's place in `distinct`. The flows of all views that began to trail in one epoch have the same.
     by_flow: BTreeMap<(RelationId, usize), usize>,
-    distinct: Vec<Ranges>,
+    distinct: Vec<Cow<'a, Ranges>>,
     /// For each of those, its [counts](ScanPositions::split_counts). Before format 26 they were within the ranges.
     #[serde(default)]
     rows_scanned: Vec<Vec<u64>>,
@@ -37,7 +38,7 @@ impl Dataflow {
                 let ranges = backfill.progress().ranges();
                 let place = *places.entry(std::ptr::from_ref(ranges)).or_insert_with(|| {
                     let (ranges, counts) = backfill.progress().split_counts();
-                    positions.distinct.push(ranges);
+                    positions.distinct.push(Cow::Owned(ranges));
                     positions.rows_scanned.push(counts);
                     positions.distinct.len() - 1
                 });
@@ -106,7 +107,7 @@ impl Dataflow {
             let had = Arc::<[_]>::from_iter(had);
             let mut counts = theirs.rows_scanned.into_iter();
             for ranges in theirs.distinct {
-                let positions = ScanPositions::from_ranges(Arc::clone(&had), ranges);
+                let positions = ScanPositions::from_ranges(Arc::clone(&had), ranges.into_owned());
                 distinct.push((positions.with_counts(&counts.next().unwrap_or_default()), kept));
             }
         }
