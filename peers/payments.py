@@ -146,7 +146,7 @@ def prepare(db: duckdb.DuckDBPyConnection, rows: int, rate: int) -> dict[str, li
     return batches
 
 
-def load(db: duckdb.DuckDBPyConnection, worker: dict, connection: psycopg.Connection, table: str) -> Producer:
+def load(db: duckdb.DuckDBPyConnection, worker: dict[str, str], connection: psycopg.Connection, table: str) -> Producer:
     columns = [column[:2] for column in db.execute(f"DESCRIBE {table}").fetchall()]
     definitions = ", ".join(f"{name} {TYPES.get(kind, kind)}" for name, kind in columns)
     connection.execute(f"CREATE TABLE {table} ({definitions}, PRIMARY KEY ({columns[0][0]}))")
@@ -166,14 +166,14 @@ def time_duckdb(db: duckdb.DuckDBPyConnection, query: str) -> float:
 
 def time_view(
     db: duckdb.DuckDBPyConnection, creator: psycopg.Connection, reader: psycopg.Connection, live: LiveLoad, query: str
-) -> dict:
+) -> dict[str, object]:
     live.start()
     time.sleep(2)
     began = time.perf_counter()
     try:
         creator.execute(f"CREATE MATERIALIZED VIEW timed AS {query}")
         reader.execute("SELECT * FROM timed LIMIT 1")
-        result = {"ready_s": round(time.perf_counter() - began, 2)}
+        result: dict[str, object] = {"ready_s": round(time.perf_counter() - began, 2)}
     except psycopg.Error as error:
         result = {"error": str(error)[:200]}
     time.sleep(1)
@@ -215,7 +215,7 @@ def main() -> None:
         live, are_exact = LiveLoad(db, producers, batches), True
         for name in options.views:
             result = time_view(db, creator, reader, live, QUERIES[name]) | {"duckdb_s": round(duckdb_s[name], 2)}
-            are_exact &= result.get("is_exact", False)
+            are_exact &= bool(result.get("is_exact", False))
             print(name, json.dumps(result), flush=True)
         for producer in producers.values():
             producer.writer.close()

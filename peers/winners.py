@@ -28,7 +28,7 @@ ATTACKS = {
 }
 
 
-def attack(db: duckdb.DuckDBPyConnection, queries: dict[str, str], workers: list[dict], name: str) -> bool:
+def attack(db: duckdb.DuckDBPyConnection, queries: dict[str, str], workers: list[dict[str, str]], name: str) -> bool:
     """Runs one attack, and says whether the views stayed exact."""
     (order, rows, times), connection = ATTACKS[name], psycopg.connect(workers[0]["sql"], autocommit=True)
     doomed = db.sql(f"FROM bids ORDER BY {order} LIMIT {rows * times}").to_arrow_table().combine_chunks()
