@@ -267,20 +267,30 @@ def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
     assert took is not None, f"nothing commits: {cluster.states()}"
 
 
+def restart_in_place(cluster, node, environment):
+    """It is back before the leader can move its partitions. One that joined anew would fill its memory cache, and need no object."""
+    leader = cluster.node("coordinator-0")
+
+    def resume_leader():
+        try:
+            until(lambda: (cluster.folder / f"{node.name}.log").read_text().count(" pid=") == 2, "it has started again")
+        finally:
+            os.kill(leader.pid, signal.SIGCONT)
+
+    os.kill(leader.pid, signal.SIGSTOP)
+    in_background(resume_leader)
+    cluster.stop(node, signal.SIGKILL)
+    cluster.revive(node, environment)
+    assert all(node.name in line for line in cluster.logged("starts from epoch"))
+
+
 def with_one_workers_reads_throttled(stack, launch):
     """A cluster, and the proxy that throttles worker-1's reads of the objects with the table's rows, and none of its other requests."""
     bucket, with_rows = stack.enter_context(Bucket()), set()
     cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
     bucket.drops = lambda *request: note_rows(with_rows, *request)
     cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
-    # It is back before the leader can move its partitions. One that joined anew would fill its memory cache, and need no object.
-    leader, node = cluster.node("coordinator-0"), cluster.node("worker-1")
-    os.kill(leader.pid, signal.SIGSTOP)
-    cluster.stop(node, signal.SIGKILL)
-    reviving = in_background(cluster.revive, node, {"AWS_ENDPOINT": relay.endpoint})
-    until(lambda: (cluster.folder / "worker-1.log").read_text().count(" pid=") == 2, "it has started again")
-    os.kill(leader.pid, signal.SIGCONT)
-    reviving.result()
+    restart_in_place(cluster, cluster.node("worker-1"), {"AWS_ENDPOINT": relay.endpoint})
     until(lambda: len(cluster.shares()) == 2, "both have partitions")
     relay.drops = lambda *request: throttle(with_rows, *request)
     lose_cache(cluster.node("worker-1"))
