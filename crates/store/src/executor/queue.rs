@@ -195,7 +195,7 @@ mod tests {
         // Its clock starts anew.
         queue.kept_until.clear();
         tasks.iter().enumerate().for_each(|(task, &(class, _))| queue.push(class, Duration::ZERO, false, task));
-        while let Some((turn, task)) = queue.begin(now) {
+        while let Some((turn, task)) = queue.begin(now).or_else(|| queue.begin(now + ANTICIPATION)) {
             (now, had[task]) = (now + tasks[task].1 * MS, had[task] + tasks[task].1);
             let virtual_time = queue.end(turn, now);
             if now < 20_000 * MS {
