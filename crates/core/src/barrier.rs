@@ -27,7 +27,7 @@ pub struct Barrier {
     pub commit: bool,
     /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
     pub data_epoch: bool,
-    /// Whether any worker holds too much that the store doesn't have yet. All streams then wait, as each feeds all workers.
+    /// Whether any worker holds too much that is not yet stored or merged. All streams then wait, as each feeds all workers.
     pub congested: bool,
     /// Whether no merge may take effect until a later barrier, as other workers are about to take these runs over.
     pub pauses_merges: bool,

@@ -205,7 +205,8 @@ impl Dataflow {
 
         self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
         self.keep_backlogs(barrier.epoch);
-        let memory_used = self.state.unflushed_bytes() as f64 / (self.host.memory_bytes / 4) as f64;
+        let held_bytes = self.state.unflushed_bytes() + self.state.unmerged_bytes();
+        let memory_used = held_bytes as f64 / (self.host.memory_bytes / 4) as f64;
         let upload = if barrier.commit {
             Some(self.checkpoint())
         } else {

@@ -199,6 +199,7 @@ impl Written {
             unpacked_bytes += stored.as_ref().map_or(0, |run| run.size.unpacked_bytes);
             runs.stored.extend(stored);
             shared.unflushed_bytes.fetch_sub(super::bytes(&flushed), Ordering::Relaxed);
+            shared.unmerged_bytes.fetch_max(runs.unmerged_bytes(), Ordering::Relaxed);
         }
         shared.objects.fuel.earn(unpacked_bytes);
     }

@@ -102,6 +102,8 @@ struct Shared {
     /// The arrangements that epochs only append to.
     unread: Mutex<Arc<BTreeSet<ArrangementId>>>,
     unflushed_bytes: AtomicU64,
+    /// See [`State::unmerged_bytes`]. Flushes raise it, and the end of a round of small merges clears it.
+    unmerged_bytes: AtomicU64,
     /// Touched by each flush and each compaction, as either may make a compaction due.
     stored: watch::Sender<()>,
     are_merges_paused: watch::Sender<bool>,
@@ -128,6 +130,15 @@ struct Runs {
     busy_for: u8,
     /// What [`Arrangement::listed`] last gave.
     listed: Option<[Arc<Trace>; 2]>,
+}
+
+impl Runs {
+    /// What a small merge that is under way and a lookup hold between them: each has a row of every run, however wide.
+    fn unmerged_bytes(&self) -> u64 {
+        let is_merging = self.merges.iter().any(|merge| merge.is_small && merge.is_claimed);
+        let alone = self.stored.iter().filter(|run| is_merging && run.layer.is_none());
+        alone.map(|run| 2 * run.size.unpacked_bytes / run.size.rows.max(1)).sum()
+    }
 }
 
 impl Arrangement {
@@ -178,6 +189,7 @@ impl State {
             unfinished: Mutex::default(),
             unread: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
+            unmerged_bytes: AtomicU64::new(0),
             stored: watch::Sender::new(()),
             are_merges_paused: watch::Sender::new(false),
         });
@@ -346,6 +358,11 @@ impl State {
     /// The bytes of runs that are only in memory.
     pub fn unflushed_bytes(&self) -> u64 {
         self.shared.unflushed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The memory that is needed for runs which pile up behind a small merge. If writers wait, it falls to nothing.
+    pub fn unmerged_bytes(&self) -> u64 {
+        if *self.shared.are_merges_paused.borrow() { 0 } else { self.shared.unmerged_bytes.load(Ordering::Relaxed) }
     }
 
     /// The same, of one relation.

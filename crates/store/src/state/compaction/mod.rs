@@ -11,6 +11,7 @@ pub mod merge;
 mod policy;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -80,6 +81,9 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
                 }
             }
             shared.stored.send_replace(());
+        }
+        if lane == Lane::Small {
+            shared.unmerged_bytes.store(0, Ordering::Relaxed);
         }
         if is_idle || lane == Lane::Small {
             tokio::time::sleep(MAX_PAUSE.min(pause())).await;
