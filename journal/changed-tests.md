@@ -87,3 +87,6 @@ A fourth model, which had written none of them, reviewed the changes up to `a85a
 | The simulation's audit of truncated arrangements | Right: it compares up to each key's first fence. Views' rows are still compared whole with the model. |
 | Three seeds lose `should_panic`; new shapes in `tools/model`; deletions that fail partway | No check is eased, but seeds tell other stories, so those three prove little about their bugs. Scenarios of `control` cover each. The seeds from 6,500,000 are new, and skip the check of recoveries' causes. |
 | Marks of known issues, removed; objects' names; `test_indexes`; lists of what isn't built; `live_changes_twice`; call sites | As strict. |
+| `test_partial_failures`: the throttled worker is restarted in its place | As strict. A newcomer now fills its memory cache, so the old set-up caused no fault. |
+| The executor's shares: the test's clock waits out a kept core | The same shares are demanded. |
+| `a_segment_is_stored_as_it_always_was`: a new checksum | **Weaker.** Its distinct strings are now packed plainly, so only the sample stores pin the dictionary encoding. No stored byte has changed its meaning. |

@@ -47,6 +47,17 @@ Those four were timed only together. Single runs on a crowded machine, with each
 | a bundle's integers in as few bytes as they need | none |
 | [ending rescans that have cost a backfill](rescans.md) | none at this size, where 30 views share each pass |
 
+## Freshness against cost
+
+Much of what is left is paid for each commit. `6b8f1b82` ran beside a build whose data epochs take a sixteenth of the time at most, in place of a quarter (`DATA_EPOCH_SPACING`):
+
+| standard views | µs a change | bytes a change | commits a second | staleness, s |
+| --- | --- | --- | --- | --- |
+| a quarter | 39, 44, 36 | 757, 766, 749 | 1.2 | 1.20, 1.44, 1.25 |
+| a sixteenth | 26, 30, 24 | 486, 555, 510 | 0.5 | 2.36, 2.41, 2.34 |
+
+The quarter stays. The other saves time only on a cluster that has time to spare, and takes a second from what a fault may cost within the promise.
+
 ## Wrong guesses, and what is left
 
 - **Epochs took under half as long, and a change cost only a tenth less.** Data epochs are spaced by their own length, so they came twice as often. The gain went into freshness.

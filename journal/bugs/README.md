@@ -17,6 +17,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A Kafka tombstone that compaction removes before it is read leaves its row](tombstone-compacted-away.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
+- [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
@@ -38,6 +39,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
 - [A coordinator on a crowded machine started 512 threads](coordinator-took-hundreds-of-threads.md)
 - [A coordinator that held little took hundreds of MiB](coordinator-took-huge-pages.md)
+- [Runs of wide rows came faster than they were merged](wide-runs-outran-their-merges.md)
 - [A coordinator that restarted while its store was unmounted founded a new cluster](cluster-founded-on-a-mount-point.md)
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
