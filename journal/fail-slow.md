@@ -41,6 +41,9 @@ The simulation's seeds from 6,500,000 found both.
 - **The least weight leaves a trial some work.** It was due less than one partition, got none, and never earned more: 26 of 40 seeds failed.
 - **A slow link always has another to compare with.** Between two workers it has only its other direction.
 
+**A wait that is excused is time to spare.** Seeds 6000000, 6000002 and 6000014 showed otherwise. A worker on trial took 0.3 to 0.5 s for each upload, but its mean latency also counts its quick reads.
+So the wait was excused, and it had its whole share back while it was still slow. Excuses now only keep weight from being lost; it is earned by the whole time.
+
 Sleeps of 20 ms all the time made twelve seeds take 12.8 s of processor time instead of 9.1. They now last 157 ms until one has ended late.
 
 ## Measured

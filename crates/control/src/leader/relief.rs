@@ -34,7 +34,8 @@ impl Leader {
         let Some(mut times) = live.worker_times() else { return };
         let (members, names) = (self.roster.processes(&live.links), live.terms.names());
         let is_late = times.iter().flatten().any(|time| *time >= super::stall::NOTABLE_WAIT);
-        excuse_store_waits(&mut times, &Vec::from_iter(live.links.iter().map(|it| self.roster.nodes[it].store_wait)));
+        let waits = Vec::from_iter(live.links.iter().map(|it| self.roster.nodes[it].store_wait));
+        let excused = excuse_store_waits(&mut times, &waits);
         // Otherwise one whose links are narrow would seem to have time to spare.
         for worker in (0..names.len()).filter(|&worker| self.placer.stragglers.is_straggler(names[worker])) {
             times[worker] = times[worker].map(|time| time + self.fail_slow.transfer_time(members[worker].1));
@@ -43,7 +44,7 @@ impl Leader {
         if !self.settings.second_homes || !live.can_end_unnoticed() {
             return;
         }
-        for change in self.placer.stragglers.observe(now, (&names, &live.terms.ownership), &times) {
+        for change in self.placer.stragglers.observe(now, (&names, &live.terms.ownership), &times, &excused) {
             self.handover.end();
             match change {
                 Reweighing::Lowered(why) => {

@@ -66,18 +66,22 @@ fn limit(median: Duration) -> Duration {
 }
 
 /// Shortens the `times` that are above the median by what the store would have made any worker wait for the same requests. A worker
-/// that merely has more of them to make is no slower, and a smaller share would not make them fewer.
-pub(crate) fn excuse_store_waits(times: &mut [Option<Duration>], waits: &[StoreWait]) {
+/// that merely has more of them to make is no slower, and a smaller share would not make them fewer. Returns what it took off.
+pub(crate) fn excuse_store_waits(times: &mut [Option<Duration>], waits: &[StoreWait]) -> Vec<Duration> {
     let median = |mut all: Vec<Duration>| {
         all.sort();
         all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     };
     let usual_time = median(times.iter().flatten().copied().collect());
     let usual_latency = median(waits.iter().map(|wait| wait.latency).collect()).mul_f64(SLOWNESS);
-    for (time, wait) in times.iter_mut().zip(waits).filter_map(|(time, wait)| Some((time.as_mut()?, wait))) {
+    let excuse = |(time, wait): (&mut Option<Duration>, &StoreWait)| {
+        let Some(time) = time else { return Duration::ZERO };
         let excused = wait.time.mul_f64(usual_latency.div_duration_f64(wait.latency).min(1.0));
-        *time = time.saturating_sub(excused).max(usual_time.min(*time));
-    }
+        let excused = excused.min(time.saturating_sub(usual_time));
+        *time -= excused;
+        excused
+    };
+    times.iter_mut().zip(waits).map(excuse).collect()
 }
 
 impl Stragglers {
@@ -106,8 +110,15 @@ impl Stragglers {
         self.records.remove(name);
     }
 
-    /// Takes each member's time for a commit, unless that shows nothing of its speed.
-    pub(crate) fn observe(&mut self, now: Duration, members: Members, times: &[Option<Duration>]) -> Vec<Reweighing> {
+    /// Takes each member's time for a commit, unless that shows nothing of its speed. What has been `excused` from it
+    /// costs no weight, but is no time to spare either, as it may grow with the share.
+    pub(crate) fn observe(
+        &mut self,
+        now: Duration,
+        members: Members,
+        times: &[Option<Duration>],
+        excused: &[Duration],
+    ) -> Vec<Reweighing> {
         let (names, shares) = (members.0, super::shares(members));
         let is_at_full_speed = |worker: &usize| self.weight(names[*worker]) == FULL_WEIGHT && shares[*worker] > 0;
         let at_full_speed = Vec::from_iter((0..names.len()).filter(is_at_full_speed));
@@ -120,23 +131,24 @@ impl Stragglers {
         timed.sort();
         let Some(&(median, its_share)) = timed.get(timed.len().saturating_sub(1) / 2) else { return Vec::new() };
         let mut changes = Vec::new();
-        for ((&name, &time), share) in names.iter().zip(times).zip(shares) {
+        for (((&name, &time), share), &excused) in names.iter().zip(times).zip(shares).zip(excused) {
             let Some(time) = time else {
                 self.records.entry(name.to_owned()).and_modify(|record| record.slow_commits.clear());
                 continue;
             };
             let weight_for = |partitions: f64| partitions.max(1.0) * FULL_WEIGHT as f64 / its_share as f64;
-            let fit_to_take = |allowed: Duration| weight_for(share.max(1) as f64 * allowed.div_duration_f64(time));
+            let fit_to_take =
+                |allowed: Duration, time| weight_for(share.max(1) as f64 * allowed.div_duration_f64(time));
             if time > limit(median) {
                 let record = self.records.entry(name.to_owned()).or_default();
-                if record.was_slow(now, SLOWNESS * time.div_duration_f64(limit(median)), fit_to_take(median)) {
+                if record.was_slow(now, SLOWNESS * time.div_duration_f64(limit(median)), fit_to_take(median, time)) {
                     let weight = record.weight;
                     changes.push(Reweighing::Lowered(format!(
                         "{name} takes {time:.1?} for a commit where others take {median:.1?}, and keeps {weight}% of a share"
                     )));
                 }
             } else if let Some(record) = self.records.get_mut(name) {
-                let weight = fit_to_take(limit(median).mul_f64(TARGET));
+                let weight = fit_to_take(limit(median).mul_f64(TARGET), time + excused);
                 changes.extend(record.kept_up(now, weight).then_some(Reweighing::Raised));
             }
         }

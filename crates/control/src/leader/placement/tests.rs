@@ -210,7 +210,8 @@ impl Race {
             let times =
                 Vec::from_iter((0..self.cluster.names.len()).map(seconds).map(Duration::from_secs_f64).map(Some));
             let before = self.cluster.clone();
-            for change in self.placer.stragglers.observe(self.now, before.members(), &times) {
+            let excused = vec![Duration::ZERO; times.len()];
+            for change in self.placer.stragglers.observe(self.now, before.members(), &times, &excused) {
                 self.cluster.ownership = match change {
                     Reweighing::Raised => self.placer.share_evenly(before.members(), &before.names),
                     Reweighing::Lowered(_) => self.placer.fail_over(before.members(), &before.names).unwrap(),
