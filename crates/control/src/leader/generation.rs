@@ -62,7 +62,7 @@ struct Uncommitted {
     has_commands: bool,
     /// The drops among those commands.
     drops: Vec<(Asker, Command)>,
-    /// The views that have become ready. Nobody can read them yet, so they can still be cancelled.
+    /// The ready views that no commit has had whole, nor can the one in flight. Nobody has read them, so they can still be cancelled.
     newly_ready: BTreeSet<RelationId>,
 }
 
@@ -612,6 +612,7 @@ impl LiveGeneration {
             failing: upload.failing.clone(),
         };
         let trailing = Trailing::after(last, its_catalog, take(&mut committing.trailing));
+        self.uncommitted.newly_ready.extend(trailing.views().filter(|&view| trailing.was_never_whole(view)));
         let views = committing.catalog.views().map(|(view, _)| view);
         let once_readable = views
             .filter(|&view| !trailing.leaves_readable(&committing.catalog, view))
@@ -688,13 +689,17 @@ impl LiveGeneration {
         }
         if commit {
             self.last_uptime = (now.elapsed, uptime);
+            let mut contents = take(&mut self.uncommitted);
+            let stays_out =
+                |view: &_| self.shed.contains(view) || self.trailing.contains(view) && !self.rejoining.contains(view);
+            self.uncommitted.newly_ready.extend(contents.newly_ready.extract_if(.., stays_out));
             self.committing = Some(Committing {
                 epoch,
                 barrier_at: now,
                 uptime,
                 times: vec![time],
                 catalog: self.catalog.clone(),
-                contents: take(&mut self.uncommitted),
+                contents,
                 scanned: BTreeMap::new(),
                 trailing: BTreeMap::new(),
                 ran_at: BTreeMap::new(),

@@ -59,6 +59,21 @@ fn a_view_that_overruns_its_first_epoch_has_no_whole_result_and_is_refused_as_a_
     story.wait(50_000).expect_views("v failed 10/16 -");
 }
 
+#[test]
+fn a_view_that_was_never_whole_can_be_cancelled_also_during_a_commit() {
+    for is_committing in [false, true] {
+        let mut story = backfilling(true);
+        story.trailing = [V].into();
+        story.finish_stages("a", 2).finish_stages("b", 2).wait(2000);
+        if is_committing {
+            story.stall(UPLOADS).command(Command::Flush).wait(500);
+        }
+        assert!(story.command(Command::Cancel(V)).resume().wait(1000).committed.get(V).is_none());
+    }
+    let (mut story, _) = trailing();
+    assert!(story.command(Command::Cancel(W)).wait(1000).committed.get(W).is_some());
+}
+
 fn replace_v(story: &mut Story) -> &mut Story {
     let relation = Relation::clone(story.committed.get(V).unwrap());
     let Kind::View(view) = &relation.kind else { panic!() };

@@ -62,8 +62,7 @@ impl Session {
             let snapshot = persist(|| self.cluster.snapshot()).await?;
             let gone = || SqlState::CONFLICT.error(format!("\"{name}\" has just been dropped or renamed"));
             let (id, found) = snapshot.catalog().find(name).ok_or_else(gone)?;
-            let is_readable = found.is_ready() && !snapshot.trailing().is_some_and(|it| it.was_never_whole(id));
-            if is_readable || found.noun() != noun {
+            if found.is_ready() || found.noun() != noun {
                 return Ok(());
             }
             drop(snapshot);
@@ -103,12 +102,11 @@ impl Session {
     async fn until_ready(&self, view: RelationId, name: &str) -> Result<()> {
         loop {
             let (snapshot, state) = self.committed_state(view).await?;
-            let (epoch, was_never_whole) =
-                (snapshot.epoch(), snapshot.trailing().is_some_and(|it| it.was_never_whole(view)));
+            let epoch = snapshot.epoch();
             let is_replacement = snapshot.catalog().get(view).is_some_and(|view| view.is_replacement());
             drop(snapshot);
             match state {
-                Some(ViewState::Ready { rows_scanned }) if !was_never_whole && !is_replacement => {
+                Some(ViewState::Ready { rows_scanned }) if !is_replacement => {
                     self.notice(format!("{name} is ready: {rows_scanned} rows scanned"));
                     return Ok(());
                 }

@@ -110,7 +110,8 @@ impl Subscriber {
     async fn catch_up(&mut self, since: Option<Epoch>) -> Result<(ChangeFeed, Epoch)> {
         let snapshot = loop {
             let snapshot = self.leased_snapshot().await?;
-            if snapshot.trailing().is_none_or(|trailing| trailing.cause(self.relation).is_none()) {
+            let is_ready = snapshot.catalog().get(self.relation).is_some_and(|relation| relation.is_ready());
+            if !is_ready || snapshot.trailing().is_none_or(|trailing| trailing.cause(self.relation).is_none()) {
                 break snapshot;
             }
             let epoch = snapshot.epoch();

@@ -107,7 +107,10 @@ impl Session {
                 return Ok((planned, snapshot));
             };
             let relations = planned.statement.relations();
-            let Some((view, cause)) = relations.iter().find_map(|&id| Some((id, trailing.cause(id)?))) else {
+            // A view that is not ready fails the statement, so nothing is waited for or computed in its place.
+            let are_ready = relations.iter().all(|&id| catalog.get(id).is_none_or(|relation| relation.is_ready()));
+            let first_trailing = relations.iter().find_map(|&id| Some((id, trailing.cause(id)?)));
+            let Some((view, cause)) = first_trailing.filter(|_| are_ready) else {
                 return Ok((planned, snapshot));
             };
             let (name, cause) = (&catalog.get(view).expect("it was bound there").name, cause.name());

@@ -19,8 +19,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_control::indexes;
 use seamline_control::{Horizon, Reads};
-use seamline_core::catalog::Kind;
-use seamline_core::catalog::View;
+use seamline_core::catalog::{Kind, Relation, View, ViewState};
 use seamline_core::clock::Uptime;
 use seamline_core::cluster::{Read, Sample, Snapshot, Stored, Subject};
 use seamline_core::index::IndexCandidate;
@@ -177,7 +176,7 @@ impl Snapshots {
         self.hear_of(commit.epoch);
         let reading = self.host.store.catalog(&commit.catalog);
         let catalog = reading.or_else(|error| self.judge(commit.epoch, error)).await?;
-        Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(&commit))), commit, catalog, generation }))
+        Ok(Arc::new(Pinned::new(self.pin(Some(&commit)), commit, catalog, generation)))
     }
 }
 
@@ -212,10 +211,27 @@ pub(super) struct Pinned {
     /// The latest generation when it was learnt, which need not have committed yet.
     pub(super) generation: Generation,
     pub(super) catalog: Arc<Catalog>,
+    /// The catalog as clients see it. A view that has trailed ever since it entered the epochs is still backfilling there.
+    visible_catalog: Arc<Catalog>,
     pin: Arc<Pin>,
 }
 
 impl Pinned {
+    fn new(pin: Pin, commit: Commit, catalog: Arc<Catalog>, generation: Generation) -> Self {
+        let as_unfinished = |id| {
+            let mut relation = Relation::clone(catalog.get(id)?);
+            let Kind::View(view) = &mut relation.kind else { return None };
+            view.state = ViewState::Backfilling { stage: 0 };
+            Some((id, Arc::new(relation)))
+        };
+        let never_whole = Vec::from_iter(commit.trailing.views().filter(|&id| commit.trailing.was_never_whole(id)));
+        let visible_catalog = match never_whole.is_empty() {
+            true => catalog.clone(),
+            false => Arc::new(catalog.with_relations(never_whole.into_iter().filter_map(as_unfinished))),
+        };
+        Self { commit, generation, catalog, visible_catalog, pin: Arc::new(pin) }
+    }
+
     /// The same stream, which keeps the commit pinned.
     fn pinning<T: Send + 'static>(&self, stream: BoxStream<'static, Result<T>>) -> BoxStream<'static, Result<T>> {
         let (pin, epoch) = (self.pin.clone(), self.commit.epoch);
@@ -254,7 +270,7 @@ impl Snapshot for Pinned {
     }
 
     fn catalog(&self) -> &Arc<Catalog> {
-        &self.catalog
+        &self.visible_catalog
     }
 
     fn trailing(&self) -> Option<&Trailing> {
@@ -275,11 +291,11 @@ impl Snapshot for Pinned {
             }
             None => self.commit.clone(),
         };
-        let pin = Arc::new(snapshots.pin(Some(&commit)));
+        let pin = snapshots.pin(Some(&commit));
         let mut catalogs = Catalogs::default();
         let reading = catalogs.read(snapshots.host.store.bucket(), &commit.catalog);
         let catalog = reading.or_else(|error| snapshots.judge(self.commit.epoch, error)).await?;
-        Ok(Some(Arc::new(Self { commit, generation, catalog, pin })))
+        Ok(Some(Arc::new(Self::new(pin, commit, catalog, generation))))
     }
 
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
@@ -287,9 +303,10 @@ impl Snapshot for Pinned {
         let lists_offsets =
             read.relation == RelationId::OFFSETS && read.selection.filter.is_none() && read.selection.pins.is_empty();
         let listed_columns = lists_offsets.then(|| read.columns.clone());
-        let reading = seamline_dataflow::read(&snapshots.host, &snapshots.caller, &self.commit, &self.catalog, read)
-            .or_else(|error| snapshots.judge(epoch, error))
-            .map_ok(|streams| streams.into_iter().map(|stream| self.pinning(stream)).collect());
+        let reading =
+            seamline_dataflow::read(&snapshots.host, &snapshots.caller, &self.commit, &self.visible_catalog, read)
+                .or_else(|error| snapshots.judge(epoch, error))
+                .map_ok(|streams| streams.into_iter().map(|stream| self.pinning(stream)).collect());
         match listed_columns {
             Some(columns) => snapshots.offsets.at(&self.commit, columns, reading).await,
             None => reading.await,
@@ -308,7 +325,8 @@ impl Snapshot for Pinned {
         since: Option<Epoch>,
     ) -> Result<BoxStream<'static, Result<ChangeFeedEvent>>> {
         let Snapshots { host, caller, .. } = &*self.pin.snapshots;
-        let reading = seamline_dataflow::change_feed(host, caller, &self.commit, &self.catalog, relation, since);
+        let reading =
+            seamline_dataflow::change_feed(host, caller, &self.commit, &self.visible_catalog, relation, since);
         Ok(self.pinning(reading.or_else(|error| self.pin.snapshots.judge(self.commit.epoch, error)).await?))
     }
 

@@ -97,8 +97,11 @@ impl Loaded {
     async fn watch(&mut self, seconds: u64, arrived: impl Fn(&ViewStatus) -> bool) -> Vec<ViewStatus> {
         let end = Instant::now() + Duration::from_secs(seconds);
         loop {
+            let earlier = self.workers[1].snapshot().await.unwrap().catalog().clone();
             let views = self.workers[0].status().await.unwrap().views;
             for view in &views {
+                let was_readable = earlier.get(view.id).is_some_and(|view| view.is_ready());
+                assert!(!was_readable || view.state.name() != "backfilling", "{} was readable too early", view.name);
                 let staleness = view.staleness.map(|it| it.max(self.acknowledged.lock().elapsed()));
                 let peak = self.peaks.entry(view.id).or_default();
                 *peak = staleness.unwrap_or_default().max(*peak);
