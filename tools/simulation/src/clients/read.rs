@@ -77,8 +77,14 @@ impl Session {
         let at_least = self.world.audit().latest().map(|latest| latest.commit.epoch);
         let snapshot = self.worker.snapshot().await?;
         assert!(Some(snapshot.epoch()) >= at_least, "epoch {} is served after {at_least:?}", snapshot.epoch());
-        let stored = self.world.audit().at(snapshot.epoch()).catalog.clone();
-        assert_eq!(**snapshot.catalog(), stored.migrated(VERSION).unwrap_or(stored));
+        let committed = self.world.audit().at(snapshot.epoch());
+        let stored = committed.catalog.migrated(VERSION).unwrap_or_else(|| committed.catalog.clone());
+        let never_whole = stored.with_shadows().filter(|(id, _)| committed.commit.trailing.was_never_whole(*id));
+        let as_stored = never_whole.map(|(id, view)| {
+            assert!(snapshot.catalog().get(id).is_some_and(|it| !it.is_ready()), "{} is ready too early", view.name);
+            (id, view.clone())
+        });
+        assert_eq!(snapshot.catalog().with_relations(as_stored), stored);
         Ok(snapshot)
     }
 
