@@ -191,6 +191,10 @@ def test_users_offsets_counters_and_retention_go_on(opened):
     cluster, _ = opened
     with psycopg.connect(cluster.workers[0].sql, user="ana", password=PASSWORDS["ana"], autocommit=True) as reader:
         assert outcome(reader, "DELETE FROM streamed").sqlstate == "42501"
+        readable = "SELECT bool_and(has_table_privilege(oid, 'SELECT')) FROM pg_class"
+        assert reader.execute(readable).fetchone() == (True,)
+    # So that any writer's CASCADE still takes them.
+    assert cluster.sql("SELECT DISTINCT matviewowner FROM pg_matviews") == [("writer",)]
     with pytest.raises(psycopg.OperationalError, match="password"):
         psycopg.connect(cluster.workers[0].sql, user="ana", password="another")
 

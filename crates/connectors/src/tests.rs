@@ -18,7 +18,7 @@ pub fn table(columns: &str) -> Target {
         epoch_time: now,
         now,
         setting: &|_| None,
-        user: "seamline",
+        actor: seamline_core::login::Actor::ANONYMOUS,
         pid: 1,
     };
     let statement = parse(&format!("CREATE TABLE t ({columns})")).unwrap()[0].plan(&context, &[]).unwrap();

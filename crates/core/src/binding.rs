@@ -8,19 +8,21 @@
 //! The leader checks a command's as it decides it, an epoch checks a statement's write as it applies it, and a producer's home
 //! checks a batch as it gives it its offset. What fails has done nothing, and is bound again or refused with `40001`.
 //!
-//! That its client has the role for it is a premise too. So nothing that a user has sent takes effect after `DROP USER`.
+//! That its client has the rights for it is a premise too. So nothing that a user has sent takes effect after a `REVOKE` or `DROP USER`.
 //!
 //! A premise is only as strong as its statement needs. So an `INSERT` outlasts an `ADD COLUMN`, and the `DROP` of a table that
 //! has gone meanwhile gets the leader's ordinary answer.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::access::Securable;
 use crate::catalog::{Expiry, Relation};
-use crate::login::Login;
-use crate::user::Role;
+use crate::login::Actor;
+use crate::rights::Need;
 use crate::{Catalog, RelationId, Result, SqlState};
 
 /// One thing that was so in the catalog that a statement was bound against.
@@ -129,8 +131,10 @@ fn digest(relation: &Relation) -> [u8; 16] {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Binding {
     premises: BTreeSet<Premise>,
-    /// The client that asks for it, and the role that this takes. The engine's own work has none.
-    client: Option<(Login, Role)>,
+    /// The client that asks for it. The engine's own work has none.
+    client: Option<Arc<Actor>>,
+    /// What its statements need, each with the actor that ran it, as a transaction may `SET ROLE`.
+    needs: Vec<(Arc<Actor>, Need)>,
 }
 
 impl Binding {
@@ -148,22 +152,42 @@ impl Binding {
     /// Adds the premises of another.
     pub fn merge(&mut self, other: Self) {
         self.premises.extend(other.premises);
-        self.client = other.client.or(self.client.take());
+        self.client = self.client.take().or(other.client);
+        for need in other.needs {
+            if let Err(place) = self.needs.binary_search(&need) {
+                self.needs.insert(place, need);
+            }
+        }
     }
 
-    /// The premise that a client still has a role.
-    pub fn to_role(login: &Login, role: Role) -> Self {
-        Self { client: Some((login.clone(), role)), ..Self::default() }
+    /// The premise that a client still exists, and has what it needs.
+    pub fn to_client(actor: &Actor, needs: impl IntoIterator<Item = Need>) -> Self {
+        let actor = Arc::new(actor.clone());
+        let mut needs = Vec::from_iter(needs.into_iter().map(|need| (actor.clone(), need)));
+        needs.sort();
+        needs.dedup();
+        Self { premises: BTreeSet::new(), client: Some(actor), needs }
     }
 
     /// The client that asks for it, if any.
-    pub fn login(&self) -> Option<&Login> {
-        self.client.as_ref().map(|(login, _)| login)
+    pub fn client(&self) -> Option<&Actor> {
+        self.client.as_deref()
     }
 
-    /// Fails if its client lacks the role in `catalog`; or with `CONFLICT`, unless all its premises are true there.
+    /// Fails unless its client exists in `catalog`, and its needs are met there.
+    pub fn check_rights(&self, catalog: &Catalog) -> Result<()> {
+        if self.needs.is_empty() {
+            return self.client.iter().try_for_each(|client| client.rights(catalog).map(drop));
+        }
+        self.needs.chunk_by(|one, next| one.0 == next.0).try_for_each(|needs| {
+            let rights = needs[0].0.rights(catalog)?;
+            needs.iter().try_for_each(|(_, need)| rights.require(need))
+        })
+    }
+
+    /// Fails if its client lacks the rights in `catalog`; or with `CONFLICT`, unless all its premises are true there.
     pub fn check(&self, catalog: &Catalog) -> Result<()> {
-        self.client.iter().try_for_each(|(login, role)| login.require(catalog, *role))?;
+        self.check_rights(catalog)?;
         let refutation = self.premises.iter().find_map(|premise| premise.refutation(catalog));
         refutation.map_or(Ok(()), |what| Err(SqlState::CONFLICT.error(format!("{what}; try again"))))
     }
@@ -171,13 +195,18 @@ impl Binding {
     /// Changes the id of each relation that it names.
     pub(crate) fn renumber(&mut self, renumber: impl Fn(&mut RelationId)) {
         let mut premises = Vec::from_iter(std::mem::take(&mut self.premises));
-        premises.iter_mut().filter_map(Premise::relation_mut).for_each(renumber);
+        premises.iter_mut().filter_map(Premise::relation_mut).for_each(&renumber);
+        for (_, need) in &mut self.needs {
+            if let Need::Privileges(Securable::Relation(id), _) | Need::Control(id) = need {
+                renumber(id);
+            }
+        }
         self.premises.extend(premises);
     }
 }
 
 impl FromIterator<Premise> for Binding {
     fn from_iter<T: IntoIterator<Item = Premise>>(premises: T) -> Self {
-        Self { premises: BTreeSet::from_iter(premises), client: None }
+        Self { premises: BTreeSet::from_iter(premises), ..Self::default() }
     }
 }

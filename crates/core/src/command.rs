@@ -1,12 +1,15 @@
-//! What a client can ask of the coordinator, and the role that it needs for that.
+//! What a client can ask of the coordinator.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::{AccessChange, Named, RoleName};
 use crate::binding::Binding;
-use crate::catalog::{ColumnChange, Expiry, Kind, Noun, Relation, SerialCounter};
+use crate::catalog::{ColumnChange, Expiry, Kind, Noun, Relation, SerialCounter, View};
 use crate::source::{Secret, Slot, Source, SourceState, UpstreamTypes};
 use crate::subscription::Retention;
-use crate::user::{Role, UserChange};
+use crate::user::UserChange;
 use crate::{Generation, RelationId};
 
 /// A request to the coordinator. All but the holds return once they are committed.
@@ -99,8 +102,15 @@ pub enum Command {
         /// Whether its serial columns start again from 1.
         restart_identity: bool,
     },
-    /// Adds a staging table that is like this one, under a name of its own.
+    /// Adds a staging table or view that is like this one, under a name of its own.
     Stage(Box<Relation>),
+    /// Turns a staging view into an ordinary one of its client's.
+    Adopt {
+        /// The staging view.
+        staging: RelationId,
+        /// The name that it is to have.
+        name: String,
+    },
     /// Moves the rows of a staging table into the table with this name, which has no key, and drops it.
     Load {
         /// The staging table.
@@ -133,8 +143,17 @@ pub enum Command {
     CreateSchema {
         /// Its name.
         name: String,
+        /// Whose it is to be.
+        owner: RoleName,
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
+    },
+    /// Renames a schema, and so all that is in it.
+    RenameSchema {
+        /// Its name.
+        name: String,
+        /// The new name.
+        to: String,
     },
     /// Removes a schema.
     DropSchema {
@@ -158,8 +177,19 @@ pub enum Command {
     Flush,
     /// Stops or resumes commits while barriers go on, as a stalled store would. For drills; a recovery resumes them.
     HoldCommits(bool),
-    /// Adds, changes or removes the user with this name.
-    User(String, UserChange),
+    /// Adds, changes or removes a user or a group.
+    User(RoleName, UserChange),
+    /// Changes who may do what.
+    Access(AccessChange),
+    /// Sets or removes a comment.
+    Comment {
+        /// The object.
+        on: Named,
+        /// Its column, if the comment is on one.
+        column: Option<String>,
+        /// The comment.
+        text: Option<String>,
+    },
 }
 
 impl Command {
@@ -185,11 +215,12 @@ impl Command {
         if let Self::Bound(_, command) = self { command.inner() } else { self }
     }
 
-    /// The relation that it creates, if it is a `Create` or a `Replace`.
+    /// The relation that it creates, if it is a `Create`, a `Replace` or a `Stage`.
     pub fn created_mut(&mut self) -> Option<&mut Relation> {
         match self {
             Self::Bound(_, command) => command.created_mut(),
             Self::Create { relation, .. } | Self::Replace(relation) => Some(relation),
+            Self::Stage(relation) => Some(relation),
             _ => None,
         }
     }
@@ -212,44 +243,16 @@ impl Command {
             | Self::Replace(Relation { kind: Kind::PlainView(sql), .. }) => {
                 sql.references.iter_mut().for_each(|reference| renumber(&mut reference.relation));
             }
+            Self::Create {
+                relation: Relation { kind: Kind::View(View { index: Some(index), plan, .. }), .. }, ..
+            } => {
+                let provisional = index.on;
+                renumber(&mut index.on);
+                Arc::make_mut(plan).redirect(&[(provisional, index.on)].into());
+            }
             Self::SetExpiry(id, _) | Self::AddWriterZone(id, _) | Self::AdvanceSerial { table: id, .. } => renumber(id),
             // The others go by name, or can't share a block.
             _ => {}
-        }
-    }
-
-    /// The least role with which `user` may ask for it.
-    pub fn role(&self, user: &str) -> Role {
-        match self {
-            Self::Flush | Self::Retain(..) => Role::Reader,
-            Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
-            Self::Create { relation, .. } => relation.noun().role(),
-            Self::Drop { noun, .. } | Self::Rename { noun, .. } => noun.role(),
-            Self::Bound(_, command) => command.role(user),
-            Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
-            Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,
-            Self::AdvanceSerial { .. }
-            | Self::AddWriterZone(..)
-            | Self::Refresh(_)
-            | Self::Truncate { .. }
-            | Self::Stage(_)
-            | Self::Load { .. } => Role::Writer,
-            Self::AlterTable { .. }
-            | Self::SetExpiry(..)
-            | Self::CreateSchema { .. }
-            | Self::DropSchema { .. }
-            | Self::HoldCommits(_)
-            | Self::DetachSource(..)
-            | Self::AdoptSources
-            | Self::SetSourceSettings(..)
-            | Self::Retype(..)
-            | Self::Recopy(..)
-            | Self::AttachSource(..)
-            | Self::AlterSource { .. }
-            | Self::Fenced(..)
-            | Self::AfterWrite(..)
-            | Self::User(..) => Role::Admin,
-            Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) => Role::Admin,
         }
     }
 }

@@ -6,6 +6,7 @@
 //! * The [`Catalog`] names the tables and views; a view is defined by a [`plan::Plan`].
 //! * Clients reach all of it through a [`cluster::Cluster`].
 
+pub mod access;
 pub mod batches;
 pub mod binding;
 pub mod cancel;
@@ -19,6 +20,7 @@ pub mod ipc;
 pub mod login;
 pub mod memory;
 pub mod plan;
+pub mod rights;
 pub mod seed;
 pub mod semantics;
 pub mod source;
@@ -30,6 +32,7 @@ pub mod terms;
 pub mod user;
 pub mod write;
 
+mod authorize;
 mod barrier;
 mod changes;
 mod command;

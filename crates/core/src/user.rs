@@ -3,6 +3,7 @@
 //! A cluster without users is *open*: whoever reaches it is an admin. Its first user closes it for good, as there must
 //! be an admin from then on. No password is stored or sent between nodes, only a [`Verifier`].
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use base64::Engine;
@@ -12,54 +13,106 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
+use crate::access::Principal;
+pub use crate::access::{FIRST_ADMIN, Role};
+
 /// PostgreSQL's number. Flight and HTTP pay it for each call, which takes about a millisecond.
 const ITERATIONS: u32 = 4096;
 const MAX_ITERATIONS: u32 = 1_000_000;
 
-/// What a user may do. Each role includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Role {
-    /// Reads everything.
-    Reader,
-    /// Changes rows, and adds and drops views.
-    Writer,
-    /// Adds and drops tables and users, and steers the cluster.
-    Admin,
-}
-
-impl Role {
-    /// All of them.
-    pub const ALL: [Self; 3] = [Self::Reader, Self::Writer, Self::Admin];
-
-    /// As it is written in SQL.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Reader => "reader",
-            Self::Writer => "writer",
-            Self::Admin => "admin",
-        }
-    }
-}
-
-/// One account, for all doors.
+/// One account, for all doors; or a group, which differs only in that it can't log in. PostgreSQL calls both roles.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct User {
     /// Tells it from an earlier user of the same name, whose connections it must not inherit.
     pub id: u64,
-    /// What it may do.
-    pub role: Role,
+    /// The built-in role that its `ROLE` option gave it.
+    pub role: Option<Role>,
     /// What its password is checked with.
-    pub verifier: Verifier,
+    pub verifier: Option<Verifier>,
+    /// `LOGIN`.
+    #[serde(default = "yes")]
+    pub has_login: bool,
+    /// `INHERIT`: whether it has its groups' rights without a `SET ROLE`.
+    #[serde(default = "yes")]
+    pub inherits: bool,
+    /// The roles that it has been granted, each with whether it has the admin option.
+    #[serde(default)]
+    pub member_of: BTreeMap<Principal, bool>,
 }
 
-/// `CREATE USER`, `ALTER USER` or `DROP USER`.
+fn yes() -> bool {
+    true
+}
+
+impl User {
+    /// One with these options. It has no login, password or role unless they say so.
+    pub fn new(id: u64, options: UserOptions) -> Self {
+        Self { id, role: None, verifier: None, has_login: false, inherits: true, member_of: BTreeMap::new() }
+            .with(options)
+    }
+
+    /// The same with some options changed. A `ROLE` replaces all built-in ones that it has been granted.
+    pub fn with(mut self, UserOptions { role, is_superuser, verifier, has_login, inherits }: UserOptions) -> Self {
+        self.member_of.retain(|group, _| role.is_none() || matches!(group, Principal::Named(_)));
+        self.role = if is_superuser == Some(true) { Some(Role::Admin) } else { role.unwrap_or(self.role) };
+        if is_superuser == Some(false) {
+            self.leave(&Principal::ADMIN);
+        }
+        Self {
+            verifier: verifier.unwrap_or(self.verifier),
+            has_login: has_login.unwrap_or(self.has_login),
+            inherits: inherits.unwrap_or(self.inherits),
+            ..self
+        }
+    }
+
+    /// Ends its membership of a group or a built-in role.
+    pub fn leave(&mut self, group: &Principal) {
+        self.member_of.remove(group);
+        self.role.take_if(|role| Principal::BuiltIn(*role) == *group);
+    }
+
+    /// Whether it has both `LOGIN` and a password.
+    pub fn can_log_in(&self) -> bool {
+        self.has_login && self.verifier.is_some()
+    }
+}
+
+/// The fields of a [`User`] that a statement gives.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UserOptions {
+    /// `ROLE`, which may be `none`.
+    pub role: Option<Option<Role>>,
+    /// `SUPERUSER`, which is `ROLE admin`; or `NOSUPERUSER`, which takes just that role away.
+    pub is_superuser: Option<bool>,
+    /// `PASSWORD`, which may be `NULL`.
+    pub verifier: Option<Option<Verifier>>,
+    /// `LOGIN` or `NOLOGIN`.
+    pub has_login: Option<bool>,
+    /// `INHERIT` or `NOINHERIT`.
+    pub inherits: Option<bool>,
+}
+
+impl UserOptions {
+    /// Those of an admin who can log in.
+    pub fn admin(verifier: Verifier) -> Self {
+        Self { role: Some(Some(Role::Admin)), verifier: Some(Some(verifier)), has_login: Some(true), ..Self::default() }
+    }
+
+    /// Whether they change nothing but the password.
+    pub fn is_only_password(&self) -> bool {
+        matches!(self, Self { role: None, is_superuser: None, verifier: _, has_login: None, inherits: None })
+    }
+}
+
+/// `CREATE`, `ALTER` or `DROP` of a user or a role.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum UserChange {
-    /// Adds a user.
+    /// Adds one.
     Create(User),
     /// Changes whichever of these is given.
-    Alter(Option<Role>, Option<Verifier>),
-    /// Removes a user.
+    Alter(UserOptions),
+    /// Removes one.
     Drop {
         /// Whether an unknown name is skipped instead of being an error.
         if_exists: bool,

@@ -10,10 +10,12 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD;
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
+use seamline_core::access::{FIRST_ADMIN, Principal, Privileges, RoleName, Securable};
 use seamline_core::cluster::{Cluster, Command};
-use seamline_core::login::{FIRST_ADMIN, Login};
-use seamline_core::user::{Role, User, UserChange, Verifier};
-use seamline_core::{Error, Result, SqlState};
+use seamline_core::login::Login;
+use seamline_core::rights::{Need, Rights};
+use seamline_core::user::{Role, User, UserChange, UserOptions, Verifier};
+use seamline_core::{Catalog, Error, Result, SqlState};
 use tokio::time::sleep;
 
 use crate::counters::COUNTERS;
@@ -26,18 +28,20 @@ pub struct Challenge {
     pub verifier: Verifier,
     name: String,
     id: Option<u64>,
+    /// Whether its user may connect, which only a client with the password is told.
+    admission: Result<()>,
 }
 
 impl Challenge {
     /// An unknown name and a wrong password get the same answer.
     pub fn conclude(self, is_met: bool) -> Result<Login> {
-        let Self { name, id, .. } = self;
+        let Self { name, id, admission, .. } = self;
         let Some(id) = id.filter(|_| is_met) else {
             COUNTERS.refused_passwords.inc();
             tracing::warn!(user = ?&name[..name.floor_char_boundary(64)], "a password was refused");
             return Err(SqlState::UNAUTHENTICATED.error(format!("password authentication failed for user \"{name}\"")));
         };
-        Ok(Login::User { name, id })
+        admission.map(|()| Login::User { name, id })
     }
 }
 
@@ -69,25 +73,35 @@ impl Gate {
         !self.is_closed.load(Relaxed)
     }
 
+    /// The latest catalog.
+    pub async fn catalog(&self) -> Result<Arc<Catalog>> {
+        Ok(self.cluster.unconfirmed_snapshot().await?.catalog().clone())
+    }
+
     /// None if the cluster is open.
-    pub async fn challenge(&self, name: &str) -> Result<Option<Challenge>> {
-        let snapshot = self.cluster.unconfirmed_snapshot().await?;
-        let users = snapshot.catalog().users();
-        if users.is_empty() && self.may_be_open() {
+    pub fn challenge(&self, catalog: &Catalog, name: &str) -> Result<Option<Challenge>> {
+        let users = catalog.users();
+        if catalog.is_open() && self.may_be_open() {
             return Ok(None);
         }
         self.is_closed.store(true, Relaxed);
-        let any = users.values().next().ok_or_else(|| SqlState::UNAVAILABLE.error("the cluster is still starting"))?;
+        let any = users.values().find_map(|user| user.verifier.as_ref());
+        let any = any.ok_or_else(|| SqlState::UNAVAILABLE.error("the cluster is still starting"))?;
         let user = users.get(name);
-        let verifier = user.map_or_else(|| any.verifier.decoy(name), |user| user.verifier.clone());
-        Ok(Some(Challenge { verifier, name: name.into(), id: user.map(|user| user.id) }))
+        let verifier = user.and_then(|user| user.verifier.clone()).unwrap_or_else(|| any.decoy(name));
+        let connect = Need::Privileges(Securable::Database, Privileges::CONNECT);
+        let admission = match user.is_some_and(|user| user.has_login) {
+            true => Rights::of(catalog, Principal::Named(name.into())).require(&connect),
+            false => Err(SqlState::UNAUTHENTICATED.error(format!("role \"{name}\" is not permitted to log in"))),
+        };
+        Ok(Some(Challenge { verifier, name: name.into(), id: user.map(|user| user.id), admission }))
     }
 
     /// Checks the `authorization` header of a Flight call or an HTTP request.
     pub async fn admit(&self, headers: &HeaderMap) -> Result<Login> {
         let credentials = credentials(headers);
         let name = credentials.as_ref().map_or("", |(name, _)| name);
-        let Some(challenge) = self.challenge(name).await? else { return Ok(Login::Anonymous) };
+        let Some(challenge) = self.challenge(&*self.catalog().await?, name)? else { return Ok(Login::Anonymous) };
         let (_, password) = credentials.ok_or_else(missing)?;
         compute(move || {
             let is_met = challenge.verifier.accepts(&password);
@@ -113,13 +127,15 @@ pub fn missing() -> Error {
 
 async fn appoint(cluster: &dyn Cluster, password: &str) -> Result<()> {
     let present = cluster.snapshot().await?.catalog().users().get(FIRST_ADMIN).cloned();
-    let verifier = Verifier::new(password, rand::random());
+    let options = UserOptions::admin(Verifier::new(password, rand::random()));
     let change = match present {
-        Some(user) if user.role == Role::Admin && user.verifier.accepts(password) => return Ok(()),
-        Some(_) => UserChange::Alter(Some(Role::Admin), Some(verifier)),
-        None => UserChange::Create(User { id: rand::random(), role: Role::Admin, verifier }),
+        Some(User { role: Some(Role::Admin), has_login: true, verifier: Some(own), .. }) if own.accepts(password) => {
+            return Ok(());
+        }
+        Some(_) => UserChange::Alter(options),
+        None => UserChange::Create(User::new(rand::random(), options)),
     };
-    cluster.command(Command::User(FIRST_ADMIN.into(), change)).await?;
+    cluster.command(Command::User(RoleName::Written(FIRST_ADMIN.into()), change)).await?;
     tracing::info!(user = FIRST_ADMIN, "the admin's password is set from its file");
     Ok(())
 }

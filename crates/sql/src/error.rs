@@ -5,6 +5,8 @@ use std::fmt::Display;
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Error, SqlState};
 
+pub const UNDEFINED_DATABASE: SqlState = SqlState::new("3D000");
+pub const RESERVED_NAME: SqlState = SqlState::new("42939");
 pub const STRING_TOO_LONG: SqlState = SqlState::new("22001");
 pub const NULL_NOT_ALLOWED: SqlState = SqlState::new("22004");
 pub const INVALID_DATETIME: SqlState = SqlState::new("22007");

@@ -163,7 +163,7 @@ impl Parsed {
         self.plan_with(context, parameters, None).map(|(statement, _)| statement)
     }
 
-    /// The same, with what [`Statement::statistics`] has found. Returns also the binding for the command that it comes to, if any.
+    /// The same, with what [`Statement::statistics`] has found. Returns also its binding, which has the rights that it takes.
     pub fn plan_with(
         &self,
         context: &Context,
@@ -179,10 +179,13 @@ impl Parsed {
             binder
         };
         let mut binder = fresh();
-        let statement = binder.statement(&self.syntax)?;
-        match binder.with_hindsight(fresh) {
-            Some(mut binder) => Ok((binder.statement(&self.syntax)?, binder.binding.take())),
-            None => Ok((statement, binder.binding.take())),
+        let mut statement = binder.statement(&self.syntax)?;
+        if let Some(wiser) = binder.with_hindsight(fresh) {
+            binder = wiser;
+            statement = binder.statement(&self.syntax)?;
         }
+        let mut binding = binder.binding.take();
+        binding.merge(Binding::to_client(context.actor, binder.needs.take().into_iter().chain(statement.need())));
+        Ok((statement, binding))
     }
 }

@@ -3,23 +3,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use seamline_core::access::Principal;
 use seamline_core::binding::Binding;
 use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, SerialCounter, ViewState, name};
 use seamline_core::cluster::{Command, Outcome};
-use seamline_core::login::Login;
+use seamline_core::login::Actor;
+use seamline_core::rights::Rights;
 use seamline_core::source::{Slot, Source, SourceState, rejects_of};
 use seamline_core::subscription::Retention;
-use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
-use super::{alter, shadows, size, validate};
-
-const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
-
-const DUPLICATE_SCHEMA: SqlState = SqlState::new("42P06");
-const OBJECT_IN_USE: SqlState = SqlState::new("55006");
-
-type Decision = (Vec<Definition>, Outcome);
+use super::decision::{Decision, OBJECT_IN_USE, check_settled, remove, skipped};
+use super::{access, alter, roles, schemas, shadows, size, validate};
 
 /// Removes a view that no client can have read yet, with all that are built on it.
 pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
@@ -37,7 +32,7 @@ pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
 /// and don't take it past `max_bytes`.
 pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) -> Result<Decision> {
     command.assign_ids(catalog.next_id());
-    let (definitions, outcome) = decide(catalog, command)?;
+    let (definitions, outcome) = decide(catalog, None, command)?;
     if !definitions.is_empty() {
         validate::check_command(catalog, &definitions, max_bytes)?;
     }
@@ -45,14 +40,64 @@ pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) 
 }
 
 /// Makes a command's changes in a transaction's [draft](Catalog::draft), for its later statements to be bound against, and
-/// returns them with its outcome. One that fails makes none. Users are left alone, as rights count only once committed.
+/// returns them with its outcome. One that fails makes none.
 pub fn try_out(draft: &mut Catalog, command: Command) -> Result<(Vec<Definition>, Outcome)> {
-    let (definitions, outcome) = decide(draft, command)?;
-    definitions.iter().filter(|it| !matches!(it, Definition::SetUser(..))).for_each(|it| draft.apply(it));
+    let (definitions, outcome) = decide(draft, None, command)?;
+    definitions.iter().for_each(|it| draft.apply(it));
     Ok((definitions, outcome))
 }
 
-fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
+/// Decides a command for a `client`, unless a binding within names another. The engine's own commands have none, and may do anything.
+fn decide(catalog: &Catalog, client: Option<&Actor>, command: Command) -> Result<Decision> {
+    match command {
+        Command::Bound(binding, command) => {
+            binding.check(catalog)?;
+            decide(catalog, binding.client().or(client), *command)
+        }
+        Command::Fenced(_, command) | Command::AfterWrite(_, _, command) => decide(catalog, client, *command),
+        Command::Together(commands) => together(catalog, client, commands),
+        command => authorized(catalog, client, command, |rights, command| decide_one(catalog, rights, command)),
+    }
+}
+
+/// [`cancel`], for the client of `binding`.
+pub(crate) fn cancel_for(binding: &Binding, catalog: &Catalog, id: RelationId) -> Result<Decision> {
+    binding.check(catalog)?;
+    authorized(catalog, binding.client(), Command::Cancel(id), |_, _| cancel(catalog, id))
+}
+
+/// Makes a decision if the `client` has the rights for its command, and for all that this cascades to. It owns what is created.
+fn authorized(
+    catalog: &Catalog,
+    client: Option<&Actor>,
+    command: Command,
+    decide: impl FnOnce(&Rights, Command) -> Result<Decision>,
+) -> Result<Decision> {
+    let rights = client.map_or_else(|| Ok(Rights::of(catalog, Principal::ADMIN)), |client| client.rights(catalog))?;
+    rights.authorize(&command)?;
+    let id_of = |name: &String| catalog.find(name).map(|(id, _)| id);
+    let replaced = if let Command::Replace(view) = &command { id_of(&view.name) } else { None };
+    let named = match &command {
+        Command::Drop { names, .. } => names.iter().filter_map(id_of).collect(),
+        Command::Cancel(id) => BTreeSet::from([*id]),
+        _ => BTreeSet::from_iter(replaced),
+    };
+    let ((mut definitions, outcome), mut granted) = (decide(&rights, command)?, Vec::new());
+    for definition in &definitions {
+        match (definition, replaced) {
+            (Definition::Drop(id), _) if !named.contains(id) => {
+                catalog.get(*id).map_or(Ok(()), |relation| rights.authorize_cascade(*id, relation))?
+            }
+            (Definition::Create(id, new), Some(old)) => granted.extend(access::inherit(catalog, old, *id, new)),
+            (Definition::Create(id, new), None) => granted.extend(access::endow(catalog, &rights.principal, *id, new)),
+            _ => {}
+        }
+    }
+    definitions.extend(granted);
+    Ok((definitions, outcome))
+}
+
+fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<Decision> {
     match command {
         Command::Create { relation, if_not_exists } => create(catalog, relation, if_not_exists),
         Command::CreateSource { relation, slot, if_not_exists } => {
@@ -93,14 +138,15 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::AlterSource { table, old, new, slot } => {
             Ok((alter::alter_source(catalog, table, &old, new, slot.map(|slot| *slot))?, Outcome::default()))
         }
-        Command::Bound(binding, command) => under(&binding, catalog, || decide(catalog, *command)),
-        Command::Fenced(_, command) | Command::AfterWrite(_, _, command) => decide(catalog, *command),
+        Command::Bound(..) | Command::Fenced(..) | Command::AfterWrite(..) | Command::Together(_) => {
+            unreachable!("these have been taken apart")
+        }
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
         Command::Rename { name, noun, if_exists, column, to } => {
             let found = catalog.find(&name).filter(|_| noun == Noun::Table).map(|(id, _)| Ok(id));
             match found.unwrap_or_else(|| find(catalog, &name, noun)) {
-                Ok(id) => Ok((vec![rename(catalog, id, column, to)?], Outcome::default())),
+                Ok(id) => Ok((rename(catalog, id, column, to)?, Outcome::default())),
                 Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => Ok(skipped(&error.message)),
                 Err(error) => Err(error),
             }
@@ -122,8 +168,8 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let name = temporary_name(catalog, &table.name);
             create(catalog, Relation { name, is_staging: true, expiry: None, ..*table }, false)
         }
+        Command::Adopt { staging, name } => adopt(catalog, &rights.principal, staging, name),
         Command::Load { staging, table } => load(catalog, staging, &table),
-        Command::Together(commands) => together(catalog, commands),
         Command::Drop { names, noun, if_exists, cascade } => drop_named(catalog, names, noun, if_exists, cascade),
         Command::Cancel(id) => {
             let unfinished =
@@ -139,17 +185,13 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let retention = catalog.retentions().get(&id).map_or(asked, |held| held.renewed(asked));
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::Retain(id, retention))), Outcome::default()))
         }
-        Command::CreateSchema { name, if_not_exists } => {
-            let taken = format!("schema \"{name}\" already exists");
-            match catalog.has_schema(&name) {
-                false => Ok((vec![Definition::SetSchema(name, true)], Outcome::default())),
-                true if if_not_exists => Ok(skipped(&taken)),
-                true => Err(DUPLICATE_SCHEMA.error(taken)),
-            }
+        Command::CreateSchema { name, owner, if_not_exists } => {
+            schemas::create(catalog, name, rights.resolve(&owner)?, if_not_exists)
         }
-        Command::DropSchema { name, if_exists, cascade } => match check_schema(catalog, &name) {
+        Command::RenameSchema { name, to } => schemas::rename(catalog, name, &to),
+        Command::DropSchema { name, if_exists, cascade } => match catalog.check_schema(&name) {
             Err(missing) if if_exists => Ok(skipped(&missing.message)),
-            checked => checked.and_then(|()| drop_schema(catalog, name, cascade)),
+            checked => checked.and_then(|()| schemas::drop(catalog, name, cascade)),
         },
         Command::AdvanceSerial { table, from, to } => match catalog.get(table) {
             None => Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")),
@@ -159,32 +201,10 @@ fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             }
         },
         Command::Flush | Command::HoldCommits(_) => Ok(Decision::default()),
-        Command::User(name, change) => change_user(catalog, name, change),
+        Command::User(name, change) => roles::change_user(catalog, rights, name, change),
+        Command::Access(change) => access::change(catalog, rights, change),
+        Command::Comment { on, column, text } => access::comment(catalog, rights.find(&on)?.remove(0), column, text),
     }
-}
-
-/// Makes a decision if `binding` holds, and its client has the rights for all that comes of it.
-pub(crate) fn under(
-    binding: &Binding,
-    catalog: &Catalog,
-    decide: impl FnOnce() -> Result<Decision>,
-) -> Result<Decision> {
-    binding.check(catalog)?;
-    let (definitions, outcome) = decide()?;
-    binding.login().map_or(Ok(()), |login| check_may_drop(catalog, login, &definitions))?;
-    Ok((definitions, outcome))
-}
-
-/// Fails unless the client may drop all that `definitions` do, which by a cascade is more than it has named.
-fn check_may_drop(catalog: &Catalog, login: &Login, definitions: &[Definition]) -> Result<()> {
-    let dropped =
-        definitions.iter().filter_map(|it| if let Definition::Drop(id) = it { catalog.get(*id) } else { None });
-    dropped.filter(|it| !it.is_staging).try_for_each(|relation| {
-        let explain = |error: Error| {
-            error.state.error(format!("cannot drop {} {}: {}", relation.noun(), relation.name, error.message))
-        };
-        login.require(catalog, relation.noun().role()).map_err(explain)
-    })
 }
 
 /// Puts a view that a commit has had whole in the place of the one that it replaces. Until then it may yet be
@@ -201,7 +221,8 @@ pub(crate) fn swap(
             return shadows::swap(catalog, trailing, (old, new), &is_whole);
         }
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
-        vec![Definition::Drop(old), Definition::Rename(new, name)]
+        let inherited = access::inherit(catalog, old, new, catalog.get(new).expect("just listed"));
+        [vec![Definition::Drop(old), Definition::Rename(new, name)], inherited].concat()
     };
     pairs.map(swap).find(|definitions| !definitions.is_empty()).unwrap_or_default()
 }
@@ -237,32 +258,9 @@ fn refresh(catalog: &Catalog, id: RelationId) -> Vec<Definition> {
     definitions
 }
 
-fn skipped(reason: &str) -> Decision {
-    (Vec::new(), Outcome { relations: Vec::new(), notices: vec![format!("{reason}, skipping")] })
-}
-
-fn check_schema(catalog: &Catalog, schema: &str) -> Result<()> {
-    let missing = || SqlState::UNDEFINED_SCHEMA.error(format!("schema \"{schema}\" does not exist"));
-    catalog.has_schema(schema).then_some(()).ok_or_else(missing)
-}
-
-fn drop_schema(catalog: &Catalog, schema: String, cascade: bool) -> Result<Decision> {
-    // An index goes with what it is on, which is in the same schema.
-    let own = catalog.iter().filter(|(_, it)| it.index().is_none() && name::split(&it.name).0 == schema);
-    let (doomed, notices): (BTreeSet<_>, Vec<_>) =
-        own.map(|(id, it)| (id, format!("drop cascades to {} {}", it.noun(), it.name))).unzip();
-    if !cascade && !doomed.is_empty() {
-        let message = format!("cannot drop schema {schema} because it is not empty; use CASCADE");
-        return Err(SqlState::HAS_DEPENDENTS.error(message));
-    }
-    let (mut definitions, outcome) = remove(catalog, doomed, true, notices)?;
-    definitions.push(Definition::SetSchema(schema, false));
-    Ok((definitions, outcome))
-}
-
 /// Fails unless a new relation can have this name.
 fn check_free(catalog: &Catalog, name: &str) -> Result<()> {
-    check_schema(catalog, name::split(name).0)?;
+    catalog.check_schema(name::split(name).0)?;
     let taken = |_| Err(SqlState::DUPLICATE_RELATION.error(format!("relation \"{name}\" already exists")));
     catalog.find(name).map_or(Ok(()), taken)
 }
@@ -315,11 +313,11 @@ fn truncate(catalog: &Catalog, name: &str, restart_identity: bool) -> Result<Dec
 }
 
 /// Each is decided against the catalog as those before it leave it.
-fn together(catalog: &Catalog, commands: Vec<Command>) -> Result<Decision> {
-    let (mut catalog, (mut all, mut outcome)) = (catalog.clone(), Decision::default());
+fn together(catalog: &Catalog, client: Option<&Actor>, commands: Vec<Command>) -> Result<Decision> {
+    let (mut catalog, (mut all, mut outcome)) = (catalog.in_transaction(), Decision::default());
     let mut bytes = 0;
     for command in commands {
-        let (definitions, own) = decide(&catalog, command)?;
+        let (definitions, own) = decide(&catalog, client, command)?;
         for definition in definitions {
             catalog.apply(&definition);
             // Each of these has all of a table's columns, so the last of a series stands for them all.
@@ -389,6 +387,16 @@ fn load(catalog: &Catalog, staging: RelationId, name: &str) -> Result<Decision> 
     Ok((vec![Definition::Load(id, staging), Definition::Drop(staging)], Outcome::default()))
 }
 
+fn adopt(catalog: &Catalog, owner: &Principal, staging: RelationId, name: String) -> Result<Decision> {
+    let lost =
+        || SqlState::UNAVAILABLE.error(format!("\"{name}\" was lost in a recovery or dropped, before its commit"));
+    let staged = catalog.get(staging).ok_or_else(lost)?;
+    let view = Relation { name, is_staging: false, ..Relation::clone(staged) };
+    check_free(catalog, &view.name)?;
+    let granted = access::endow(catalog, owner, staging, &view);
+    Ok(([Definition::Rename(staging, view.name)].into_iter().chain(granted).collect(), Outcome::default()))
+}
+
 /// Whether a command does nothing but drop relations, and so may be the way out of a full store.
 pub(crate) fn is_drop(catalog: &Catalog, command: &Command) -> bool {
     match command.inner() {
@@ -417,24 +425,29 @@ pub(crate) fn abandon_loads(catalog: &Catalog, is_left: impl Fn(RelationId) -> b
     remove(catalog, staging, true, Vec::new()).map(|(definitions, _)| definitions).unwrap_or_default()
 }
 
-/// Refuses a view that is yet to take another's place.
-fn check_settled(relation: &Relation) -> Result<()> {
-    match relation.view().and_then(|view| view.replaces) {
-        Some(_) => Err(OBJECT_IN_USE.error(format!("\"{}\" is being built to replace another view", relation.name))),
-        None => Ok(()),
-    }
-}
-
-fn rename(catalog: &Catalog, id: RelationId, column: Option<String>, to: String) -> Result<Definition> {
+fn rename(catalog: &Catalog, id: RelationId, column: Option<String>, to: String) -> Result<Vec<Definition>> {
     let relation = catalog.get(id).expect("just found");
     check_settled(relation)?;
-    let Some(column) = column else { return check_free(catalog, &to).map(|()| Definition::Rename(id, to)) };
+    let Some(column) = column else { return rename_relation(catalog, id, relation, to) };
     let (name, index) = (&relation.name, alter::column_of(relation, &column)?);
     alter::check_free(relation, &to)?;
     check_not_being_replaced(catalog, id)?;
     check_own_columns(catalog, id)?;
     alter::check_unused(catalog, alter::users(catalog, id, index), &format!("rename column {column} of {name}"))?;
-    Ok(Definition::RenameColumn(id, index, to))
+    Ok(vec![Definition::RenameColumn(id, index, to)])
+}
+
+/// Its indexes and its rejects follow it to another schema.
+fn rename_relation(catalog: &Catalog, id: RelationId, relation: &Relation, to: String) -> Result<Vec<Definition>> {
+    let (schema, mut renamed) = (name::split(&to).0, vec![(id, to.clone())]);
+    if schema != name::split(&relation.name).0 {
+        check_not_being_replaced(catalog, id)?;
+        let rejects = relation.source.is_some().then(|| relation.rejects_id(id));
+        let is_index = |it: &Relation| it.is_named() && it.index().is_some_and(|index| index.on == id);
+        let parts = catalog.iter().filter(|(part, it)| is_index(it) || Some(*part) == rejects);
+        renamed.extend(parts.map(|(part, it)| (part, name::qualify(schema, name::split(&it.name).1))));
+    }
+    renamed.into_iter().map(|(id, to)| check_free(catalog, &to).map(|()| Definition::Rename(id, to))).collect()
 }
 
 fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<Decision> {
@@ -564,73 +577,6 @@ fn drop_named(catalog: &Catalog, names: Vec<String>, noun: Noun, if_exists: bool
     // Without a name, an index stays for just as long as views read it.
     let unnamed = named.iter().map(|&index| Definition::Rename(index, String::new())).collect();
     Ok((unnamed, Outcome { relations: named.into_iter().collect(), notices }))
-}
-
-fn remove(
-    catalog: &Catalog,
-    mut doomed: BTreeSet<RelationId>,
-    cascade: bool,
-    mut notices: Vec<String>,
-) -> Result<Decision> {
-    for (id, table) in catalog.iter().filter(|(_, table)| table.source.is_some()) {
-        if doomed.contains(&id) {
-            doomed.extend([table.rejects_id(id)].into_iter().chain(catalog.stamps_of(id)));
-        } else if doomed.contains(&table.rejects_id(id)) {
-            let needed = format!("cannot drop the rejects of table {}, which go with it; use DELETE", table.name);
-            return Err(SqlState::HAS_DEPENDENTS.error(needed));
-        }
-    }
-    // A view comes after all that it reads, so one pass finds views on views too.
-    for (id, view) in catalog.in_dependency_order() {
-        let owner = view.view().and_then(|view| view.replaces).or(view.index().map(|index| index.on));
-        let owner = owner.or(view.shadow().map(|shadow| shadow.of));
-        if owner.is_some_and(|owner| doomed.contains(&owner)) {
-            doomed.insert(id);
-        }
-        let Some(upstream) = view.needs().find(|upstream| doomed.contains(upstream)) else { continue };
-        if !doomed.insert(id) || view.shadow().is_some() {
-            continue;
-        }
-        if !cascade {
-            return Err(depended_on(catalog.get(upstream).expect("a view's upstream"), view));
-        }
-        notices.push(format!("drop cascades to {} {}", view.noun(), view.name));
-    }
-    let definitions = doomed.iter().rev().map(|&id| Definition::Drop(id)).collect();
-    doomed.retain(|&id| catalog.get(id).is_none_or(|it| it.shadow().is_none() && !it.is_stamps()));
-    Ok((definitions, Outcome { relations: doomed.into_iter().collect(), notices }))
-}
-
-fn change_user(catalog: &Catalog, name: String, change: UserChange) -> Result<Decision> {
-    let missing = format!("user \"{name}\" does not exist");
-    let user = match (change, catalog.users().get(&name)) {
-        (UserChange::Create(user), None) => Some(user),
-        (UserChange::Create(_), Some(_)) => {
-            return Err(DUPLICATE_OBJECT.error(format!("user \"{name}\" already exists")));
-        }
-        (UserChange::Alter(role, verifier), Some(old)) => {
-            let verifier = verifier.unwrap_or_else(|| old.verifier.clone());
-            Some(User { id: old.id, role: role.unwrap_or(old.role), verifier })
-        }
-        (UserChange::Drop { .. }, Some(_)) => None,
-        (UserChange::Drop { if_exists: true }, None) => {
-            return Ok((Vec::new(), Outcome { notices: vec![format!("{missing}, skipping")], ..Outcome::default() }));
-        }
-        (UserChange::Alter(..) | UserChange::Drop { .. }, None) => {
-            return Err(SqlState::UNDEFINED_OBJECT.error(missing));
-        }
-    };
-    let others = catalog.users().iter().filter(|(other, _)| **other != name).map(|(_, user)| user);
-    if !others.chain(&user).any(|user| user.role == Role::Admin) {
-        let reason = "a cluster with users needs an admin: give ROLE admin to another user first";
-        return Err(SqlState::INVALID_ARGUMENT.error(reason));
-    }
-    Ok((vec![Definition::SetUser(name, user)], Outcome::default()))
-}
-
-fn depended_on(upstream: &Relation, view: &Relation) -> Error {
-    let [upstream, view] = [upstream, view].map(|relation| format!("{} {}", relation.noun(), relation.name));
-    SqlState::HAS_DEPENDENTS.error(format!("cannot drop {upstream} because {view} depends on it; use CASCADE"))
 }
 
 fn find(catalog: &Catalog, name: &str, noun: Noun) -> Result<RelationId> {

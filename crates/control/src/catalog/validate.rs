@@ -13,7 +13,7 @@ use super::size;
 /// Fails unless a command's definitions leave the catalog sound, and within `max_bytes` if they add to it. What the cluster
 /// notes by itself, such as a source's state, can't be refused for its size, and is bounded for each relation.
 pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_bytes: usize) -> Result<()> {
-    use Definition::{AddWriterZone, Create, SetColumns, SetSchema, SetUser};
+    use Definition::{AddWriterZone, Create, SetAcl, SetColumns, SetComment, SetSchema, SetSettings, SetUser};
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
     let changes_options = |definition: &Definition| {
@@ -23,6 +23,7 @@ pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_b
     if definitions.iter().any(|it| {
         changes_options(it)
             || matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..) | AddWriterZone(..))
+            || matches!(it, SetAcl(..) | SetComment(..) | SetSettings(..))
     }) {
         size::check_change(size::of(&definitions), max_bytes)?;
         let bytes = size::of_catalog(&after);

@@ -371,7 +371,7 @@ impl LiveGeneration {
         let is_staging = matches!(command.inner(), Command::Stage(_));
         let decision = match *command.inner() {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
-                commands::under(&command.binding(), &self.catalog, || commands::cancel(&self.catalog, view))
+                commands::cancel_for(&command.binding(), &self.catalog, view)
             }
             _ => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
         };

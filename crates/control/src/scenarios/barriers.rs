@@ -88,14 +88,20 @@ fn a_commit_without_a_data_epoch_does_not_put_off_the_regular_one() {
 
 #[test]
 fn commits_are_held_only_for_a_client_that_still_has_the_right_and_a_hold_can_always_be_ended() {
+    use seamline_core::access::RoleName;
     use seamline_core::binding::Binding;
-    use seamline_core::login::Login;
-    use seamline_core::user::{Role, User, UserChange, Verifier};
+    use seamline_core::login::Actor;
+    use seamline_core::rights::Need;
+    use seamline_core::user::{Role, User, UserChange, UserOptions, Verifier};
 
-    let hold = |held| Command::HoldCommits(held).bound(Binding::to_role(&Login::Anonymous, Role::Admin));
-    let admin = User { id: 1, role: Role::Admin, verifier: Verifier::new("secret", [0; 16]) };
+    let hold = |held| Command::HoldCommits(held).bound(Binding::to_client(Actor::ANONYMOUS, [Need::Role(Role::Admin)]));
+    let admin = User::new(1, UserOptions::admin(Verifier::new("secret", [0; 16])));
     let mut story = Story::running(true);
-    story.command(hold(true)).command(Command::User("ada".into(), UserChange::Create(admin))).wait(1_000).skip();
+    story
+        .command(hold(true))
+        .command(Command::User(RoleName::Written("ada".into()), UserChange::Create(admin)))
+        .wait(1_000)
+        .skip();
     assert!(story.command(hold(false)).wait(1_000).trace.iter().any(|line| line.starts_with("committed")));
     story.skip().command(hold(true)).expect(SqlState::UNAUTHENTICATED.as_str());
 }

@@ -76,7 +76,17 @@ fn any_form_of_drop_gets_past_a_commit_that_has_no_room_and_nothing_else_does() 
         (drop_empty_schema(), false),
         (Command::Cancel(table), true),
         (Command::Cancel(RelationId(table.0 + 100)), false),
-        (Command::Together(vec![drop(), Command::CreateSchema { name: "s".into(), if_not_exists: true }]), false),
+        (
+            Command::Together(vec![
+                drop(),
+                Command::CreateSchema {
+                    name: "s".into(),
+                    owner: seamline_core::access::RoleName::Current,
+                    if_not_exists: true,
+                },
+            ]),
+            false,
+        ),
     ] {
         let mut story = Story::running(true);
         let staging = Relation::new("big".into(), Vec::new(), Kind::Table { key: Vec::new() });

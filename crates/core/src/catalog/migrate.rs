@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{Catalog, Definition, Relation, View, ViewState};
+use super::{Catalog, Definition, Noun, Relation, View, ViewState};
+use crate::access::{Acl, Principal, Privileges, Role, Securable};
 use crate::{RelationId, semantics};
 
 /// A change to each relation that was stored in a format before the given one.
@@ -45,16 +46,22 @@ fn declare_kafka_defaults(table: &mut Relation) {
 /// The first format that has views' physical plans.
 const HAS_PHYSICAL_PLANS: u32 = 25;
 
+/// The first format that has owners.
+const HAS_OWNERS: u32 = 26;
+
 impl Catalog {
     /// What this catalog, stored in `format`, is to this release; or none if it needs no change. Views whose state this release
     /// can't go on from are queued again.
     pub fn migrated(&self, format: u32) -> Option<Self> {
         let (steps, outdated) =
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
-        if steps.is_empty() && outdated.is_empty() {
+        let unowned = self.unowned(format);
+        if steps.is_empty() && outdated.is_empty() && unowned.is_empty() {
             return None;
         }
         let mut catalog = self.clone();
+        let shared = Acl::new(Principal::BuiltIn(Role::Writer), Privileges::OF_RELATION);
+        unowned.iter().for_each(|view| catalog.set_acl(view, &shared));
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
@@ -63,6 +70,15 @@ impl Catalog {
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
         catalog.unread_indexes().into_iter().for_each(|id| catalog.apply(&Definition::Drop(id)));
         Some(catalog)
+    }
+
+    /// The views from before there were owners. Any writer's cascade could drop them, so they become that role's.
+    fn unowned(&self, format: u32) -> Vec<Securable> {
+        if format >= HAS_OWNERS || self.is_open() {
+            return Vec::new();
+        }
+        let views = self.iter().filter(|(_, it)| matches!(it.noun(), Noun::MaterializedView | Noun::PlainView));
+        views.map(|(id, _)| Securable::Relation(id)).collect()
     }
 
     /// The indexes that have neither a name nor a reader. A view that is queued again lets go of those that it has shared.

@@ -3,6 +3,7 @@
 //! The coordinator decides each [`Definition`] and sends it with a barrier. Every node applies the same ones in the
 //! same order, so all agree on the catalog of every epoch.
 
+mod access;
 mod alter;
 mod evolution;
 mod migrate;
@@ -17,17 +18,19 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::access::Commented;
 pub use self::alter::ColumnChange;
 pub use self::evolution::{Constant, Evolution};
 pub use self::physical::{PhysicalPlan, Replanned};
 pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
 pub use self::view::{Cause, Placement, Reference, Shadow, Sql, View, ViewState};
+use crate::access::{Acl, Principal, Securable};
 use crate::index::Supply;
 use crate::seed::Seed;
 use crate::source::{Retyping, Secret, Slot, Source, SourceState, UpstreamTypes, rejects_of};
 use crate::subscription::Retention;
 use crate::user::User;
-use crate::{RelationId, Result};
+use crate::{RelationId, Result, SqlState};
 
 /// One change to the catalog, already checked against it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +54,7 @@ pub enum Definition {
     Unseed(RelationId),
     /// Notes that this release lowers a view differently than the one that stored it.
     Replan(RelationId, Replanned),
-    /// Gives a relation a name that is free. A view that was to replace another has then done so.
+    /// Gives a relation a name that is free. A view that was to replace another has then done so, and a staging one is adopted.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
     RenameColumn(RelationId, usize, String),
@@ -91,6 +94,12 @@ pub enum Definition {
     SetSlot(String, Option<Slot>),
     /// Adds, replaces or removes the user with this name.
     SetUser(String, Option<User>),
+    /// Replaces the settings that a role's sessions start with.
+    SetSettings(Principal, BTreeMap<String, String>),
+    /// Replaces an object's owner and grants.
+    SetAcl(Securable, Acl),
+    /// Sets or removes a comment.
+    SetComment(Commented, Option<Arc<str>>),
     /// Adds the schema with this name, or if false removes it. It is then empty.
     SetSchema(String, bool),
     /// Advances or restarts the counter of a table's serial columns.
@@ -145,6 +154,15 @@ pub struct Catalog {
     serial_counters: Arc<BTreeMap<RelationId, SerialCounter>>,
     /// Those other than `public`.
     schemas: Arc<BTreeSet<String>>,
+    #[serde(default)]
+    acls: Arc<BTreeMap<Securable, Arc<Acl>>>,
+    #[serde(default)]
+    settings: Arc<BTreeMap<Principal, BTreeMap<String, String>>>,
+    #[serde(default)]
+    comments: Arc<BTreeMap<Commented, Arc<str>>>,
+    /// See [`Self::in_transaction`].
+    #[serde(skip)]
+    users_before: Option<Arc<BTreeMap<String, User>>>,
 }
 
 /// What it takes to make one catalog from an earlier one.
@@ -153,6 +171,9 @@ pub struct Revision {
     /// The later catalog, without the relations that are the same in both.
     changed: Catalog,
     dropped: Vec<RelationId>,
+    /// Whether `changed` also lacks the comments, as those are the same.
+    #[serde(default)]
+    keeps_comments: bool,
 }
 
 impl Revision {
@@ -172,6 +193,10 @@ impl Default for Catalog {
             retentions: Arc::default(),
             serial_counters: Arc::default(),
             schemas: Arc::default(),
+            acls: Arc::default(),
+            settings: Arc::default(),
+            comments: Arc::default(),
+            users_before: None,
         }
     }
 }
@@ -319,9 +344,10 @@ impl Catalog {
         schema == name::PUBLIC || self.schemas.contains(schema)
     }
 
-    /// The accounts, by name.
-    pub fn users(&self) -> &BTreeMap<String, User> {
-        &self.users
+    /// Fails unless it [has this schema](Self::has_schema).
+    pub fn check_schema(&self, schema: &str) -> Result<()> {
+        let missing = || SqlState::UNDEFINED_SCHEMA.error(format!("schema \"{schema}\" does not exist"));
+        self.has_schema(schema).then_some(()).ok_or_else(missing)
     }
 
     /// The leases of the relations that have had subscribers. Some may have lapsed.
@@ -346,9 +372,22 @@ impl Catalog {
                 self.relations.remove(id);
                 Arc::make_mut(&mut self.retentions).remove(id);
                 Arc::make_mut(&mut self.serial_counters).remove(id);
+                self.forget(|object| *object == Securable::Relation(*id));
             }
             Definition::SetSchema(name, true) => _ = Arc::make_mut(&mut self.schemas).insert(name.clone()),
-            Definition::SetSchema(name, false) => _ = Arc::make_mut(&mut self.schemas).remove(name),
+            Definition::SetSchema(name, false) => {
+                Arc::make_mut(&mut self.schemas).remove(name);
+                self.forget(|object| object.schema() == Some(name));
+            }
+            Definition::SetAcl(object, acl) => self.set_acl(object, acl),
+            Definition::SetSettings(role, all) if all.is_empty() => _ = Arc::make_mut(&mut self.settings).remove(role),
+            Definition::SetSettings(role, all) => {
+                _ = Arc::make_mut(&mut self.settings).insert(role.clone(), all.clone())
+            }
+            Definition::SetComment(on, Some(text)) => {
+                _ = Arc::make_mut(&mut self.comments).insert(on.clone(), text.clone())
+            }
+            Definition::SetComment(on, None) => _ = Arc::make_mut(&mut self.comments).remove(on),
             Definition::SetSerialCounter(id, counter) => {
                 Arc::make_mut(&mut self.serial_counters).insert(*id, *counter);
             }
@@ -393,7 +432,7 @@ impl Catalog {
                 let relation = self.relation_mut(*id);
                 relation.name.clone_from(name);
                 if let Kind::View(view) = &mut relation.kind {
-                    view.replaces = None;
+                    (view.replaces, relation.is_staging) = (None, false);
                 }
             }
             Definition::RenameColumn(id, index, name) => {
@@ -412,6 +451,7 @@ impl Catalog {
                 let (name, new_view) = (self.relations[old].name.clone(), self.relations.remove(new));
                 *self.relation_mut(*old) = Relation { name, ..Arc::unwrap_or_clone(new_view.expect("a replacement")) };
                 Arc::make_mut(&mut self.retentions).remove(new);
+                self.forget(|object| *object == Securable::Relation(*new));
                 let view = self.view_mut(*old);
                 (view.replaces, view.built_as) = (None, Some(*new));
                 self.update_readers(*old);
@@ -532,18 +572,29 @@ impl Catalog {
 
     /// A copy in which to try out a block's commands. Its new relations get provisional ids, which no other session's can have.
     pub fn draft(&self) -> Self {
-        Self { next_id: RelationId::FIRST_PROVISIONAL, ..self.clone() }
+        Self { next_id: RelationId::FIRST_PROVISIONAL, ..self.in_transaction() }
     }
 
     /// What has changed since `earlier`.
     pub fn since(&self, earlier: &Self) -> Revision {
         let mut changed = self.clone();
         changed.relations.retain(|id, now| earlier.get(*id).is_none_or(|then| !Arc::ptr_eq(then, now) && then != now));
-        Revision { changed, dropped: earlier.relations.keys().copied().filter(|id| self.get(*id).is_none()).collect() }
+        let keeps_comments = self.comments == earlier.comments;
+        if keeps_comments {
+            changed.comments = Arc::default();
+        }
+        Revision {
+            changed,
+            keeps_comments,
+            dropped: earlier.relations.keys().copied().filter(|id| self.get(*id).is_none()).collect(),
+        }
     }
 
     /// The catalog that has come of this one.
-    pub fn revised(&self, Revision { mut changed, dropped }: Revision) -> Self {
+    pub fn revised(&self, Revision { mut changed, dropped, keeps_comments }: Revision) -> Self {
+        if keeps_comments {
+            changed.comments = self.comments.clone();
+        }
         for (id, relation) in self.with_shadows().filter(|(id, _)| !dropped.contains(id)) {
             changed.relations.entry(id).or_insert_with(|| relation.clone());
         }

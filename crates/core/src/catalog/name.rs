@@ -25,3 +25,11 @@ pub fn with_suffix(qualified: &str, suffix: &str) -> String {
     let (schema, name) = split(qualified);
     qualify(schema, &format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_BYTES - suffix.len())]))
 }
+
+/// How the name of a session's schema for temporary tables begins.
+pub const TEMPORARY: &str = "pg_temp_";
+
+/// Whether a schema holds some session's temporary tables.
+pub fn is_temporary(schema: &str) -> bool {
+    schema.starts_with(TEMPORARY)
+}

@@ -60,7 +60,8 @@ pub struct Relation {
     pub sink: Option<Box<Sink>>,
     /// How its columns have changed.
     pub evolution: Evolution,
-    /// Whether it is a table that gathers the rows of a bulk load. It is dropped when its generation ends.
+    /// Whether it is a table that gathers the rows of a bulk load, or a view that is being built for an open transaction.
+    /// It is dropped when its generation ends.
     pub is_staging: bool,
     /// When its rows are deleted, if it is a table with a retention.
     pub expiry: Option<Expiry>,

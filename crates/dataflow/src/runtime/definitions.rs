@@ -67,6 +67,9 @@ impl Dataflow {
             | Definition::AddWriterZone(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..)
+            | Definition::SetSettings(..)
+            | Definition::SetAcl(..)
+            | Definition::SetComment(..)
             | Definition::SetSchema(..)
             | Definition::SetSerialCounter(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),

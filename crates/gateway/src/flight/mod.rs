@@ -14,7 +14,7 @@ mod read_throttle;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
@@ -31,11 +31,13 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
+use seamline_core::access::Privileges;
 use seamline_core::binding::Binding;
 use seamline_core::catalog::name;
 use seamline_core::cluster::{Acknowledgement, Cluster, MAX_UNACKNOWLEDGED, StreamBatch};
 use seamline_core::login::Login;
-use seamline_core::user::Role;
+use seamline_core::rights::Need;
+use seamline_core::write::Put;
 use seamline_core::{Error, Result, SqlState};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -141,10 +143,19 @@ async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Resul
         _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
     };
     let catalog = unless_left_out(cluster, cluster.snapshot()).await?.catalog().clone();
-    login.require(&catalog, Role::Writer)?;
+    login.principal(&catalog)?;
     // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
     let (schema, own) = Some(name::split(table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, table));
-    Ok((Decoder::new(&catalog, &name::qualify(schema, own))?, producer.clone()))
+    let decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
+    rights(login, &decoder, false).check_rights(&catalog)?;
+    Ok((decoder, producer.clone()))
+}
+
+/// The premise that `login` may send rows to a decoder's table, and if need be `deletes`.
+fn rights(login: &Login, Decoder { target, .. }: &Decoder, deletes: bool) -> Binding {
+    let privileges = if deletes { Privileges::INSERT | Privileges::DELETE } else { Privileges::INSERT };
+    let needs = [Need::usage(name::split(&target.relation.name).0), Need::on(target.table, privileges)];
+    Binding::to_client(&login.clone().into(), needs)
 }
 
 /// Answers the action [`NEXT_OFFSET`].
@@ -167,11 +178,15 @@ async fn receive(
     login: &Login,
     arrived: Instant,
     mut messages: Messages,
+    required: &OnceLock<Binding>,
     unacknowledged: mpsc::Sender<(u64, Acknowledgement)>,
 ) -> Result<()> {
     let first = messages.next().await?.unwrap_or_default();
     let (mut decoder, name) =
         resolve(cluster, login, first.flight_descriptor.as_ref().map_or(&[], |it| &it.path)).await?;
+    let [to_insert, to_delete] = [false, true].map(|deletes| rights(login, &decoder, deletes));
+    required.get_or_init(|| to_insert.clone());
+    let rights_for = |put: &Put| if put.deletes.contains(&true) { &to_delete } else { &to_insert };
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batches = VecDeque::from_iter(decoder.decode(cluster, first, &mut messages).await?);
     let mut producer =
@@ -183,11 +198,11 @@ async fn receive(
             let mut group = Vec::from_iter(
                 group.map(|(batch, offset)| (offset, StreamBatch { put: batch.put.clone(), digest: batch.digest })),
             );
-            group.iter_mut().for_each(|(_, batch)| batch.put.binding.merge(Binding::to_role(login, Role::Writer)));
+            group.iter_mut().for_each(|(_, batch)| batch.put.binding.merge(rights_for(&batch.put).clone()));
             let mut admitted = producer.send_all(group);
             while let Some(acknowledgement) = admitted.next().await {
                 if acknowledgement.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) {
-                    remap(cluster, login, &mut decoder, &mut batches).await?;
+                    remap(cluster, rights_for(&batches[0].put), &mut decoder, &mut batches).await?;
                     break;
                 }
                 let Batch { offset, put, .. } = batches.pop_front().expect("one for each answer");
@@ -207,12 +222,12 @@ async fn receive(
 /// Makes the writes of `batches` anew, as the binding of the first no longer holds.
 async fn remap(
     cluster: &dyn Cluster,
-    login: &Login,
+    rights: &Binding,
     decoder: &mut Decoder,
     batches: &mut VecDeque<Batch>,
 ) -> Result<()> {
     let (epoch, catalog) = cluster.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
-    login.require(&catalog, Role::Writer)?;
+    rights.check_rights(&catalog)?;
     if !decoder.rebind(&catalog)? {
         // The change is yet to be committed.
         let _ = timeout(RECHECK_EVERY, cluster.commit_after(epoch)).await;
@@ -236,12 +251,13 @@ async fn gather(
     Ok(())
 }
 
-/// Waits until `login` may no longer write.
-async fn revoked(cluster: &dyn Cluster, login: &Login) -> Result<()> {
+/// Waits until `login` is gone, or lacks the rights that its stream has turned out to have `required`.
+async fn revoked(cluster: &dyn Cluster, login: &Login, required: &OnceLock<Binding>) -> Result<()> {
     loop {
         sleep(RECHECK_EVERY).await;
         if let Ok(snapshot) = cluster.snapshot().await {
-            login.require(snapshot.catalog(), Role::Writer)?;
+            login.principal(snapshot.catalog())?;
+            required.get().map_or(Ok(()), |rights| rights.check_rights(snapshot.catalog()))?;
         }
     }
 }
@@ -250,9 +266,10 @@ async fn revoked(cluster: &dyn Cluster, login: &Login) -> Result<()> {
 fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, arrived: Instant, messages: Messages) -> Answers<PutResult> {
     let (sender, queue) = mpsc::channel(MAX_UNACKNOWLEDGED);
     let receiving = on_own_account(async move {
+        let required = OnceLock::new();
         tokio::select! {
-            ended = receive(&*cluster, &login, arrived, messages, sender) => ended,
-            ended = revoked(&*cluster, &login) => ended,
+            ended = receive(&*cluster, &login, arrived, messages, &required, sender) => ended,
+            ended = revoked(&*cluster, &login, &required) => ended,
         }
     });
     let receiving = AbortOnDropHandle::new(tokio::spawn(receiving.map(Result::flatten)));

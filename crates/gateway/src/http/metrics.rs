@@ -14,7 +14,6 @@ use prometheus_client::registry::Registry;
 use seamline_core::Catalog;
 use seamline_core::catalog::ViewState;
 use seamline_core::cluster::{CacheStats, Costs, Snapshot, Status};
-use seamline_core::user::Role;
 use seamline_sql::{rejected, unreadable};
 use tokio::time::timeout;
 
@@ -41,7 +40,7 @@ pub(super) async fn scrape(
     );
     // What the cluster says is shown only to a login that its catalog confirms.
     let snapshot = snapshot.ok().and_then(Result::ok);
-    snapshot.as_ref().map_or(Ok(()), |snapshot| login.require(snapshot.catalog(), Role::Reader)).map_err(refusal)?;
+    snapshot.as_ref().map_or(Ok(()), |snapshot| login.principal(snapshot.catalog()).map(drop)).map_err(refusal)?;
     let status = status.ok().and_then(Result::ok).filter(|_| snapshot.is_some());
     metrics.gauge("seamline_leader_reachable", "Whether the leader answered", u8::from(status.is_some()).into());
     if let Some(snapshot) = snapshot {

@@ -74,6 +74,7 @@ pub(super) async fn run(
     let registration = site.gateway.sessions.register(login.name()).map_err(refusal)?;
     let (terminated, mut answer) = (registration.terminated(), Answer::default());
     let mut session = Session::new(&site.gateway, login, settings.map_err(refusal)?, registration, sender);
+    session.adopt_settings(&*site.gateway.gate.catalog().await.map_err(refusal)?);
     let outcome = tokio::select! {
         error = terminated => Err(error),
         outcome = answer.fill(&mut session, question) => outcome,

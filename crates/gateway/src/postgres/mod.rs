@@ -15,7 +15,7 @@ use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, Secret
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
 use seamline_core::login::Login;
 use seamline_core::memory::{Account, Kind};
-use seamline_core::{Result, SqlState};
+use seamline_core::{Catalog, Result, SqlState};
 use tokio::time::timeout;
 
 use self::connection::Connection;
@@ -46,7 +46,9 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool
     let served = async {
         let greeted = timeout(LOGIN_TIMEOUT, async {
             let startup = greet(&mut wire, &tls, &gateway.sessions).await?;
-            Ok::<_, Failure>((log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?))
+            let (admitted, mut settings) = (log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?);
+            admitted.iter().for_each(|(login, catalog)| settings.adopt(catalog, login));
+            Ok::<_, Failure>((admitted.map(|(login, _)| login), settings))
         });
         let (login, settings) = greeted.await.map_err(|_| Failure::Disconnected)??;
         let (gate, login) = (login.is_none().then_some(&gateway.gate), login.unwrap_or(Login::Anonymous));
@@ -106,20 +108,26 @@ async fn greet(wire: &mut Wire, tls: &Tls, registry: &Registry) -> Result<Startu
     }
 }
 
+/// The login, and the catalog that allows it.
+///
 /// None if the cluster may be open, but doesn't say so soon. The client is then connected without being let in, as drivers
 /// try a statement again more readily than a connection.
-async fn log_in(wire: &mut Wire, gateway: &Gateway, startup: &Startup) -> Result<Option<Login>, Failure> {
-    let asking = gateway.gate.challenge(startup.parameters.get("user").map_or("", String::as_str));
-    let challenge = if gateway.gate.may_be_open() {
-        let Ok(Ok(challenge)) = timeout(OPEN_TIMEOUT, asking).await else { return Ok(None) };
-        challenge
+async fn log_in(
+    wire: &mut Wire,
+    gateway: &Gateway,
+    startup: &Startup,
+) -> Result<Option<(Login, Arc<Catalog>)>, Failure> {
+    let catalog = if gateway.gate.may_be_open() {
+        let Ok(Ok(catalog)) = timeout(OPEN_TIMEOUT, gateway.gate.catalog()).await else { return Ok(None) };
+        catalog
     } else {
-        asking.await?
+        gateway.gate.catalog().await?
     };
-    match challenge {
-        Some(challenge) => scram::authenticate(wire, challenge).await.map(Some),
-        None => Ok(Some(Login::Anonymous)),
-    }
+    let login = match gateway.gate.challenge(&catalog, startup.parameters.get("user").map_or("", String::as_str))? {
+        Some(challenge) => scram::authenticate(wire, challenge).await?,
+        None => Login::Anonymous,
+    };
+    Ok(Some((login, catalog)))
 }
 
 /// The settings that a client asks for.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringArray};
 use futures::{StreamExt, stream};
-use seamline_core::user::Role;
 use seamline_core::{Result, SqlState, ipc};
 use seamline_sql::{Control, Field, Type};
 
@@ -20,15 +19,22 @@ impl Session {
     ) -> Result<Response> {
         match *control {
             Control::Show(ref name) => return self.show(name),
-            Control::Set { ref name, ref value, local } => self.settings_mut().set(name, value.as_deref(), local)?,
+            Control::Set { ref name, ref value, local } => {
+                self.settings_mut().set(name, value.as_deref(), local)?;
+                if name == "role" && self.settings.role().is_some() {
+                    interrupt.guard(self.check_role()).await?;
+                }
+            }
             Control::ResetAll => self.settings_mut().reset_all(),
             Control::DiscardAll => {
+                self.settings_mut().set("role", None, false)?;
                 self.settings_mut().reset_all();
                 self.cursors.close(None)?;
                 self.commit();
             }
             Control::Fetch { ref cursor, count, ref timeout } => {
-                interrupt.guard(self.confirm(Role::Reader)).await?;
+                let binding = self.cursors.binding(cursor)?;
+                interrupt.guard(self.confirm(&binding)).await?;
                 return self.cursors.fetch(cursor, count, timeout.as_deref()).map(Response::Rows);
             }
             Control::Close(ref cursor) => self.cursors.close(cursor.as_deref())?,

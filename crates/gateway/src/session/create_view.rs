@@ -8,10 +8,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::binding::Binding;
 use seamline_core::catalog::{Kind, Noun, Relation, ViewState};
 use seamline_core::cluster::{Command, Snapshot, ViewStatus};
-use seamline_core::user::Role;
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
@@ -143,7 +141,7 @@ impl Session {
     /// Drops the view and fails with `cause`; or succeeds, if the view became ready first. The view stays if the client may
     /// not drop it, as when an admin has put a sink on it.
     async fn cancel_view(&self, view: RelationId, name: &str, cause: Error, has_displaced: bool) -> Result<()> {
-        let command = Command::Cancel(view).bound(Binding::to_role(&self.login, Role::Writer));
+        let command = self.with_rights(Command::Cancel(view));
         let mut was_readable = false;
         let cancel = async {
             // No commit after the drop says whether it was. An interrupt's drop doesn't wait for a worker that can't tell.

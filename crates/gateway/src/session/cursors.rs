@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use seamline_core::binding::Binding;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::Field;
 use tokio::sync::Mutex;
@@ -27,6 +28,8 @@ struct Cursor {
     fields: Vec<Field>,
     is_live: bool,
     rows: Arc<Mutex<Rows>>,
+    /// That of its `DECLARE`, whose rights each `FETCH` takes too.
+    binding: Binding,
     hold: bool,
     /// How many savepoints its transaction had made when it was declared.
     savepoints_made: usize,
@@ -55,13 +58,20 @@ impl Cursors {
         }
     }
 
-    pub(super) fn declare(&mut self, name: String, hold: bool, savepoints_made: usize, rows: Rows) {
+    pub(super) fn declare(&mut self, name: String, hold: bool, savepoints_made: usize, rows: Rows, binding: Binding) {
         let (fields, is_live, rows) = (rows.fields.clone(), rows.is_live, Arc::new(Mutex::new(rows)));
-        self.0.insert(name, Cursor { fields, is_live, rows, hold, savepoints_made, is_held: false, is_fetched: false });
+        self.0.insert(
+            name,
+            Cursor { fields, is_live, rows, binding, hold, savepoints_made, is_held: false, is_fetched: false },
+        );
     }
 
     pub fn fields(&self, name: &str) -> Result<&[Field]> {
         self.0.get(name).map(|cursor| &*cursor.fields).ok_or_else(|| undefined(name))
+    }
+
+    pub(super) fn binding(&self, name: &str) -> Result<Binding> {
+        self.0.get(name).map(|cursor| cursor.binding.clone()).ok_or_else(|| undefined(name))
     }
 
     /// The next `count` rows, or as many as have come within `timeout`.

@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use seamline_core::cluster::{SessionStatus, Signal};
 use seamline_core::ipc::batch_of;
+use seamline_core::rights::Need;
 use seamline_core::user::Role;
 use seamline_core::{Result, SqlState};
 use seamline_sql::Effect;
@@ -59,6 +60,9 @@ impl Session {
         Ok(Some(match (effect, arguments) {
             (Effect::SetConfig, [Some(name), value, is_local]) => {
                 self.settings_mut().set(name, value.as_deref(), is_local.as_deref() == Some("true"))?;
+                if name.eq_ignore_ascii_case("role") {
+                    self.check_role().await?;
+                }
                 self.settings.get(name)?.into()
             }
             (Effect::Sleep, [Some(seconds)]) => {
@@ -83,7 +87,7 @@ impl Session {
 
     async fn signal(&mut self, target: &SessionStatus, signal: Signal) -> Result<bool> {
         if target.user != self.login.name() {
-            self.confirm(Role::Admin).await?;
+            self.confirm(&self.binding_to([Need::Role(Role::Admin)])).await?;
         }
         self.cluster.signal(target, signal).await
     }

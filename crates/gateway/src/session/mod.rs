@@ -15,6 +15,7 @@ mod interrupt;
 mod load;
 mod recount;
 mod recovery;
+mod rights;
 mod rows;
 mod settings;
 mod subscribe;
@@ -31,7 +32,6 @@ use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Login;
 use seamline_core::memory::Account;
-use seamline_core::user::Role;
 use seamline_core::write::{Ticket, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{
@@ -205,11 +205,6 @@ impl Session {
         self.recent = None;
     }
 
-    /// Fails unless the client has `role` as of the latest commit. For what goes on reading an earlier one.
-    pub async fn confirm(&mut self, role: Role) -> Result<()> {
-        self.login.require(self.cluster.unconfirmed_snapshot().await?.catalog(), role)
-    }
-
     /// The types of a statement's parameters and results.
     pub async fn describe(&mut self, parsed: &Parsed, given: Vec<Option<Type>>) -> Result<Description> {
         self.admit(parsed)?;
@@ -303,7 +298,7 @@ impl Session {
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;
                 let rows = self.read(*rows, snapshot, interrupt).await?;
-                self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?);
+                self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?, binding);
             }
             Statement::Mutation(mutation) => {
                 let computing = mutation.evaluate(self.cluster.clone(), snapshot, self.serials(), self.take_claim());
@@ -473,7 +468,7 @@ impl Session {
         }
         let pid = self.registration.pid;
         write.set_ticket(self.transaction().first_epoch.map(|epoch| Ticket(epoch, pid)));
-        let (cluster, write) = (self.cluster.clone(), write.bound(Binding::to_role(&self.login, Role::Writer)));
+        let (cluster, write) = (self.cluster.clone(), write.bound(self.binding_to([])));
         let written = self.apply(async move { cluster.write(write).await }, interrupt).await;
         self.transaction().has_lost_vote = written.is_err();
         written
@@ -586,8 +581,7 @@ impl Session {
     /// The snapshot for a statement. It is confirmed once the statement is planned, and known to need that.
     async fn snapshot(&mut self) -> Result<Arc<dyn Snapshot>> {
         if let Some(pin) = &self.transaction().pin {
-            let pinned = pin.snapshot()?;
-            return self.confirm(Role::Reader).await.map(|()| pinned);
+            return pin.snapshot();
         }
         let snapshot = match self.recent.take() {
             Some(recent) => recent,
@@ -635,7 +629,7 @@ impl Session {
                 return self.hold_change(Change::Command(command)).await;
             }
             self.recent = None;
-            self.cluster.command(command.bound(Binding::to_role(&self.login, Role::Writer))).await?;
+            self.cluster.command(self.with_rights(command)).await?;
         }
         Ok(())
     }
@@ -657,14 +651,14 @@ impl Session {
         snapshot: &dyn Snapshot,
         work: F,
     ) -> Result<impl Fn() -> Result<T> + use<T, F>> {
-        self.login.require(&catalog, Role::Reader)?;
+        let (actor, pid) = (self.actor(), self.registration.pid);
+        actor.rights(&catalog)?;
         let (epoch, epoch_time) = (snapshot.epoch(), snapshot.time());
         let (settings, now) = (self.settings.clone(), self.transaction().now(snapshot));
         let mode = self.transaction().settings();
         let setting =
             move |name: &str| mode.get(&*name.to_lowercase()).copied().or(settings.get(name).ok()).map(String::from);
-        let (user, pid) = (self.login.name().to_owned(), self.registration.pid);
-        Ok(move || work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting, user: &user, pid }))
+        Ok(move || work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting, actor: &actor, pid }))
     }
 
     /// Starts a query where it, and the tasks that it spawns, can't hold up any socket.
@@ -685,10 +679,9 @@ impl Session {
         Ok(outcome.relations)
     }
 
-    /// A command, on condition that the client has the role for it.
+    /// A command as its client's, whose rights the leader then checks.
     fn with_rights(&self, command: Command) -> Command {
-        let rights = Binding::to_role(&self.login, command.role(self.login.name()));
-        command.bound(rights)
+        command.bound(self.binding_to([]))
     }
 
     /// Makes a change. Once sent it can't be called back, so an interrupt leaves its outcome unknown.

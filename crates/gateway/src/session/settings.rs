@@ -6,8 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seamline_core::access::Principal;
 use seamline_core::catalog::Placement;
-use seamline_core::{Result, SqlState};
+use seamline_core::login::Login;
+use seamline_core::rights::Rights;
+use seamline_core::{Catalog, Result, SqlState};
 use seamline_sql::{TransactionMode, Zone};
 
 const CANT_CHANGE: SqlState = SqlState::new("55P02");
@@ -110,7 +113,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("max_index_keys", "32", Domain::Fixed),
     ("default_table_access_method", "heap", Domain::Only(&["heap"])),
     ("password_encryption", "scram-sha-256", Domain::Only(&["scram-sha-256"])),
-    ("role", "none", Domain::Only(&["none"])),
+    ("role", "none", Domain::Any),
     ("row_security", "on", Domain::Boolean),
     ("server_encoding", "UTF8", Domain::Fixed),
     ("server_version", "15.0", Domain::Fixed),
@@ -165,6 +168,21 @@ impl Settings {
         Ok(Self { initial, ..Self::default() })
     }
 
+    /// Starts from what `ALTER ROLE ... SET` has recorded for a user, or else for all, where the client has asked for nothing.
+    pub fn adopt(&mut self, catalog: &Catalog, login: &Login) {
+        let Ok(user) = login.principal(catalog) else { return };
+        for (name, value) in
+            [&user, &Principal::Public].into_iter().filter_map(|it| catalog.settings().get(it)).flatten()
+        {
+            if let Ok(value) = canonical(name, value) {
+                self.initial.entry(name.clone()).or_insert(value);
+            }
+        }
+        if !Rights::of(catalog, user).is_admin() {
+            self.initial.insert("is_superuser".into(), "off".into());
+        }
+    }
+
     /// Sets a value, or with none, resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let name = name.to_lowercase();
@@ -178,9 +196,10 @@ impl Settings {
         Ok(())
     }
 
+    /// As in PostgreSQL, that leaves the role.
     pub fn reset_all(&mut self) {
-        self.session.clear();
-        self.local.clear();
+        self.session.retain(|name, _| name == "role");
+        self.local.retain(|name, _| name == "role");
     }
 
     pub fn end_transaction(&mut self) {
@@ -207,6 +226,12 @@ impl Settings {
 
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
         REPORTED.iter().map(|&name| (name, self.value(name)))
+    }
+
+    /// The name that was given to `SET ROLE`, if any.
+    pub fn role(&self) -> Option<&str> {
+        let set = [&self.local, &self.session, &self.initial].into_iter().find_map(|values| values.get("role"));
+        set.map(String::as_str).filter(|&role| role != "none")
     }
 
     pub fn application_name(&self) -> &str {

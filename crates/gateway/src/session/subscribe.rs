@@ -14,11 +14,13 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use seamline_core::access::Privileges;
 use seamline_core::catalog::Relation;
+use seamline_core::catalog::name::split;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
-use seamline_core::login::Login;
+use seamline_core::login::Actor;
+use seamline_core::rights::Need;
 use seamline_core::subscription::{ChangeFeedEvent, Retention};
-use seamline_core::user::Role;
 use seamline_core::{Catalog, Changes, Epoch, RelationId, Result, SqlState, ipc};
 use seamline_sql::{Field, Subscription};
 use tokio::time::timeout;
@@ -36,7 +38,7 @@ type ChangeFeed = BoxStream<'static, Result<ChangeFeedEvent>>;
 
 struct Subscriber {
     cluster: Arc<dyn Cluster>,
-    login: Login,
+    actor: Actor,
     relation: RelationId,
     /// The relation as it was when the subscriber came to it, and the indices of the columns that the client was told of.
     bound: Arc<Relation>,
@@ -64,10 +66,10 @@ impl Session {
         if retention.is_zero() || retention > MOST_RETENTION {
             return Err(SqlState::INVALID_ARGUMENT.error("subscribe_retention must be above 0, and a day at most"));
         }
-        let (cluster, login) = (self.cluster.clone(), self.login.clone());
+        let (cluster, actor) = (self.cluster.clone(), self.actor());
         let successor = bound_at.catalog().successor(relation).map(|(id, _)| id);
         let mut subscriber =
-            Subscriber { cluster, login, relation, bound, columns, retention, successor, delivered: None };
+            Subscriber { cluster, actor, relation, bound, columns, retention, successor, delivered: None };
         if let Some(since) = since {
             subscriber.check_resumable(since).await?;
         }
@@ -175,8 +177,10 @@ impl Subscriber {
     /// Fails if the subscription is over. Otherwise, returns the renewal that is due, if one is.
     fn check(&mut self, snapshot: &dyn Snapshot) -> Result<Option<Retention>> {
         let catalog = snapshot.catalog();
-        self.login.require(catalog, Role::Reader)?;
         self.follow_replacement(catalog);
+        let rights = self.actor.rights(catalog)?;
+        rights.require(&Need::usage(split(&self.bound.name).0))?;
+        rights.require(&Need::on(self.relation, Privileges::SELECT))?;
         let Some(relation) = catalog.get(self.relation).filter(|relation| relation.name == self.bound.name) else {
             let message =
                 format!("\"{}\" has been dropped, replaced or renamed, which ends its subscriptions", self.bound.name);

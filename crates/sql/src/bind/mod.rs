@@ -19,12 +19,15 @@ use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition};
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::access::{Named, Privileges};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cancel::checkpoint;
 use seamline_core::catalog::name::{PUBLIC, qualify, split};
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::{Command, Figures};
+use seamline_core::login::Actor;
+use seamline_core::rights::Need;
 use seamline_core::source::{EnumLabel, UpstreamTypes};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
@@ -68,8 +71,8 @@ pub struct Context<'a> {
     pub now: SystemTime,
     /// The value of the setting with this name, which is in lower case.
     pub setting: &'a (dyn Fn(&str) -> Option<String> + Sync),
-    /// The user that the session logged in as.
-    pub user: &'a str,
+    /// Who runs it.
+    pub actor: &'a Actor,
     /// `pg_backend_pid()`.
     pub pid: i32,
 }
@@ -138,6 +141,8 @@ pub struct Binder<'a> {
     search_path: Vec<String>,
     /// What the statement takes for granted, as far as it is bound. Whatever looks a name up adds to it.
     pub binding: RefCell<Binding>,
+    /// The rights that the statement takes, as far as it is bound. Those of stored SQL follow from the catalog.
+    pub needs: RefCell<Vec<Need>>,
     ids: Ids,
     /// The volatile calls so far, by their place in the text. Some syntax is bound twice, as the operand of `BETWEEN` is.
     volatile_calls: BTreeMap<Location, Scalar>,
@@ -219,6 +224,7 @@ impl<'a> Binder<'a> {
             zones: Zones::all((context.setting)("timezone")),
             search_path: names::search_path(context),
             binding: RefCell::default(),
+            needs: RefCell::default(),
             ids,
             volatile_calls: BTreeMap::new(),
             outermost_select: None,
@@ -259,12 +265,13 @@ impl<'a> Binder<'a> {
             Syntax::Update(update) => self.update(update)?,
             Syntax::Delete(delete) => self.delete(delete)?,
             Syntax::Copy { table, columns, path: Some(path), options } => {
-                let (style, mut target) = (copy::style_of_files(path, options)?, self.target(table, columns)?);
+                let (style, mut target) =
+                    (copy::style_of_files(path, options)?, self.target(table, columns, Privileges::INSERT)?);
                 self.add_defaults(&mut target)?;
                 Statement::CopyFiles(CopyFiles { target, path: path.clone(), style })
             }
             Syntax::Copy { table, columns, path: None, options } => {
-                let (style, mut target) = (copy::style(options)?, self.target(table, columns)?);
+                let (style, mut target) = (copy::style(options)?, self.target(table, columns, Privileges::INSERT)?);
                 self.add_defaults(&mut target)?;
                 Statement::CopyIn(CopyIn { target, style })
             }
@@ -326,6 +333,7 @@ impl<'a> Binder<'a> {
             Syntax::ExplainExisting(name, options) => {
                 let (view, found) =
                     (self.materialized(name)?.clone(), self.context.catalog.find(&self.own_name(name)?));
+                found.iter().for_each(|(id, _)| self.need(Need::on(*id, Privileges::SELECT)));
                 let measured = found.filter(|_| options.analyze).map(|(id, _)| Figures::Measured(id));
                 Statement::Explain(Explain::View(view, measured.unwrap_or(options.figures())))
             }
@@ -351,10 +359,17 @@ impl<'a> Binder<'a> {
             }
             Syntax::AlterSource { name, if_exists: true, .. }
             | Syntax::SetRetention { name, if_exists: true, .. }
+            | Syntax::Transfer { name, if_exists: true, .. }
             | Syntax::SetRateLimit { name, if_exists: true, .. }
                 if self.find_exactly(&self.own_name(name)?).is_none() =>
             {
                 Statement::Command(Command::Together(Vec::new()))
+            }
+            Syntax::Transfer { name, noun, if_exists: _, to } => Statement::Command(self.transfer(name, *noun, to)?),
+            Syntax::Grant(names, granted) => Statement::Command(self.grant(names, granted)?),
+            Syntax::Comment { name, noun, column, text } => {
+                let on = Named::Relation(self.name_of_a(*noun, name)?);
+                Statement::Command(Command::Comment { on, column: column.clone(), text: text.clone() })
             }
             Syntax::AlterSource { name, if_exists: _, changes } => match self.existing(name)? {
                 (id, table) if table.source.is_some() => Statement::AlterSource(id, changes.clone()),
@@ -416,6 +431,10 @@ impl<'a> Binder<'a> {
 
     fn assume(&self, premise: Premise) {
         self.binding.borrow_mut().add(premise);
+    }
+
+    fn need(&self, need: Need) {
+        self.needs.borrow_mut().push(need);
     }
 
     /// Notes that the statement names a value's columns.

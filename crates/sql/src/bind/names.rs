@@ -10,15 +10,19 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
 use seamline_core::catalog::Relation;
 use seamline_core::catalog::name::{PUBLIC, qualify};
+use seamline_core::rights::Need;
 use seamline_core::{RelationId, Result, SqlState};
 
 use super::{Binder, Context};
 use crate::error::{UNDEFINED_SCHEMA, unsupported};
 use crate::parse::{fold, is_reserved, is_system_schema};
 
-/// The schemas of the session's `search_path` that exist, in its order. The setting is a list of names as SQL writes them.
+/// The schemas of the session's `search_path` that exist and that it may use, in its order.
+/// The setting is a list of names as SQL writes them.
 pub fn search_path(context: &Context) -> Vec<String> {
-    listed_schemas(context).into_iter().filter(|name| context.catalog.has_schema(name)).collect()
+    let rights = context.actor.rights(context.catalog).ok();
+    let is_barred = |name: &str| rights.as_ref().is_some_and(|it| it.require(&Need::usage(name)).is_err());
+    listed_schemas(context).into_iter().filter(|name| context.catalog.has_schema(name) && !is_barred(name)).collect()
 }
 
 /// The same with those that don't.
@@ -34,7 +38,7 @@ fn listed_schemas(context: &Context) -> Vec<String> {
             Some(quoted) => fold(&Ident::with_quote('"', quoted.replace("\"\"", "\""))),
             None => fold(&Ident::new(name)),
         });
-    let names = names.map(|name| if name == "$user" { context.user.into() } else { name });
+    let names = names.map(|name| if name == "$user" { context.actor.name().into() } else { name });
     let mut seen = BTreeSet::new();
     names.filter(|name| seen.insert(name.clone())).collect()
 }
@@ -60,8 +64,9 @@ impl<'a> Binder<'a> {
     pub(super) fn find_name(&self, schema: Option<&str>, name: &str) -> Option<String> {
         let (catalog, path) = (self.context.catalog, self.search_path.iter().map(String::as_str));
         let schemas = schema.into_iter().chain(path.filter(|_| schema.is_none()));
-        if schema.is_none() {
-            self.note_search_path();
+        match schema {
+            Some(schema) => self.need(Need::usage(schema)),
+            None => self.note_search_path(),
         }
         schemas.filter(|it| catalog.has_schema(it)).map(|it| qualify(it, name)).find(|it| self.find(it).is_some())
     }

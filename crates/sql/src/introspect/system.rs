@@ -8,11 +8,13 @@ use std::time::SystemTime;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::Int64Type;
 use futures::{TryStreamExt, stream};
+use seamline_core::access::{Principal, Role};
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::{
     Cluster, CommitStatus, Costs, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
 };
 use seamline_core::expr::Selection;
+use seamline_core::rights::Rights;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, RelationId, Result};
 
@@ -176,9 +178,7 @@ impl SystemView {
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
-            Self::Users => {
-                snapshot.catalog().users().iter().map(|(name, user)| vec![text(name), text(user.role.name())]).collect()
-            }
+            Self::Users => users(snapshot.catalog()),
             Self::Storage => storage(snapshot).await?,
             Self::Sessions => cluster.sessions().await?.into_iter().map(session).collect(),
         };
@@ -228,6 +228,17 @@ fn costs_of(relations: impl Iterator<Item = RelationId>, costs: &Costs) -> [Arra
         Arc::new(Float64Array::from_iter(costs.iter().map(|&cost| Some(rounded(cost?.spent.cores))))),
         Arc::new(Int64Array::from_iter(costs.iter().map(|&cost| Some(cost?.bytes as i64)))),
     ]
+}
+
+/// Each user with its highest built-in role, which it may have through a group.
+fn users(catalog: &Catalog) -> Vec<Row> {
+    let role = |name: &String| Rights::of(catalog, Principal::Named(name.clone())).role.map_or("none", Role::name);
+    catalog
+        .users()
+        .iter()
+        .filter(|(_, user)| user.has_login)
+        .map(|(name, _)| vec![text(name), text(role(name))])
+        .collect()
 }
 
 fn indexes(catalog: &Catalog, costs: &Costs) -> Vec<ArrayRef> {

@@ -12,7 +12,7 @@ use seamline_core::catalog::Noun;
 use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
 
-use super::{Alteration, NewColumn, NewIndex, NewView, Reader, Syntax, fold, offset};
+use super::{Alteration, Destination, NewColumn, NewIndex, NewView, Reader, Syntax, fold, offset};
 use crate::error::unsupported;
 
 /// The first words of a column's options.
@@ -259,6 +259,10 @@ impl Reader<'_> {
         } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("reset") {
             let changes = self.column_list()?.iter().map(|option| (fold(option), None)).collect();
             return change_options(name, if_exists, changes);
+        } else if self.eat("owner to") {
+            return Ok(Syntax::Transfer { name, noun, if_exists, to: Destination::Owner(self.role_name()?) });
+        } else if self.eat("set schema") {
+            return Ok(Syntax::Transfer { name, noun, if_exists, to: Destination::Schema(self.schema_name()?) });
         } else if self.eat("rename to") {
             return Ok(Syntax::Rename { name, noun, if_exists, column: None, to: self.identifier()? });
         } else if self.word(1).as_deref() != Some("constraint") && (self.eat("rename column") || self.eat("rename")) {

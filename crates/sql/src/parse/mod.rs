@@ -1,7 +1,9 @@
 //! Text to syntax. `sqlparser` reads queries, DML statements and column lists; the statements around them are read here, so that
 //! a clause that we don't honour can't slip by in a field that we didn't look at.
 
+mod access;
 mod blame;
+mod comment;
 mod control;
 mod cursor;
 mod define;
@@ -21,7 +23,8 @@ use datafusion::sql::sqlparser::ast::{self, ColumnOption, Ident, ObjectName, Tab
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
-use seamline_core::cancel::Cancel;
+use seamline_core::access::{Granted, RoleName};
+use seamline_core::cancel::{Cancel, checkpoint};
 use seamline_core::catalog::Noun;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
@@ -44,6 +47,9 @@ const VERBS: &str = "alter analyze call checkpoint cluster comment create discar
 /// Words that `sqlparser` lets pass as names, where PostgreSQL's parser would have stopped.
 const RESERVED: &str = "all and as asc case create default desc distinct else end from group having in into limit not \
     offset on or order select table then union when where";
+
+/// The most roles or objects in one list. A statement may come to a change for each pair from two lists.
+const MAX_LISTED: usize = 1000;
 
 pub enum Syntax {
     Control(Control),
@@ -105,6 +111,21 @@ pub enum Syntax {
         column: Option<String>,
         to: String,
     },
+    /// `OWNER TO` or `SET SCHEMA`.
+    Transfer {
+        name: ObjectName,
+        noun: Noun,
+        if_exists: bool,
+        to: Destination,
+    },
+    /// `GRANT` or `REVOKE`, on these relations.
+    Grant(Vec<ObjectName>, Granted),
+    Comment {
+        name: ObjectName,
+        noun: Option<Noun>,
+        column: Option<String>,
+        text: Option<String>,
+    },
     AlterTable {
         name: ObjectName,
         if_exists: bool,
@@ -140,6 +161,19 @@ pub enum Syntax {
         if_exists: bool,
         limit: Option<u64>,
     },
+}
+
+impl Syntax {
+    /// The statement that comes to these commands, all or none.
+    fn commands(commands: impl IntoIterator<Item = Command>) -> Self {
+        let commands = Vec::from_iter(commands.into_iter().inspect(|_| checkpoint(size_of::<Command>())));
+        Self::Command(Box::new(<[_; 1]>::try_from(commands).map_or_else(Command::Together, |[only]| only)))
+    }
+}
+
+pub enum Destination {
+    Owner(RoleName),
+    Schema(String),
 }
 
 /// One action of an `ALTER TABLE`.
@@ -304,9 +338,25 @@ impl<'a> Reader<'a> {
             _ if self.eat("refresh table") => ("REFRESH TABLE", Syntax::RefreshTable(self.name()?)),
             _ if self.eat("create schema") => ("CREATE SCHEMA", self.create_schema()?),
             _ if self.eat("drop schema") => ("DROP SCHEMA", self.drop_schema()?),
-            _ if self.eat("create user") => ("CREATE ROLE", self.create_user()?),
-            _ if self.eat("alter user") => ("ALTER ROLE", self.alter_user()?),
-            _ if self.eat("drop user") => ("DROP ROLE", self.drop_user()?),
+            _ if self.eat("alter schema") => ("ALTER SCHEMA", self.alter_schema()?),
+            _ if self.eat("alter database") => {
+                self.database_name()?;
+                ("ALTER DATABASE", self.default_setting("ALTER DATABASE", RoleName::Public)?)
+            }
+            _ if self.eat("create user") => ("CREATE ROLE", self.create_user(true)?),
+            _ if self.eat("create role") || self.eat("create group") => ("CREATE ROLE", self.create_user(false)?),
+            _ if self.eat("alter user") || self.eat("alter role") => ("ALTER ROLE", self.alter_user()?),
+            _ if self.eat("drop user") || self.eat("drop role") || self.eat("drop group") => {
+                ("DROP ROLE", self.drop_user()?)
+            }
+            "grant" | "revoke" => {
+                self.parser.advance_token();
+                self.grant(verb == "revoke")?
+            }
+            _ if self.eat("alter default privileges") => ("ALTER DEFAULT PRIVILEGES", self.alter_default_privileges()?),
+            _ if self.eat("reassign owned by") => ("REASSIGN OWNED", self.reassign_owned()?),
+            _ if self.eat("drop owned by") => ("DROP OWNED", self.drop_owned()?),
+            _ if self.eat("comment on") => ("COMMENT", self.comment()?),
             _ if self.eat("alter system adopt sources") => {
                 ("ALTER SYSTEM", Syntax::Command(Box::new(Command::AdoptSources)))
             }
@@ -449,6 +499,28 @@ impl<'a> Reader<'a> {
         found
     }
 
+    /// Takes these words, which must come next.
+    fn expect(&mut self, phrase: &str) -> Result<()> {
+        if self.eat(phrase) { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    /// One or more of something, with commas between.
+    fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.parser.consume_token(&Token::Comma) {
+            items.push(item(self)?);
+            if items.len() > MAX_LISTED {
+                return Err(too_complex());
+            }
+        }
+        Ok(items)
+    }
+
+    /// Takes `RESTRICT` or `CASCADE`, if either comes next, and says whether it was the latter.
+    fn cascade(&mut self) -> bool {
+        !self.eat("restrict") && self.eat("cascade")
+    }
+
     /// Takes `CREATE [OR REPLACE]` and these words, and says which it was.
     fn eat_create(&mut self, noun: &str) -> Option<bool> {
         let replace = self.eat(&format!("create or replace {noun}"));
@@ -456,7 +528,12 @@ impl<'a> Reader<'a> {
     }
 
     fn at_end(&self) -> bool {
-        matches!(self.parser.peek_token_ref().token, Token::EOF | Token::SemiColon)
+        self.at_end_in(0)
+    }
+
+    /// Whether the statement ends this many tokens ahead.
+    fn at_end_in(&self, ahead: usize) -> bool {
+        matches!(self.parser.peek_nth_token_ref(ahead).token, Token::EOF | Token::SemiColon)
     }
 
     /// Refuses a further clause of this statement.

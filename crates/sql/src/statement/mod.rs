@@ -10,8 +10,9 @@ pub mod write;
 
 use std::collections::BTreeSet;
 
-use seamline_core::catalog::{Column, Relation};
+use seamline_core::catalog::{Column, Relation, name};
 use seamline_core::cluster::Command;
+use seamline_core::rights::Need;
 use seamline_core::source::Secret;
 use seamline_core::user::Role;
 use seamline_core::write::{Action, Dml};
@@ -179,19 +180,18 @@ impl Statement {
         }
     }
 
-    /// The least role with which `user` may run it. There is no default, so that no new statement goes unguarded.
-    pub fn role(&self, user: &str) -> Role {
+    /// What it takes besides the privileges on the relations that it names, and the rights for its command. There is no default,
+    /// so that no new statement goes unguarded.
+    pub(crate) fn need(&self) -> Option<Need> {
         match self {
-            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
-            Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => Role::Reader,
-            Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CopyFiles(_) | Self::CreateView(_) => {
-                Role::Writer
+            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => None,
+            Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => None,
+            Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CreateView(_) | Self::Command(_) => None,
+            Self::CopyFiles(_) => Some(Need::Role(Role::Writer)),
+            Self::CreateTableAs(table, _) => Some(Need::Creation(name::split(&table.name).0.into())),
+            Self::RefreshTable(_) | Self::CreateSource { .. } | Self::CreateSink(..) | Self::AlterSource(..) => {
+                Some(Need::Role(Role::Admin))
             }
-            Self::CreateSource { .. } | Self::CreateSink(..) | Self::CreateTableAs(..) | Self::RefreshTable(_) => {
-                Role::Admin
-            }
-            Self::AlterSource(..) => Role::Admin,
-            Self::Command(command) => command.role(user),
         }
     }
 }

@@ -30,7 +30,7 @@ fn context(memory: &Memory) -> Context<'_> {
         epoch_time: memory.time(),
         now: UNIX_EPOCH,
         setting: &|_| None,
-        user: "seamline",
+        actor: seamline_core::login::Actor::ANONYMOUS,
         pid: 1,
     }
 }

@@ -13,7 +13,6 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::EmptyQueryResponse;
 use seamline_core::memory::{Reservation, metered};
-use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Control, Description, Field, Parsed, Type, is_padded};
 
@@ -253,8 +252,9 @@ impl Connection<'_> {
                 self.run(call(parsed, parameters), limit, &interrupt).await?
             }
             (Some(parsed), Progress::Fetching(mut rows)) => {
+                let client = self.session.binding_to([]);
                 rows.interrupt(&interrupt)
-                    .guard(self.session.confirm(Role::Reader))
+                    .guard(self.session.confirm(&client))
                     .await
                     .map_err(|error| rows.failure(error))?;
                 self.send_rows(&call(parsed, Vec::new()), &mut rows, limit, &interrupt).await?;

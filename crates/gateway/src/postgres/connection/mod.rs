@@ -132,9 +132,12 @@ impl<'a> Connection<'a> {
     async fn await_admission(&mut self, gate: &Gate) -> Result<(), Failure> {
         loop {
             self.wire.await_input().await?;
-            match gate.challenge("").await {
-                Ok(None) => return Ok(()),
-                Ok(Some(_)) => return Err(Failure::Fatal(login::missing())),
+            match gate.catalog().await.and_then(|catalog| Ok((gate.challenge(&catalog, "")?, catalog))) {
+                Ok((None, catalog)) => {
+                    self.session.adopt_settings(&catalog);
+                    return Ok(());
+                }
+                Ok((Some(_), _)) => return Err(Failure::Fatal(login::missing())),
                 Err(error) => self.wire.send_error(error, None, None, None),
             }
             self.wire.flush().await?;

@@ -9,6 +9,7 @@ use crate::bind::Binder;
 use crate::bind::Table;
 use crate::bind::names::search_path;
 use crate::error::{UNDEFINED_SCHEMA, unmaintainable};
+use crate::introspect::pg_catalog::access::Inquiry;
 use crate::introspect::pg_catalog::names::{self, Entries};
 use crate::parse::quote;
 use crate::parse::{fold, reparse};
@@ -17,10 +18,6 @@ use crate::value::{Object, Type, array};
 
 const FORMAT_TYPE: &str = "CASE WHEN b >= 4 AND a = 1700 THEN format('numeric(%s,%s)', (b - 4) / 65536, (b - 4) % 65536) \
     WHEN b >= 4 AND a = 1043 THEN format('character varying(%s)', b - 4) ELSE a::regtype::text END";
-/// A user's role holds for all relations and schemas alike.
-const ALLOWS: &str = "b ~* CASE seamline_role(a) WHEN 'reader' THEN 'select|usage' \
-    WHEN 'writer' THEN 'select|usage|insert|update|delete|truncate|create' WHEN 'admin' THEN '' END";
-const ALLOWS_BY_NAME: &str = "CASE WHEN b IS NOT NULL THEN seamline_allows(a, c) END";
 const SIZE_PRETTY: &str = "CASE WHEN abs(a) < 10240 THEN a || ' bytes' \
     WHEN abs(a) < 20479 * 2.0^9 THEN round(a / 1024) || ' kB' WHEN abs(a) < 20479 * 2.0^19 THEN round(a / 2.0^20) || ' MB' \
     WHEN abs(a) < 20479 * 2.0^29 THEN round(a / 2.0^30) || ' GB' WHEN abs(a) < 20479 * 2.0^39 THEN round(a / 2.0^40) || ' TB' \
@@ -28,7 +25,7 @@ const SIZE_PRETTY: &str = "CASE WHEN abs(a) < 10240 THEN a || ' bytes' \
 
 /// Whether a function's value depends on the catalog, or would in PostgreSQL.
 pub fn is_of_catalog(name: &str) -> bool {
-    name != "pg_size_pretty" && !signatures(name).is_empty()
+    name != "pg_size_pretty" && !signatures(name).is_empty() || Inquiry::of(name).is_some()
 }
 
 /// Those that ask about something that Seamline has none of give NULL.
@@ -56,8 +53,8 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         ],
         // Expressions are kept as text.
         "pg_get_expr" => sql(&[&[Text, OID], &[Text, OID, Boolean]], "a"),
-        "obj_description" | "shobj_description" => none(&[&[OID], &[OID, Text]]),
-        "col_description" => none(&[&[OID, Int]]),
+        "obj_description" | "shobj_description" => sql(&[&[OID], &[OID, Text]], "col_description(a, 0)"),
+        "col_description" => vec![Signature::lookup(&[OID, Int], Text, names::description)],
         "pg_get_serial_sequence" => none(&[&[Text, Text]]),
         "pg_get_ruledef"
         | "pg_get_triggerdef"
@@ -73,26 +70,6 @@ pub fn signatures(name: &str) -> Vec<Signature> {
             vec![Signature::sql(&[BigInt], "pg_size_pretty(a::numeric)"), Signature::sql(&[Type::Numeric], SIZE_PRETTY)]
         }
         "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
-        "has_table_privilege" | "has_any_column_privilege" => vec![
-            Signature::sql(
-                &[Text, OID, Text],
-                "CASE WHEN pg_table_is_visible(b) IS NOT NULL THEN seamline_allows(a, c) END",
-            ),
-            Signature::sql(&[Text; 3], ALLOWS_BY_NAME),
-            Signature::sql(&[OID, Text], "has_table_privilege(current_user, a, b)"),
-            Signature::sql(&[Text, Text], "has_table_privilege(current_user, a, b)"),
-        ],
-        "has_schema_privilege" => vec![
-            Signature::sql(
-                &[Text, OID, Text],
-                "CASE WHEN b::regnamespace::text NOT IN (b::text, '-') THEN seamline_allows(a, c) END",
-            ),
-            Signature::sql(&[Text; 3], ALLOWS_BY_NAME),
-            Signature::sql(&[OID, Text], "has_schema_privilege(current_user, a, b)"),
-            Signature::sql(&[Text, Text], "has_schema_privilege(current_user, a, b)"),
-        ],
-        "seamline_allows" => sql(&[&[Text, Text]], ALLOWS),
-        "seamline_role" => vec![Signature::lookup(&[Text], Text, names::role_of_user)],
         "pg_my_temp_schema" => sql(&[&[]], "0::oid"),
         "pg_is_other_temp_schema" => sql(&[&[OID]], "false"),
         // There are no advisory locks to release. Connection pools call it all the same.
@@ -161,17 +138,6 @@ impl Binder<'_> {
         match name.as_literal() {
             Some(Some(name)) if oid.constant().is_err() => Err(undefined(kind, name)),
             _ => Ok(oid),
-        }
-    }
-
-    /// Fails if the object of a function of privileges is a constant name that nothing has.
-    pub(in crate::bind) fn check_exists(&self, function: &str, object: Scalar) -> Result<()> {
-        match object.as_literal().flatten().filter(|_| object.ty.is_text()) {
-            Some(name) if function == "has_schema_privilege" => {
-                self.object(Object::Schema, Scalar::literal(Type::Text, quote(name))).map(drop)
-            }
-            Some(_) => self.object(Object::Relation, object).map(drop),
-            None => Ok(()),
         }
     }
 

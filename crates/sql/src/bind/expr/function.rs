@@ -20,6 +20,7 @@ use crate::bind::Binder;
 use crate::bind::names::search_path;
 use crate::effect::Effect;
 use crate::error::{refuse, unmaintainable, unsupported};
+use crate::introspect::pg_catalog::access::Inquiry;
 use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
 use crate::value::{Type, array, time};
 
@@ -209,9 +210,14 @@ impl Binder<'_> {
                 Err(unsupported(format!("{name}(), other than as a whole item of a query's outermost select list,")))
             }
             _ if is_of_catalog(name) && self.in_view => Err(unmaintainable("a function of the catalog")),
-            ("has_table_privilege" | "has_any_column_privilege" | "has_schema_privilege", [.., object, _]) => {
-                self.check_exists(name, object.clone().settle())?;
-                self.resolve(name, arguments)
+            ("has_column_privilege", [role @ .., object, _, privileges]) if role.len() <= 1 => {
+                self.inquire(Inquiry::Relation, role.first(), object, privileges)
+            }
+            (_, [role @ .., object, privileges])
+                if role.len() <= 1
+                    && let Some(inquiry) = Inquiry::of(name) =>
+            {
+                self.inquire(inquiry, role.first(), object, privileges)
             }
             _ if signatures(name).is_empty() && is_missing(name) => Err(unsupported(format!("function {name}()"))),
             _ => self.resolve(name, arguments),
@@ -257,6 +263,7 @@ impl Binder<'_> {
                 let implicit = self.argument(name, implicit, Type::Boolean)?;
                 self.substitute("CASE WHEN a THEN 'pg_catalog'::text || b WHEN NOT a THEN b END", vec![implicit, path])?
             }
+            ("current_user" | "current_role" | "user", []) if let Some(role) = &self.context.actor.role => text(role),
             ("current_user" | "session_user" | "current_role" | "user", []) => {
                 text(setting("session_authorization").as_deref().unwrap_or("seamline"))
             }

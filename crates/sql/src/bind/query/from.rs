@@ -3,9 +3,10 @@
 use datafusion::sql::sqlparser::ast::{
     self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
 };
+use seamline_core::access::{Privileges, Role};
 use seamline_core::catalog::name::split;
 use seamline_core::catalog::{Kind, Relation};
-use seamline_core::user::Role;
+use seamline_core::rights::Need;
 use seamline_core::{Result, SqlState};
 
 use super::time_windows::is_time_window;
@@ -246,6 +247,10 @@ impl Binder<'_> {
             }
             (_, Some((id, relation))) => {
                 self.note_followed(relation)?;
+                // What a plain view reads is checked whenever that is read.
+                if self.in_view || self.references.is_none() {
+                    self.need(Need::on(id, Privileges::SELECT));
+                }
                 let table = if let Kind::PlainView(sql) = &relation.kind {
                     self.expand(id, relation, sql)?
                 } else {
@@ -273,7 +278,15 @@ impl Binder<'_> {
             }
             (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
                 let table = self.scan(Source::System(view), view.columns().iter().copied());
-                if let SystemView::Sessions = view { self.without_others_queries(table) } else { Ok(table) }
+                match view {
+                    SystemView::Sessions => self.without_others_queries(table),
+                    SystemView::Views | SystemView::Sinks => self.without_others_values(table, "name", &["error"]),
+                    SystemView::Sources => {
+                        self.without_others_values(table, "table_name", &["error", "rejected_example"])
+                    }
+                    SystemView::BackfillPartitions => self.without_others_values(table, "upstream", &["scan_position"]),
+                    _ => Ok(table),
+                }
             }
             _ => {
                 let name = schema.map_or(name.clone(), |schema| format!("{schema}.{name}"));
@@ -285,12 +298,31 @@ impl Binder<'_> {
     /// `seamline.sessions` as this user may see it: only an admin sees what other users run.
     fn without_others_queries(&mut self, table: Table) -> Result<Table> {
         let text = |text: &str| Scalar::literal(Type::Text, text);
-        let is_admin = self.context.catalog.users().get(self.context.user).is_none_or(|it| it.role == Role::Admin);
+        let is_admin = self.context.actor.rights(self.context.catalog)?.is_admin();
         let user = table.columns.iter().find(|column| column.name == "user_name").expect("one of its columns").var;
-        let is_own = Scalar::from(user).compare(Comparison::Equal, text(self.context.user));
+        let is_own = Scalar::from(user).compare(Comparison::Equal, text(self.context.actor.login.name()));
         let shown = table.columns.into_iter().map(|Output { name, var, .. }| match &*name {
             "query" if !is_admin => (name, is_own.clone().choose(var.into(), text("<insufficient privilege>")).into()),
             _ => (name, Scalar::from(var).into()),
+        });
+        self.table(table.rel, shown.collect())
+    }
+
+    /// A system view as this user may see it. The columns that may `quote` a relation's rows are NULL unless it may read the
+    /// relation that the column `of` names.
+    fn without_others_values(&mut self, table: Table, of: &str, quote: &[&str]) -> Result<Table> {
+        let rights = self.context.actor.rights(self.context.catalog)?;
+        if rights.role >= Some(Role::Reader) {
+            return Ok(table);
+        }
+        let relation = table.columns.iter().find(|column| column.name == of).expect("one of its columns").var;
+        let is_readable = self.lookup(vec![relation.into()], |catalog, _| {
+            let readable = catalog.iter().filter(|(id, _)| rights.require(&Need::on(*id, Privileges::SELECT)).is_ok());
+            readable.map(|(_, it)| (it.name.clone(), "true".into())).collect()
+        })?;
+        let shown = table.columns.into_iter().map(|Output { name, var, .. }| match quote.contains(&&*name) {
+            true => (name, is_readable.clone().cast(Type::Boolean).choose(var.into(), Scalar::null(var.ty)).into()),
+            false => (name, Scalar::from(var).into()),
         });
         self.table(table.rel, shown.collect())
     }

@@ -14,6 +14,7 @@ use seamline_core::catalog::name::{qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
 use seamline_core::index::Index;
+use seamline_core::rights::Need;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{RelationId, Result, SqlState};
 
@@ -468,7 +469,9 @@ impl<'a> Binder<'a> {
     /// A failed view is built again. Any other keeps itself up to date, so all that is left is to commit what has arrived.
     pub(in crate::bind) fn refresh(&self, name: &ObjectName) -> Result<Command> {
         let has_failed = self.materialized(name)?.failure().is_some();
-        Ok(if has_failed { Command::Refresh(self.existing(name)?.0) } else { Command::Flush })
+        let id = self.existing(name)?.0;
+        self.need(Need::Control(id));
+        Ok(if has_failed { Command::Refresh(id) } else { Command::Flush })
     }
 
     pub(in crate::bind) fn materialized(&self, name: &ObjectName) -> Result<&Relation> {

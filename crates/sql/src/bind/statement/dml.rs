@@ -6,9 +6,11 @@ use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
     SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins,
 };
-use seamline_core::binding::Premise;
+use seamline_core::access::Privileges;
+use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Column;
 use seamline_core::catalog::name::split;
+use seamline_core::rights::Need;
 use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Result, SqlState};
 
@@ -37,11 +39,12 @@ fn is_default(expr: &Expr) -> bool {
 }
 
 impl Binder<'_> {
-    /// The table with this name, and these of its columns or else all.
+    /// The table with this name, and these of its columns or else all. To change it takes a `privilege`.
     pub(in crate::bind) fn target<'n>(
         &self,
         name: &ObjectName,
         columns: impl IntoIterator<Item = &'n Ident>,
+        privilege: Privileges,
     ) -> Result<Target> {
         let at = self.qualified(name)?.2;
         let mut target =
@@ -66,7 +69,15 @@ impl Binder<'_> {
         }
         // What the statement goes on to read, it reads at its own epoch.
         target.binding.merge(self.binding.take());
+        self.need_to_write(&mut target, privilege);
         Ok(target)
+    }
+
+    /// Notes a privilege that the statement needs now, and again when its write takes effect.
+    fn need_to_write(&self, target: &mut Target, privilege: Privileges) {
+        let need = Need::on(target.table, privilege);
+        target.binding.merge(Binding::to_client(self.context.actor, [need.clone()]));
+        self.need(need);
     }
 
     fn column_of(&self, target: &Target, column: &Ident) -> Result<usize> {
@@ -183,7 +194,8 @@ impl Binder<'_> {
             (returning.is_some() && on.is_some(), "RETURNING with ON CONFLICT"),
             (!assignments.is_empty() || !after_columns.is_empty(), "this form of INSERT"),
         ])?;
-        let mut target = self.target(name, insert.columns.iter().map(only_ident).collect::<Result<Vec<_>>>()?)?;
+        let mut target =
+            self.target(name, insert.columns.iter().map(only_ident).collect::<Result<Vec<_>>>()?, Privileges::INSERT)?;
         let table = self.inserted(&target, insert.source.as_deref())?;
         if table.columns.len() < target.columns.len() && !insert.columns.is_empty() {
             return Err(SqlState::SYNTAX_ERROR.error("INSERT has more target columns than expressions"));
@@ -194,13 +206,13 @@ impl Binder<'_> {
         let alias = insert.table_alias.as_ref().map(|alias| fold(&alias.alias));
         let on_conflict = match &insert.on {
             None => OnConflict::Replace,
-            Some(OnInsert::OnConflict(clause)) => self.on_conflict(&target, alias.clone(), clause)?,
+            Some(OnInsert::OnConflict(clause)) => self.on_conflict(&mut target, alias.clone(), clause)?,
             Some(_) => return Err(unsupported("ON DUPLICATE KEY")),
         };
         let mutation = Mutation(Change::Insert(target.clone(), self.finish(table), on_conflict));
         let Some(items) = &insert.returning else { return Ok(Statement::Mutation(mutation)) };
         let row = self.row(&target, alias);
-        self.returning(mutation, items, row, None)
+        self.returning(target.table, mutation, items, row, None)
     }
 
     /// The rows of an `INSERT`, with the types of the target's first columns.
@@ -244,7 +256,18 @@ impl Binder<'_> {
         self.table(rel, values)
     }
 
-    fn on_conflict(&mut self, target: &Target, alias: Option<String>, clause: &ast::OnConflict) -> Result<OnConflict> {
+    fn on_conflict(
+        &mut self,
+        target: &mut Target,
+        alias: Option<String>,
+        clause: &ast::OnConflict,
+    ) -> Result<OnConflict> {
+        if clause.conflict_target.is_some() {
+            self.need(Need::on(target.table, Privileges::SELECT));
+        }
+        if let OnConflictAction::DoUpdate(_) = clause.action {
+            self.need_to_write(target, Privileges::UPDATE);
+        }
         let key = target.key();
         match &clause.conflict_target {
             Some(ConflictTarget::Columns(columns)) => {
@@ -279,7 +302,7 @@ impl Binder<'_> {
     }
 
     /// The table of an `UPDATE` or a `DELETE`, with its row in scope.
-    fn edited(&mut self, table: &TableWithJoins) -> Result<(Target, Vec<Var>)> {
+    fn edited(&mut self, table: &TableWithJoins, privilege: Privileges) -> Result<(Target, Vec<Var>)> {
         let TableWithJoins {
             relation:
                 TableFactor::Table {
@@ -309,7 +332,7 @@ impl Binder<'_> {
             let error = SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{word}\""));
             return Err(self.at(word.span.start, error));
         }
-        let target = self.target(name, [])?;
+        let target = self.target(name, [], privilege)?;
         let row = self.row(&target, alias.as_ref().map(|alias| fold(&alias.name)));
         Ok((target, row))
     }
@@ -332,7 +355,7 @@ impl Binder<'_> {
             (from.is_some(), "UPDATE ... FROM"),
             (or.is_some() || output.is_some() || limit.is_some() || !order_by.is_empty(), "this form of UPDATE"),
         ])?;
-        let (target, row) = self.edited(table)?;
+        let (target, row) = self.edited(table, Privileges::UPDATE)?;
         let tests = self.tests(selection.as_ref())?;
         let new_row = self.new_row(&target, assignments, &row)?;
         self.dml(&target, row, tests, Some(new_row), returning.as_deref())
@@ -358,7 +381,7 @@ impl Binder<'_> {
                 "this form of DELETE",
             ),
         ])?;
-        let (target, row) = self.edited(&from[0])?;
+        let (target, row) = self.edited(&from[0], Privileges::DELETE)?;
         let tests = self.tests(selection.as_ref())?;
         self.dml(&target, row, tests, None, returning.as_deref())
     }
@@ -372,6 +395,9 @@ impl Binder<'_> {
         new_row: Option<Vec<Scalar>>,
         returning: Option<&[SelectItem]>,
     ) -> Result<Statement> {
+        if self.scope().reads > 0 {
+            self.need(Need::on(target.table, Privileges::SELECT));
+        }
         let selection = Scalar::selection(tests.clone(), &row)?;
         let action = match &new_row {
             Some(values) => Action::Update(selection, values.iter().map(|value| value.encode(&row)).collect()),
@@ -380,7 +406,7 @@ impl Binder<'_> {
         let mutation = Mutation(Change::Dml(target.dml(action)));
         let Some(items) = returning else { return Ok(Statement::Mutation(mutation)) };
         let matching = self.matching(target, &row, tests, new_row)?;
-        self.returning(mutation, items, row, Some(matching))
+        self.returning(target.table, mutation, items, row, Some(matching))
     }
 
     fn of_one_row<T>(&mut self, clause: &'static str, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

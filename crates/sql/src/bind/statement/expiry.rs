@@ -29,7 +29,7 @@ pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
         now,
         setting: &|_| None,
         pid: 0,
-        user: "",
+        actor: seamline_core::login::Actor::ANONYMOUS,
     };
     let mut binder = Binder::new(&context, "", Vec::new(), false);
     let row = Vec::from_iter(table.columns.iter().map(|column| binder.ids.var(Type::of(column))));

@@ -1,6 +1,7 @@
 //! The statements that are not queries.
 
-pub mod alter;
+pub mod access;
+mod alter;
 pub mod copy;
 pub mod define;
 pub mod dml;

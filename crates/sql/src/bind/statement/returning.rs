@@ -1,7 +1,9 @@
 //! The `RETURNING` list of an `INSERT`, an `UPDATE` or a `DELETE`.
 
 use datafusion::sql::sqlparser::ast::SelectItem;
-use seamline_core::Result;
+use seamline_core::access::Privileges;
+use seamline_core::rights::Need;
+use seamline_core::{RelationId, Result};
 
 use crate::bind::expr::array::array_of;
 use crate::bind::{Binder, Clause};
@@ -17,6 +19,7 @@ impl Binder<'_> {
     /// The statement for `mutation`, with `items` over the table's `row`, which is in scope.
     pub(super) fn returning(
         &mut self,
+        table: RelationId,
         mutation: Mutation,
         items: &[SelectItem],
         row: Vec<Var>,
@@ -28,6 +31,9 @@ impl Binder<'_> {
         })?;
         refuse([(series.is_some() || !self.scope().subqueries.is_empty(), "a subquery or a set in RETURNING")])?;
         let (names, values): (Vec<_>, Vec<_>) = outputs.into_iter().map(|(name, value)| (name, value.settle())).unzip();
+        if values.iter().flat_map(Scalar::columns).next().is_some() {
+            self.need(Need::on(table, Privileges::SELECT));
+        }
         let fields = names.into_iter().zip(&values).map(|(name, value)| Field { name, ty: value.ty }).collect();
         Ok(Statement::Returning(Box::new(Returning { mutation, row, matching, values, fields })))
     }

@@ -1,7 +1,9 @@
 //! `SUBSCRIBE` and `VERIFY`, which each look at one stored relation as a whole.
 
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
+use seamline_core::access::Privileges;
 use seamline_core::catalog::{Noun, Relation, Sql};
+use seamline_core::rights::Need;
 use seamline_core::{Epoch, Result, SqlState};
 
 use crate::bind::{Binder, Clause, Zones};
@@ -33,6 +35,7 @@ impl Binder<'_> {
             let message = format!("\"{}\" is not a table or a materialized view", relation.name);
             return Err(SqlState::WRONG_KIND.error(message));
         }
+        self.need(Need::on(id, Privileges::SELECT));
         self.note_followed(relation)?;
         let fields = fields([("_epoch", Type::BigInt), ("_weight", Type::BigInt)], relation);
         let guarded = (0..fields.len()).filter(|&at| fields[at].ty.has_jsonb() && self.has_other_key_order()).collect();
@@ -53,6 +56,7 @@ impl Binder<'_> {
         let Some(sql) = view.sql().filter(|_| view.noun() == Noun::MaterializedView) else {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a materialized view", view.name)));
         };
+        self.need(Need::on(id, Privileges::SELECT));
         self.rebound = Some(id);
         let query = definition::query(sql, self.context.catalog);
         let visible = view.visible();

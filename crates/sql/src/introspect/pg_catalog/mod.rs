@@ -3,6 +3,7 @@
 //! They are tables and views like any others, so a client's query is simply run. `schema.sql` declares them, [`rows`]
 //! fills the tables, and [`names`] answers for the functions that turn an OID into a name or a definition.
 
+pub mod access;
 pub mod names;
 mod objects;
 mod rows;

@@ -4,9 +4,11 @@
 use std::collections::HashSet;
 
 use seamline_core::Catalog;
-use seamline_core::user::Role;
 
-use super::objects::{ARRAY_IN, Class, PG_CATALOG, classes, indexes, receiver, relations, roles, schema_oid, schemas};
+use super::access::roles;
+use super::objects::{
+    ARRAY_IN, Class, PG_CATALOG, classes, comments, indexes, receiver, relations, schema_oid, schemas,
+};
 use crate::introspect::definition;
 use crate::parse::{quote, quote_qualified, quote_relation};
 use crate::value::{Object, Type};
@@ -65,14 +67,13 @@ pub fn is_visible(catalog: &Catalog, path: &[String]) -> Entries {
     with_visibility(catalog, path).into_iter().map(|(class, is_visible)| entry(class.oid, is_visible)).collect()
 }
 
-/// `reader`, `writer` or `admin`, by a user's name.
-pub fn role_of_user(catalog: &Catalog, _: &[String]) -> Entries {
-    let open = catalog.users().is_empty().then(|| entry("seamline", Role::Admin.name()));
-    catalog.users().iter().map(|(name, user)| entry(name, user.role.name())).chain(open).collect()
+/// By an object, and the number of its column or 0.
+pub fn description(catalog: &Catalog, _: &[String]) -> Entries {
+    comments(catalog).map(|(_, oid, column, text)| entry(format!("{oid} {column}"), text)).collect()
 }
 
 pub fn role(catalog: &Catalog, _: &[String]) -> Entries {
-    roles(catalog).map(|(oid, name, _)| entry(oid, name)).collect()
+    roles(catalog).map(|(oid, role)| entry(oid, role)).collect()
 }
 
 pub fn view_definition(catalog: &Catalog, _: &[String]) -> Entries {

@@ -1,15 +1,14 @@
 //! What the catalog lists, each with an OID that lasts as long as it does.
 
-use std::iter::once;
-
+use seamline_core::access::Securable;
 use seamline_core::catalog::{Kind, Relation, name};
-use seamline_core::user::Role;
 use seamline_core::{Catalog, RelationId};
 
 use super::TABLES;
 use crate::introspect::system::SystemView;
 use crate::value::Type;
 
+pub const DATABASE: u32 = 5;
 pub const PG_CATALOG: u32 = 11;
 const PUBLIC: u32 = 2200;
 pub const SEAMLINE: u32 = 13_001;
@@ -19,13 +18,17 @@ pub const ARRAY_IN: u32 = 750;
 
 const ARRAY_RECV: u32 = 2400;
 const FIRST_OF_RECEIVERS: u32 = 5000;
-const OWNER: u32 = 10;
 const FIRST_OF_SYSTEM: u32 = 12_000;
 const FIRST_OF_USERS: u32 = 16_384;
 
 /// The OID of a user's relation. The next three are for its primary key's index, that constraint, and a view's rule.
 pub fn oid(id: RelationId) -> u32 {
     FIRST_OF_USERS + 4 * id.0
+}
+
+/// The reverse of [`oid`], for any of those four.
+pub fn id_of(oid: u32) -> RelationId {
+    RelationId((oid - FIRST_OF_USERS) / 4)
 }
 
 /// The OID and the name of PostgreSQL's function that reads a type's binary format. ADBC identifies types by those names.
@@ -61,6 +64,8 @@ pub struct Class<'a> {
     pub columns: Vec<(&'a str, Type)>,
     /// What it is, unless it is an index or the system's.
     pub relation: Option<&'a Relation>,
+    /// The relation whose owner it has, unless it is the system's.
+    pub id: Option<RelationId>,
 }
 
 pub struct Index<'a> {
@@ -109,7 +114,15 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
         };
         let ((schema, name), columns) =
             (name::split(&relation.name), columns(relation, relation.visible().into_iter()));
-        Class { oid, schema: schema_oid(schema), name: name.into(), kind, columns, relation: Some(relation) }
+        Class {
+            oid,
+            schema: schema_oid(schema),
+            name: name.into(),
+            kind,
+            columns,
+            relation: Some(relation),
+            id: Some(id_of(oid)),
+        }
     });
     let indexes = indexes(catalog).map(|Index { oid, name, table, key, .. }| Class {
         oid,
@@ -118,23 +131,42 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
         kind: 'i',
         columns: columns(table.1, key.iter().copied()),
         relation: None,
+        id: Some(id_of(oid)),
     });
     let tables = TABLES.iter().map(|table| (PG_CATALOG, 'r', table.name.as_str(), table.columns.as_slice()));
     let views = SystemView::ALL.iter().map(|view| (SEAMLINE, 'v', view.name(), view.columns()));
     let system = tables.chain(views).zip(FIRST_OF_SYSTEM..).map(|((schema, kind, name, columns), oid)| {
-        let oid = match name {
-            "pg_class" => PG_CLASS,
-            "pg_rewrite" => PG_REWRITE,
-            _ => oid,
-        };
-        Class { oid, schema, name: name.into(), kind, columns: columns.to_vec(), relation: None }
+        let oid = if schema == PG_CATALOG { catalog_oid(name) } else { oid };
+        Class { oid, schema, name: name.into(), kind, columns: columns.to_vec(), relation: None, id: None }
     });
     relations.chain(indexes).chain(system).collect()
 }
 
-/// Each role's OID and name, and whether it is an administrator. The first owns everything.
-pub fn roles(catalog: &Catalog) -> impl Iterator<Item = (u32, &str, bool)> {
-    let users = catalog.users().iter().filter(|(name, _)| *name != "seamline");
-    let users = users.map(|(name, user)| (user.id as u32 | 1 << 30, name.as_str(), user.role == Role::Admin));
-    once((OWNER, "seamline", true)).chain(users)
+/// `attnum` counts the columns that SQL sees, from 1.
+pub fn attribute_number(relation: &Relation, column: usize) -> usize {
+    relation.visible().iter().position(|&index| index == column).map_or(0, |place| place + 1)
+}
+
+/// The OID of a table of `pg_catalog`. Those that clients know by number have PostgreSQL's.
+pub fn catalog_oid(table: &str) -> u32 {
+    match table {
+        "pg_class" => PG_CLASS,
+        "pg_database" => 1262,
+        "pg_namespace" => 2615,
+        "pg_rewrite" => PG_REWRITE,
+        _ => FIRST_OF_SYSTEM + TABLES.iter().position(|it| it.name == table).expect("one of the tables") as u32,
+    }
+}
+
+/// Each comment, after the table of `pg_catalog` that lists its object, the object's OID, and its column's number or 0.
+pub fn comments(catalog: &Catalog) -> impl Iterator<Item = (&'static str, u32, usize, &str)> {
+    catalog.comments().iter().filter_map(|(on, text)| match on {
+        (Securable::Relation(id), None) => Some(("pg_class", oid(*id), 0, &**text)),
+        (Securable::Relation(id), Some(column)) => {
+            let number = attribute_number(catalog.get(*id)?, *column);
+            (number > 0).then_some(("pg_class", oid(*id), number, &**text))
+        }
+        (Securable::Schema(name), _) => Some(("pg_namespace", schema_oid(name), 0, &**text)),
+        _ => Some(("pg_database", DATABASE, 0, &**text)),
+    })
 }

@@ -4,20 +4,23 @@ use std::collections::BTreeSet;
 use std::iter::repeat;
 
 use arrow::array::ArrayRef;
-use seamline_core::catalog::Relation;
+use seamline_core::access::{Principal, Securable};
 use seamline_core::catalog::name::split;
+use seamline_core::rights::Rights;
 use seamline_core::{Catalog, Result};
 
 use super::CatalogTable;
+use super::access::{granted_items, items, role_oid, roles};
 use super::objects::{
-    ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, classes, indexes, oid, receiver, relations, roles, schema_oid,
-    schemas,
+    ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, attribute_number, catalog_oid, classes, comments, id_of, indexes,
+    oid, receiver, relations, schema_oid, schemas,
 };
 use crate::introspect::system::parse_rows;
 use crate::value::{Type, array};
 
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
+const FIRST_OF_DEFAULTS: u32 = 1 << 28;
 
 /// The values of those columns that don't have their default.
 type Row = Vec<(&'static str, String)>;
@@ -43,10 +46,17 @@ impl CatalogTable {
 fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
     let views = || relations(catalog).filter_map(|(oid, view)| Some((oid, view.sql()?)));
     match table {
-        "pg_namespace" => schemas(catalog).map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
+        "pg_namespace" => {
+            let access = |name: &str| owner_and_grants(catalog, &Securable::Schema(name.into()), "nspowner", "nspacl");
+            schemas(catalog).map(|(oid, name)| [row![oid: oid, nspname: name], access(name)].concat()).collect()
+        }
         "pg_class" => {
             let indexed = indexes(catalog).map(|index| index.table.0).collect();
-            classes(catalog).iter().map(|it| class(it, &indexed)).collect()
+            let access = |class: &Class| {
+                let all = class.id.map(|id| owner_and_grants(catalog, &Securable::Relation(id), "relowner", "relacl"));
+                all.into_iter().flatten().take(if class.kind == 'i' { 1 } else { 2 }).collect()
+            };
+            classes(catalog).iter().map(|it| [class(it, &indexed), access(it)].concat()).collect()
         }
         "pg_attribute" => classes(catalog).iter().flat_map(attributes).collect(),
         "pg_attrdef" => {
@@ -80,13 +90,91 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
             BTreeSet::from_iter(edges).into_iter().map(edge).collect()
         }
         "pg_am" => vec![row![oid: HEAP, amname: "heap", amtype: 't'], row![oid: BTREE, amname: "btree", amtype: 'i']],
-        "pg_database" => vec![Row::new()],
-        "pg_roles" => {
-            let role = |(oid, name, admin): (u32, &str, bool)| row![oid: oid, rolname: name, rolsuper: admin, rolcreaterole: admin];
-            roles(catalog).map(role).collect()
+        "pg_database" => vec![owner_and_grants(catalog, &Securable::Database, "datdba", "datacl")],
+        "pg_description" | "pg_shdescription" => {
+            let listed = comments(catalog).filter(|(of, ..)| (*of == "pg_database") == (table == "pg_shdescription"));
+            let comment = |(of, oid, column, text): (_, u32, usize, &str)| row![classoid: catalog_oid(of), objoid: oid, objsubid: column, description: text];
+            listed.map(comment).collect()
         }
+        "pg_roles" => roles(catalog).map(|(oid, it)| role(catalog, oid, it)).collect(),
+        "pg_auth_members" => roles(catalog).flat_map(|(oid, it)| memberships(catalog, oid, &it)).collect(),
+        "pg_db_role_setting" => {
+            let setting = |role| Some(row![setrole: role_oid(catalog, role), setconfig: settings(catalog, role)?]);
+            catalog.settings().keys().filter_map(setting).collect()
+        }
+        "pg_default_acl" => default_privileges(catalog),
+        "pg_table_grants" => relations(catalog).flat_map(|(oid, _)| grants(catalog, oid)).collect(),
         _ => Vec::new(),
     }
+}
+
+/// An object's values for these two columns.
+fn owner_and_grants(catalog: &Catalog, object: &Securable, owner: &'static str, grants: &'static str) -> Row {
+    let owner = (owner, role_oid(catalog, &catalog.acl(object).owner).to_string());
+    [owner].into_iter().chain(granted_items(catalog, object).map(|items| (grants, items))).collect()
+}
+
+fn settings(catalog: &Catalog, role: &Principal) -> Option<String> {
+    array::join(catalog.settings().get(role)?.iter().map(|(name, value)| Some(format!("{name}={value}")))).ok()
+}
+
+fn role(catalog: &Catalog, oid: u32, role: Principal) -> Row {
+    let (user, is_admin) = (catalog.user(&role), Rights::of(catalog, role.clone()).is_admin());
+    let mut row = row![
+        oid: oid,
+        rolname: role,
+        rolsuper: is_admin,
+        rolcreaterole: is_admin,
+        rolinherit: user.is_none_or(|user| user.inherits),
+        rolcanlogin: user.map_or(is_admin && catalog.is_open(), |user| user.has_login),
+    ];
+    row.extend(settings(catalog, &role).map(|settings| ("rolconfig", settings)));
+    row
+}
+
+fn memberships(catalog: &Catalog, oid: u32, member: &Principal) -> Vec<Row> {
+    let Some(user) = catalog.user(member) else { return Vec::new() };
+    let mut groups = user.member_of.clone();
+    user.role.into_iter().for_each(|role| _ = groups.entry(Principal::BuiltIn(role)).or_default());
+    // That shows as `rolsuper`.
+    groups.remove(&Principal::ADMIN);
+    groups
+        .iter()
+        .map(|(group, option)| row![roleid: role_oid(catalog, group), member: oid, admin_option: option])
+        .collect()
+}
+
+fn default_privileges(catalog: &Catalog) -> Vec<Row> {
+    let defaults = catalog.acls().zip(FIRST_OF_DEFAULTS..).filter_map(|((object, acl), oid)| {
+        let kind = match object {
+            Securable::FutureRelations(..) => 'r',
+            Securable::FutureSchemas(_) => 'n',
+            _ => return None,
+        };
+        Some(row![
+            oid: oid,
+            defaclrole: role_oid(catalog, &acl.owner),
+            defaclnamespace: object.schema().map_or(0, schema_oid),
+            defaclobjtype: kind,
+            defaclacl: items(acl),
+        ])
+    });
+    defaults.collect()
+}
+
+/// A row for each privilege of each grant on a relation.
+fn grants(catalog: &Catalog, relation: u32) -> Vec<Row> {
+    let acl = catalog.acl(&Securable::Relation(id_of(relation)));
+    let singles = acl.grants.iter().flat_map(|grant| repeat(grant).zip(grant.privileges.each()));
+    Vec::from_iter(singles.map(|(grant, (one, name, _))| {
+        row![
+            relation: relation,
+            grantor: role_oid(catalog, &grant.grantor),
+            grantee: role_oid(catalog, &grant.grantee),
+            privilege_type: name,
+            is_grantable: grant.grantable.contains(one) || grant.grantee == acl.owner,
+        ]
+    }))
 }
 
 fn class(class: &Class, indexed: &BTreeSet<u32>) -> Row {
@@ -101,11 +189,6 @@ fn class(class: &Class, indexed: &BTreeSet<u32>) -> Row {
         relhasrules: matches!(class.kind, 'v' | 'm'),
         relispopulated: class.relation.is_none_or(|relation| relation.is_ready()),
     ]
-}
-
-/// `attnum` counts the columns that SQL sees, from 1.
-fn attribute_number(relation: &Relation, column: usize) -> usize {
-    relation.visible().iter().position(|&index| index == column).map_or(0, |place| place + 1)
 }
 
 fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {

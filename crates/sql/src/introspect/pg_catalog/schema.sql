@@ -68,14 +68,24 @@ CREATE TABLE pg_catalog.pg_database (
 CREATE TABLE pg_catalog.pg_roles (
     rolname text, rolsuper bool, rolinherit bool DEFAULT 't', rolcreaterole bool, rolcreatedb bool DEFAULT 'f',
     rolcanlogin bool DEFAULT 't', rolreplication bool DEFAULT 'f', rolconnlimit int DEFAULT '-1',
-    rolvaliduntil timestamptz, rolbypassrls bool DEFAULT 'f', oid oid
+    rolvaliduntil timestamptz, rolbypassrls bool DEFAULT 'f', rolconfig text[], oid oid
 );
+
+CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid DEFAULT '10', admin_option bool);
+
+CREATE TABLE pg_catalog.pg_db_role_setting (setdatabase oid DEFAULT '0', setrole oid, setconfig text[]);
+
+CREATE TABLE pg_catalog.pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype text, defaclacl text[]);
+
+-- Not PostgreSQL's. It has what `aclexplode` gives there for each `relacl`.
+CREATE TABLE pg_catalog.pg_table_grants (relation oid, grantor oid, grantee oid, privilege_type text, is_grantable bool);
+
+CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int, description text);
+CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, objsubid int, description text);
 
 -- What Seamline has none of.
 
-CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
 CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
-CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int, description text);
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
 CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
@@ -125,18 +135,33 @@ FROM pg_catalog.pg_index JOIN pg_catalog.pg_class t ON t.oid = indrelid JOIN pg_
     JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace;
 
 CREATE VIEW pg_catalog.pg_user AS
-SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_catalog.pg_roles;
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolconfig AS useconfig
+FROM pg_catalog.pg_roles WHERE rolcanlogin;
+
+-- Unlike PostgreSQL's, these two list materialized views too, so that a tool can see which of their grants to revoke.
+CREATE VIEW information_schema.table_privileges AS
+SELECT pg_get_userbyid(grantor) AS grantor, coalesce(pg_get_userbyid(grantee), 'PUBLIC') AS grantee,
+    'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name, privilege_type,
+    CASE WHEN is_grantable THEN 'YES' ELSE 'NO' END AS is_grantable,
+    CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM pg_catalog.pg_table_grants JOIN pg_catalog.pg_class c ON c.oid = relation
+    JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+WHERE grantee = 0 OR pg_has_role(grantor, 'USAGE') OR pg_has_role(grantee, 'USAGE');
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');
 
 CREATE VIEW information_schema.schemata AS
 SELECT 'seamline' AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner
-FROM pg_catalog.pg_namespace;
+FROM pg_catalog.pg_namespace WHERE pg_has_role(nspowner, 'USAGE') OR has_schema_privilege(oid, 'CREATE, USAGE');
 
 -- As in PostgreSQL, these leave materialized views out.
 CREATE VIEW information_schema.tables AS
 SELECT 'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name,
     CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
     CASE WHEN relkind = 'r' AND nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
-FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v');
+FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'v') AND has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, SELECT WITH GRANT OPTION');
 
 CREATE VIEW information_schema.views AS
 SELECT 'seamline' AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition,
@@ -164,7 +189,7 @@ FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
     JOIN pg_catalog.pg_type t ON t.oid = atttypid
     LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'v');
+WHERE relkind IN ('r', 'v') AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, SELECT WITH GRANT OPTION');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT 'seamline' AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
