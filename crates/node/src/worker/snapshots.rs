@@ -269,6 +269,7 @@ impl Snapshot for Pinned {
         self.commit.confirmed_time
     }
 
+    #[allow(clippy::misnamed_getters, reason = "clients get the catalog that is visible to them")]
     fn catalog(&self) -> &Arc<Catalog> {
         &self.visible_catalog
     }
