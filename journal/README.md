@@ -82,6 +82,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [fused-flows](fused-flows.md) | one operator for the views that read the same rows; small groups; cut-offs |
 | [pending-totals](pending-totals.md) | views of sums whose rows are computed by reads |
 | [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
+| [serving](serving.md) | an application's lookups and batches, beside PostgreSQL |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 

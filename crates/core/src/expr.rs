@@ -111,6 +111,8 @@ pub struct Selection {
     pub filter: Option<Expr>,
     /// Facts that `filter` implies. If they pin the relation's key, rows are looked up instead of scanned.
     pub pins: Vec<Pin>,
+    /// Whether the pins list whole keys, the nth values of all making one. Otherwise any combination of their values is one.
+    pub pins_are_keys: bool,
     /// More such facts, each of one value that its column is not below. They may narrow a scan to a range of keys.
     pub floors: Vec<Pin>,
     /// The same, of values that columns are not above.
@@ -122,7 +124,7 @@ impl Selection {
     pub fn moved(&self, place: impl Fn(usize) -> usize) -> Self {
         let moved = |pins: &[Pin]| pins.iter().map(|pin| Pin { column: place(pin.column), ..pin.clone() }).collect();
         let (pins, floors, ceilings) = (moved(&self.pins), moved(&self.floors), moved(&self.ceilings));
-        Self { filter: self.filter.as_ref().map(|filter| filter.moved(&place)), pins, floors, ceilings }
+        Self { filter: self.filter.as_ref().map(|filter| filter.moved(&place)), pins, floors, ceilings, ..*self }
     }
 }
 

@@ -78,6 +78,11 @@ impl Index {
         self.order.iter().copied().chain(self.rest.iter().copied().map(SortKey::ascending))
     }
 
+    /// Its key, and then the columns that order a key's rows: what `CREATE INDEX` lists.
+    pub fn listed(&self) -> Vec<usize> {
+        self.key.iter().copied().chain(self.order.iter().map(|by| by.column)).collect()
+    }
+
     /// Whether the order of a key's rows matters to its reader.
     pub fn is_ordered(&self) -> bool {
         !self.order.is_empty()

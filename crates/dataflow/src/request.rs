@@ -18,6 +18,7 @@ use crate::backfill::shared_scan;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
 use crate::host::run_on;
+use crate::lookup::{LookedUp, LookupRead};
 use crate::profile::Profile;
 use crate::sample::SampleRead;
 use crate::selection::{HistoryRead, PageRead, Selected};
@@ -25,6 +26,16 @@ use crate::selection::{HistoryRead, PageRead, Selected};
 /// A part of a read, or a backfill's step.
 #[derive(Serialize, Deserialize)]
 pub struct Request(pub(crate) Ask);
+
+impl Request {
+    /// A copy of it, if it is answered in microseconds and with few bytes, or else has to wait for a disk.
+    pub fn if_small(&self) -> Option<Self> {
+        match &self.0 {
+            Ask::Lookup(read) if read.is_small() => Some(Self(Ask::Lookup(read.clone()))),
+            _ => None,
+        }
+    }
+}
 
 /// The answer to a [`Request`].
 #[derive(Serialize, Deserialize)]
@@ -34,6 +45,7 @@ pub struct Response(pub(crate) Reply);
 pub(crate) enum Ask {
     Step(Step),
     Read(PageRead),
+    Lookup(Arc<LookupRead>),
     History(HistoryRead),
     Sample(SampleRead),
     /// Of this view, with the worker's manifest.
@@ -46,6 +58,7 @@ pub(crate) enum Ask {
 pub(crate) enum Reply {
     Stepped(Stepped),
     Read(Selected),
+    Lookup(LookedUp),
     History(Option<History>),
     Sample(Sample),
     Profile(Profile),
@@ -66,7 +79,16 @@ pub trait Caller: Send + Sync {
 
 /// Answers a request, on the threads that suit it.
 pub async fn serve(host: &Host, request: Request) -> Result<Response> {
-    let reply = match request.0 {
+    match request.0 {
+        Ask::Lookup(read) => Ok(Response(Reply::Lookup(read.run(host).await?))),
+        // Their state is so large that moving it would take longer than a lookup.
+        other => Box::pin(serve_large(host, other)).await,
+    }
+}
+
+async fn serve_large(host: &Host, ask: Ask) -> Result<Response> {
+    let reply = match ask {
+        Ask::Lookup(_) => unreachable!("it is small"),
         Ask::Read(read) => Reply::Read(read.run(host).await?),
         Ask::Sample(read) => Reply::Sample(read.run(host).await?),
         Ask::Profile(view, manifest) => Reply::Profile(Profile::of_worker(host, view, manifest).await?),

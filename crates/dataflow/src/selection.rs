@@ -1,5 +1,6 @@
 //! Finding the rows that a read or a DML statement is about. Unlike a flow, these see only rows that really are there.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use seamline_core::cancel::Cancel;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::memory::metered;
 use seamline_core::plan::SortKey;
-use seamline_core::{Changes, Epoch, Extent, Member, Partition, Result, SqlState, batches};
+use seamline_core::{Changes, Commit, Epoch, Extent, Member, Partition, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Manifest, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -29,9 +30,9 @@ const SMALL_KEY_BYTES: usize = 1024;
 /// Scans of more rows than this give way to epochs.
 const LARGE_READ_ROWS: u64 = 1 << 20;
 /// The most work, in the units of a cancellation's checkpoints, that a page does without queueing: a few milliseconds.
-const SMALL_PAGE_WORK: usize = 1 << 20;
+pub(crate) const SMALL_PAGE_WORK: usize = 1 << 20;
 /// The most that it does among those of short reads: tens of milliseconds.
-const CHEAP_PAGE_WORK: usize = 1 << 24;
+pub(crate) const CHEAP_PAGE_WORK: usize = 1 << 24;
 
 /// A [`Selection`], with its pins turned into keys where they can be.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,13 +44,14 @@ pub(crate) struct Selector {
     finalizer: Option<Arc<Finalizer>>,
 }
 
-/// A range of keys. They are hashed, so it has a part in every partition.
+/// A range of rows. Keys are hashed, so it has a part in every partition, unless it lies within one key.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Span {
     range: Range<Key>,
-    /// How many of the key's columns it narrows.
+    /// How many leading columns of the order it narrows, and how many of those to one value.
     pub columns: usize,
-    partition_count: usize,
+    pub fixed: usize,
+    pub partitions: Range<Partition>,
 }
 
 /// Some of the selected rows.
@@ -62,13 +64,17 @@ pub(crate) struct Selected {
 
 impl Selector {
     pub fn new(selection: &Selection, layout: &Layout, partition_count: usize) -> Self {
-        let (span, filter) = (Span::of(selection, layout, partition_count), selection.filter.clone());
-        Self { span, filter, ..Self::default() }.among(pinned_keys(&selection.pins, layout), layout, partition_count)
+        let span = Some(Span::of(selection, layout, layout.key().len(), partition_count)).filter(|it| it.columns > 0);
+        let (keys, filter) = (pinned_keys(selection, layout, MAX_PINNED_KEYS), selection.filter.clone());
+        Self { span, filter, ..Self::default() }.among(keys, layout, partition_count)
     }
 
     /// Is greater for one that is likely to look at fewer rows.
     pub fn narrowness(&self) -> impl Ord + use<> {
-        (self.keys.is_some(), self.span.as_ref().map(|span| span.columns))
+        (
+            self.keys.is_some() || self.span.as_ref().is_some_and(|it| it.partitions.len() == 1),
+            self.span.as_ref().map(|span| span.columns),
+        )
     }
 
     /// The same, for a [`PageRead`] of a view that may have pending totals.
@@ -128,10 +134,7 @@ impl Selector {
                 let places = keys.rows(&layout);
                 (0..keys.len()).map(|key| places.key(key)..places.key(key).successor()).collect()
             }
-            (None, Some(Span { range, partition_count, .. })) => {
-                let part = |partition| range.start.in_partition(partition)..range.end.in_partition(partition);
-                (0..*partition_count as Partition).map(part).collect()
-            }
+            (None, Some(span)) => span.ranges().collect(),
             (None, None) => vec![Key::everything()],
         };
         ranges.retain(|range| !range.is_empty() && from < range.end);
@@ -160,18 +163,38 @@ impl Selector {
 }
 
 impl Span {
-    /// That of the key's leading columns that have one value each, and of the next column's floor and ceiling.
-    fn of(selection: &Selection, layout: &Layout, partition_count: usize) -> Option<Self> {
+    /// That of the leading columns that have one value each, and of the next column's floor and ceiling; among the first `depth` of the order.
+    pub fn of(selection: &Selection, layout: &Layout, depth: usize, partition_count: usize) -> Self {
         let value = |pins, column| values_of(pins, column, layout).filter(|values| values.len() == 1).cloned();
-        let key = layout.key_columns();
-        let fixed = Vec::from_iter(key.iter().map_while(|&column| value(&selection.pins, column)));
-        let [floor, ceiling] = [&selection.floors, &selection.ceilings].map(|pins| value(pins, *key.get(fixed.len())?));
+        let order = &layout.order()[..depth];
+        let fixed = Vec::from_iter(order.iter().map_while(|by| value(&selection.pins, by.column)));
+        let next = order.get(fixed.len()).filter(|by| !by.descending);
+        let [floor, ceiling] = [&selection.floors, &selection.ceilings].map(|pins| value(pins, next?.column));
         let columns = fixed.len() + usize::from(floor.is_some() || ceiling.is_some());
         let place = |last: Option<ArrayRef>| {
             let values = Vec::from_iter(fixed.iter().cloned().chain(last));
-            Rows::new(&[0], &values, &Vec::from_iter((0..values.len()).map(SortKey::ascending))).key(0)
+            let order = order.iter().zip(0..values.len()).map(|(by, column)| SortKey { column, ..*by });
+            Rows::new(&[0], &values, &Vec::from_iter(order)).key(0)
         };
-        (columns > 0).then(|| Self { range: place(floor)..place(ceiling).successor(), columns, partition_count })
+        let partitions = match fixed.get(..layout.key().len()).filter(|key| !key.is_empty()) {
+            Some(key) => {
+                let key = Changes { columns: key.to_vec(), weights: vec![1].into() };
+                let only = layout.of_key().partitions(&key, partition_count)[0];
+                only..only + 1
+            }
+            None => 0..partition_count as Partition,
+        };
+        Self { range: place(floor)..place(ceiling).successor(), columns, fixed: fixed.len(), partitions }
+    }
+
+    /// Its part in each partition.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<Key>> {
+        self.partitions.clone().map(|it| self.range.start.in_partition(it)..self.range.end.in_partition(it))
+    }
+
+    /// The members of a commit that have those.
+    pub fn owners(&self, commit: &Commit) -> BTreeSet<usize> {
+        self.partitions.clone().map(|partition| commit.ownership.owner(partition)).collect()
     }
 }
 
@@ -219,7 +242,8 @@ impl PageRead {
         let Selector { keys, span, .. } = &self.selector;
         let begins_scan = keys.is_none() && span.is_none() && self.from == Key::default();
         let is_small = begins_scan || keys.as_ref().is_some_and(|keys| keys.rows() <= FEW_KEYS);
-        let is_large = !is_small && keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
+        let is_of_keys = keys.is_some() || span.as_ref().is_some_and(|it| it.partitions.len() == 1);
+        let is_large = !is_small && !is_of_keys && trace.stored_rows() > LARGE_READ_ROWS;
         let bytes = if begins_scan { self.bytes.min(FIRST_PAGE_BYTES) } else { self.bytes };
         let shared = Arc::new((self, trace));
         let page = |host: Host| {
@@ -277,12 +301,22 @@ fn values_of<'a>(pins: &'a [Pin], column: usize, layout: &Layout) -> Option<&'a 
     (*values.data_type() == layout.types()[column]).then_some(values)
 }
 
-/// Every combination of the key columns' values, if each is pinned.
-fn pinned_keys(pins: &[Pin], layout: &Layout) -> Option<Changes> {
+/// The keys that a selection pins, if it pins each of their columns, and there are at most `max_keys`.
+pub(crate) fn pinned_keys(
+    Selection { pins, pins_are_keys, .. }: &Selection,
+    layout: &Layout,
+    max_keys: usize,
+) -> Option<Changes> {
     let values: Vec<_> =
         layout.key_columns().into_iter().map(|column| values_of(pins, column, layout)).collect::<Option<_>>()?;
+    if let Some(count) = values.first().map(|it| it.len())
+        && (*pins_are_keys || values.len() == 1)
+    {
+        let columns = values.into_iter().cloned().collect();
+        return (count <= max_keys).then(|| Changes { columns, weights: vec![1; count].into() });
+    }
     let count = values.iter().try_fold(1usize, |count, values| count.checked_mul(values.len()));
-    let count = count.filter(|&count| count <= MAX_PINNED_KEYS)?;
+    let count = count.filter(|&count| count <= max_keys)?;
     let (mut columns, mut period) = (Vec::new(), 1);
     for values in values {
         let rows = UInt32Array::from_iter_values((0..count).map(|key| (key / period % values.len()) as u32));

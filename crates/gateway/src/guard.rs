@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
 use std::time::Duration;
 
 use seamline_core::cancel::Cancel;
@@ -80,6 +81,13 @@ async fn settled(account: &Account) {
     while account.is_overdrawn() {
         sleep(RELEASE_TIME / 100).await;
     }
+}
+
+/// Makes a future on the heap, outside its caller's frame. A caller's state and frame are as large as its rarest branch needs, and
+/// are copied and probed on every path, so the large futures beside a hot path are made by this.
+#[inline(never)]
+pub fn out_of_line<F: Future>(make: impl FnOnce() -> F) -> Pin<Box<F>> {
+    Box::pin(make())
 }
 
 /// A task's result, with its panic as an error.

@@ -8,12 +8,14 @@ use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::Result;
 use seamline_core::binding::Binding;
 use seamline_core::ipc::column_bytes;
+use seamline_core::memory::measured;
 
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};
-use crate::read::{Field, Query};
+use crate::read::{Field, LookupPlan, Query};
 use crate::scalar::Scalar;
 use crate::statement::Statement;
+use crate::statement::batch::RowWrites;
 use crate::statement::explain::Explain;
 use crate::statistics::Statistics;
 use crate::value::{CHARACTER_OID, CHARACTERS_OID, Type};
@@ -23,6 +25,10 @@ const MAX_PUBLIC_BYTES: usize = 1024;
 
 /// The most bytes of a text, with its parameters, that is likely to be parsed and planned in microseconds.
 pub const SHORT_TEXT_BYTES: usize = 1024;
+
+/// The most bytes of a text that gets a generic plan, and of such a plan that a session keeps.
+const MAX_GENERIC_TEXT_BYTES: usize = 16 << 10;
+const MAX_KEPT_PLAN_BYTES: usize = 64 << 10;
 
 /// Splits a text into statements and parses them all.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
@@ -117,10 +123,21 @@ impl Parsed {
         self.tag
     }
 
-    /// Whether it is a query of at most [`SHORT_TEXT_BYTES`], with these parameters.
-    pub fn is_short_query(&self, parameters: &[(Type, ArrayRef)]) -> bool {
+    /// Whether it reads or writes rows, and has at most [`SHORT_TEXT_BYTES`] with these parameters.
+    pub fn is_short(&self, parameters: &[(Type, ArrayRef)]) -> bool {
         let parameter_bytes: usize = parameters.iter().map(|(_, value)| column_bytes(value)).sum();
-        matches!(*self.syntax, Syntax::Query(_)) && self.text.len() + parameter_bytes <= SHORT_TEXT_BYTES
+        self.is_of_rows() && self.text.len() + parameter_bytes <= SHORT_TEXT_BYTES
+    }
+
+    fn is_of_rows(&self) -> bool {
+        matches!(*self.syntax, Syntax::Query(_) | Syntax::Insert(_) | Syntax::Update(_) | Syntax::Delete(_))
+    }
+
+    /// Its text, if it may have a generic plan. That then serves all statements with this text and the same types of parameters.
+    pub fn text_of_plan(&self) -> Option<&Arc<str>> {
+        Some(&self.text).filter(|text| {
+            self.is_of_rows() && self.is_alone && self.characters.is_empty() && text.len() <= MAX_GENERIC_TEXT_BYTES
+        })
     }
 
     /// Whether it has a query with a `FROM` that names anything.
@@ -161,6 +178,37 @@ impl Parsed {
     /// Plans it, given each parameter's type and its value as an array of one row.
     pub fn plan(&self, context: &Context, parameters: &[(Type, ArrayRef)]) -> Result<Statement> {
         self.plan_with(context, parameters, None).map(|(statement, _)| statement)
+    }
+
+    /// Its generic plan as lookups, if it is a query that has one.
+    pub fn plan_lookups(&self, context: &Context, parameters: &[Type]) -> Option<LookupPlan> {
+        let (plan, bytes) = measured(|| match self.plan_generic(context, parameters, Some(parameters.len()))? {
+            Statement::Query(query) => query.as_lookups(context.catalog),
+            _ => None,
+        });
+        plan.filter(|_| bytes <= MAX_KEPT_PLAN_BYTES)
+    }
+
+    /// An execution of it for each row of the `parameters`, if it writes one row each time.
+    pub fn plan_for_each(&self, context: &Context, parameters: &[(Type, ArrayRef)]) -> Result<Option<RowWrites>> {
+        let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
+        match (self.plan_generic(context, &types, None), values.first().map(|values| values.len())) {
+            (Some(Statement::Mutation(mutation)), Some(count)) => {
+                RowWrites::of(mutation, context.catalog, values, count)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// `None` if it fails, or can't be planned without its parameters' values.
+    fn plan_generic(&self, context: &Context, types: &[Type], now_parameter: Option<usize>) -> Option<Statement> {
+        // The binder checks the values of those.
+        types.iter().all(|ty| ty.foreign().is_none()).then_some(())?;
+        let parameters = types.iter().map(|&ty| Parameter { ty: Some(ty), value: None }).collect();
+        let mut binder = Binder::new(context, &self.text, parameters, false);
+        (binder.is_generic, binder.now_parameter) = (true, now_parameter);
+        let statement = binder.statement(&self.syntax).ok()?;
+        binder.with_hindsight(|| Binder::new(context, &self.text, Vec::new(), false)).is_none().then_some(statement)
     }
 
     /// The same, with what [`Statement::statistics`] has found. Returns also its binding, which has the rights that it takes.

@@ -15,7 +15,7 @@ macro_rules! marks {
 }
 
 marks! {
-    Seed StepChecked CommitChecked ReadChecked StatusChecked
+    Seed StepChecked CommitChecked ReadChecked LookupChecked StatusChecked
 
     WorkerCrashed CoordinatorCrashed PowerLost Paused Joined Drained CommitsHeld CrashAtCue
     FailedAfterLanding LandedAfterFailing ReadGarbled CacheDamaged LiveCacheDamaged

@@ -24,7 +24,8 @@ pub(super) fn users(catalog: &Catalog, id: RelationId, column: usize) -> BTreeSe
 
 /// The named indexes that have this column of a relation in their key.
 fn indexes_by(catalog: &Catalog, id: RelationId, column: usize) -> BTreeSet<RelationId> {
-    let is_by = |it: &Relation| it.is_named() && it.index().is_some_and(|it| it.on == id && it.key.contains(&column));
+    let is_by =
+        |it: &Relation| it.is_named() && it.index().is_some_and(|it| it.on == id && it.listed().contains(&column));
     catalog.iter().filter(|(_, index)| is_by(index)).map(|(id, _)| id).collect()
 }
 

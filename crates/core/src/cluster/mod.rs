@@ -3,6 +3,7 @@
 //! Any call may fail with `UNAVAILABLE`, which means that nothing happened. A write or a command may also fail with
 //! `OUTCOME_UNKNOWN`.
 
+mod lookup;
 mod sessions;
 mod status;
 
@@ -18,6 +19,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
+pub use self::lookup::{Lookup, MAX_LOOKUP_BYTES, Top};
 pub use self::sessions::{SessionStatus, Sessions, Signal};
 pub use self::status::{
     CacheStats, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,
@@ -172,6 +174,13 @@ pub trait Snapshot: Send + Sync {
     /// The same of a table's stored rows, even while its source makes it unreadable. This is for its connector.
     async fn read_unchecked(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
         self.read(read).await
+    }
+
+    /// All the rows of a lookup, in no order; or `None` if no key or index leads to them, or they prove to be many.
+    ///
+    /// Fails as [`Self::read`] does.
+    async fn look_up(&self, _lookup: &Lookup) -> Result<Option<RecordBatch>> {
+        Ok(None)
     }
 
     /// A relation's changes from the epoch `since` to this one; or without, all its rows. It ends with progress to this one.

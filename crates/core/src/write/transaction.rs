@@ -85,6 +85,8 @@ pub struct Layer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
     /// One for each key, with all stored columns of the table. Where only its key counts, a row is at -1.
+    ///
+    /// Any further columns are *parameters*: the operation's expressions see them after their other columns.
     pub rows: Changes,
     /// What to do with them.
     pub operation: Operation,
@@ -115,29 +117,43 @@ impl Step {
 }
 
 impl Operation {
+    /// Its filter, and the expressions of its new row.
+    pub fn expressions(&self) -> (Option<&Expr>, &[Expr]) {
+        match self {
+            Self::Delete(filter) => (filter.as_ref(), &[]),
+            Self::Update(filter, row) | Self::Insert(Some(ConflictUpdate { filter, row })) => (filter.as_ref(), row),
+            _ => (None, &[]),
+        }
+    }
+
     /// What each key that it writes has before and after, given a step's `rows` and what each of their keys has.
     pub fn results(&self, rows: &Changes, old: &Changes, compiler: &dyn Compiler) -> Result<(Changes, Changes)> {
-        let existing = old.added();
+        let stored = Vec::from_iter(0..old.columns.len());
+        // The rows that are there, each with the columns of its step's row from `first` on.
+        let existing = |first: usize, filter: &Option<Expr>| {
+            let both =
+                Changes { columns: [&old.columns, &rows.columns[first..]].concat(), weights: old.weights.clone() };
+            passing(&both.added(), filter.as_ref(), compiler)
+        };
         Ok(match self {
-            Self::Expect if old.weights == rows.weights && existing == rows.added() => (old.clone(), old.clone()),
+            Self::Expect if old.weights == rows.weights && old.added() == rows.added() => (old.clone(), old.clone()),
             Self::Expect => (old.slice(0..0), old.slice(0..0)),
             Self::Put => (old.clone(), rows.clone()),
             Self::Delete(filter) => {
-                let old = passing(&existing, filter.as_ref(), compiler)?;
+                let old = existing(stored.len(), filter)?.project(&stored);
                 (old.clone(), old.negated())
             }
             Self::Update(filter, row) => {
-                let old = passing(&existing, filter.as_ref(), compiler)?;
-                (old.clone(), updated(&old, row, compiler)?)
+                let old = existing(stored.len(), filter)?;
+                (old.project(&stored), updated(&old, row, compiler)?.project(&stored))
             }
             Self::Insert(update) => {
-                let proposed = Changes { columns: rows.columns.clone(), weights: old.weights.clone() };
+                let proposed = Changes { weights: old.weights.clone(), ..rows.project(&stored) };
                 let (free, inserted) = (old.negated().added().negated(), proposed.negated().added());
                 let Some(ConflictUpdate { filter, row }) = update else { return Ok((free, inserted)) };
-                let both = Changes { columns: [existing.columns, proposed.added().columns].concat(), ..existing };
-                let (both, own) = (passing(&both, filter.as_ref(), compiler)?, Vec::from_iter(0..rows.columns.len()));
-                let new = updated(&both, row, compiler)?.project(&own);
-                (Changes::concat([&free, &both.project(&own)]), Changes::concat([&inserted, &new]))
+                let both = existing(0, filter)?;
+                let new = updated(&both, row, compiler)?.project(&stored);
+                (Changes::concat([&free, &both.project(&stored)]), Changes::concat([&inserted, &new]))
             }
         })
     }

@@ -46,12 +46,14 @@ type Names = Vec<String>;
 
 /// Where a read finds its rows.
 pub fn read(catalog: &Catalog, read: &Read, partition_count: usize) -> String {
-    let Access { relation, selector, .. } =
-        Access::best(catalog, &Default::default(), &mut Graphs::default(), read, partition_count);
+    let Access { relation, selector, .. } = Access::best(catalog, &Default::default(), read, partition_count);
     let source = title(catalog, catalog.get(relation).expect("a relation that was planned on"));
     match (&selector.keys, &selector.span) {
         (Some(keys), _) => {
             format!("look up {} key{} in {source}", keys.rows(), if keys.rows() == 1 { "" } else { "s" })
+        }
+        (None, Some(span)) if span.partitions.len() < partition_count => {
+            format!("scan a range of 1 key's rows in {source}")
         }
         (None, Some(_)) => format!("scan a range of keys in {source}"),
         (None, None) => format!("scan {source}"),

@@ -2,12 +2,62 @@
 //!
 //! A ready index that doesn't trail is as much of the committed epoch as its relation is, so the choice can't be told from the answer.
 
-use seamline_core::cluster::Read;
-use seamline_core::expr::Expr;
-use seamline_core::{Catalog, RelationId, Trailing};
+use std::sync::Arc;
 
-use crate::graph::Graphs;
-use crate::selection::Selector;
+use seamline_core::cluster::Read;
+use seamline_core::expr::{Expr, Selection};
+use seamline_core::{Catalog, RelationId, Trailing};
+use seamline_store::Layout;
+
+use crate::graph::{Finalizer, Graphs};
+use crate::selection::{Selector, Span};
+
+/// A relation, or one of its indexes.
+pub(crate) struct AccessPath {
+    pub relation: RelationId,
+    pub layout: Arc<Layout>,
+    pub finalizer: Option<Arc<Finalizer>>,
+    /// For an index, the relation's columns that it stores.
+    pub columns: Option<Vec<usize>>,
+}
+
+impl AccessPath {
+    /// A relation's own, and then those of its ready indexes.
+    pub fn all(catalog: &Catalog, id: RelationId) -> impl Iterator<Item = Self> {
+        let indexes = catalog.iter().filter_map(move |(own, relation)| {
+            Some((own, Some(relation.index().filter(|index| index.on == id && relation.is_ready())?.columns())))
+        });
+        let mut graphs = Graphs::default();
+        [(id, None)].into_iter().chain(indexes).map(move |(relation, columns)| Self {
+            relation,
+            layout: graphs.layout(catalog, relation),
+            finalizer: graphs.finalizer(catalog, relation),
+            columns,
+        })
+    }
+
+    /// A read's selection and columns in its own terms, if it can serve that.
+    pub fn translate(&self, read: &Read, trailing: &Trailing) -> Option<(Selection, Vec<usize>)> {
+        let Some(stored) = &self.columns else { return Some((read.selection.clone(), read.columns.clone())) };
+        let tested = read.selection.filter.iter().flat_map(Expr::columns);
+        let mut needed = tested.chain(read.selection.pins.iter().map(|pin| &pin.column)).chain(&read.columns);
+        (trailing.cause(self.relation).is_none() && needed.all(|column| stored.contains(column))).then(|| {
+            let columns = read.columns.iter().map(|&column| self.place(column)).collect();
+            (read.selection.moved(|column| self.place(column)), columns)
+        })
+    }
+
+    /// Where it stores one of the relation's columns.
+    pub fn place(&self, column: usize) -> usize {
+        let place = |stored: &Vec<usize>| stored.iter().position(|&own| own == column).expect("a column of the index");
+        self.columns.as_ref().map_or(column, place)
+    }
+
+    /// How many columns of its order can be searched. A view's totals may stand in for its rows, and share only their key.
+    pub fn depth(&self) -> usize {
+        if self.columns.is_some() { self.layout.order().len() } else { self.layout.key().len() }
+    }
+}
 
 /// A read, in the terms of the relation or the index that serves it.
 pub(crate) struct Access {
@@ -17,36 +67,22 @@ pub(crate) struct Access {
 }
 
 impl Access {
-    pub fn best(
-        catalog: &Catalog,
-        trailing: &Trailing,
-        graphs: &mut Graphs,
-        read: &Read,
-        partition_count: usize,
-    ) -> Self {
-        let mut through = |relation, place: &dyn Fn(usize) -> usize| {
-            let layout = graphs.layout(catalog, relation);
-            let selector = Selector::new(&read.selection.moved(place), &layout, partition_count)
-                .finalizing(graphs.finalizer(catalog, relation));
-            Self { relation, selector, columns: read.columns.iter().map(|&column| place(column)).collect() }
-        };
-        let mut best = through(read.relation, &|column| column);
-        let Some(tested) = read.selection.filter.as_ref().map(Expr::columns).filter(|_| best.selector.keys.is_none())
-        else {
-            return best;
-        };
-        for (id, relation) in catalog.iter() {
-            let Some(index) = relation.index().filter(|index| index.on == read.relation) else { continue };
-            if relation.is_ready()
-                && trailing.cause(id).is_none()
-                && tested.iter().chain(&read.columns).all(|&column| index.place(column).is_some())
+    pub fn best(catalog: &Catalog, trailing: &Trailing, read: &Read, partition_count: usize) -> Self {
+        let mut all = AccessPath::all(catalog, read.relation).filter_map(|path| {
+            let (selection, columns) = path.translate(read, trailing)?;
+            let mut selector = Selector::new(&selection, &path.layout, partition_count);
+            if path.depth() > path.layout.key().len()
+                && let span = Span::of(&selection, &path.layout, path.depth(), partition_count)
+                && span.columns > path.layout.key().len()
             {
-                let other = through(id, &|column| index.place(column).expect("a column of the index"));
-                if other.selector.narrowness() > best.selector.narrowness() {
-                    best = other;
-                }
+                (selector.keys, selector.span) = (None, Some(span));
             }
+            Some(Self { relation: path.relation, selector: selector.finalizing(path.finalizer), columns })
+        });
+        let own = all.next().expect("the relation itself");
+        if own.selector.keys.is_some() || read.selection.filter.is_none() {
+            return own;
         }
-        best
+        all.fold(own, |best, other| if other.selector.narrowness() > best.selector.narrowness() { other } else { best })
     }
 }

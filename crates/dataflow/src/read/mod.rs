@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod change_feed;
+pub mod lookups;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -55,8 +56,7 @@ pub fn read_unchecked(
 ) -> Vec<BoxStream<'static, Result<RecordBatch>>> {
     let reader = Reader::new(host, caller);
     let (mut graphs, partition_count) = (Graphs::default(), commit.ownership.partition_count());
-    let Access { relation, selector, columns } =
-        Access::best(catalog, &commit.trailing, &mut graphs, &read, partition_count);
+    let Access { relation, selector, columns } = Access::best(catalog, &commit.trailing, &read, partition_count);
     // An earlier release may have stored a built-in table with fewer columns.
     let layout = (relation == RelationId::OFFSETS).then(|| graphs.layout(catalog, relation));
     let stream_of = |owner: usize| {
@@ -131,7 +131,7 @@ pub async fn try_put(
 fn owners(selector: &Selector, commit: &Commit) -> BTreeSet<usize> {
     match &selector.keys {
         Some(keys) => keys.partitions().map(|(partition, _)| commit.ownership.owner(partition)).collect(),
-        None => (0..commit.members.len()).collect(),
+        None => selector.span.as_ref().map_or_else(|| (0..commit.members.len()).collect(), |span| span.owners(commit)),
     }
 }
 
@@ -212,9 +212,11 @@ impl Reader {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
             for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
                 match catalog.get(view).filter(|table| table.source.is_some()) {
-                    Some(table) if table.follows_database() => self.check_rejects(member, view, table).await?,
-                    Some(table) => self.check_rejected_messages(member, catalog, view, table).await?,
-                    None => self.check_errors(member, view).await?,
+                    Some(table) if table.follows_database() => {
+                        Box::pin(self.check_rejects(member, view, table)).await?
+                    }
+                    Some(table) => Box::pin(self.check_rejected_messages(member, catalog, view, table)).await?,
+                    None => Box::pin(self.check_errors(member, view)).await?,
                 }
             }
         }
@@ -291,6 +293,6 @@ impl Reader {
                 answer => return Ok(answer?.0),
             }
         }
-        Ok(serve(&self.host, Request(question())).await?.0)
+        Ok(Box::pin(serve(&self.host, Request(question()))).await?.0)
     }
 }

@@ -182,7 +182,8 @@ async fn changes(
         let (layout, key) = (trace.layout(), trace.layout().key_columns());
         let mut rows = RowMap::new(layout.types(), key.clone())?;
         for step in steps {
-            metered(|| rows.put(&Changes { weights: vec![-1; step.rows.len()].into(), ..step.rows.clone() }))??;
+            let columns = step.rows.columns[..layout.types().len()].to_vec();
+            metered(|| rows.put(&Changes { columns, weights: vec![-1; step.rows.len()].into() }))??;
         }
         let keys = rows.select(|_| true)?.project(&key).negated();
         let selector = Selector::default().among(Some(keys), layout, partition_count);

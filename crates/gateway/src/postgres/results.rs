@@ -8,8 +8,12 @@ use seamline_sql::{CopyStyle, Effort, Field, Zone};
 
 use super::wire::{FULL_BYTES, Failure, Wire};
 use crate::copy::{Unloader, format_of};
+use crate::guard::out_of_line;
 use crate::session::{Interrupt, Rows};
 use crate::value::{self, Format, Value, put_with_length};
+
+/// The size of a result that is printed on the spot, as counting its effort would take longer.
+const SMALL_BYTES: usize = 4 << 10;
 
 pub fn describe(fields: &[Field], formats: &[Format]) -> RowDescription {
     let describe = |(Field { name, ty }, &format): (&Field, &Format)| {
@@ -27,8 +31,15 @@ pub async fn send(
     limit: usize,
     interrupt: &Interrupt,
 ) -> Result<usize, Failure> {
+    if let Some(batch) = rows.take_all_within(limit, SMALL_BYTES) {
+        let mut scratch = String::new();
+        (0..batch.num_rows())
+            .for_each(|row| put_row(&rows.fields, formats, zone, (&batch, row), &mut scratch, &mut wire.output));
+        return Ok(batch.num_rows());
+    }
+    let interrupt = rows.interrupt(interrupt);
     let printer = DataRows { fields: rows.fields.clone(), formats: formats.into(), zone, scratch: String::new() };
-    match stream(wire, rows, limit, &rows.interrupt(interrupt), printer).await {
+    match out_of_line(|| stream(wire, rows, limit, &interrupt, printer)).await {
         Err(Failure::Statement(error, _)) => Err(rows.failure(error).into()),
         sent => Ok(sent?.0),
     }
@@ -114,20 +125,25 @@ struct DataRows {
 
 impl Printer for DataRows {
     fn print(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut) {
-        out.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
-        put_with_length(out, 4, |out| {
-            out.put_i16(self.fields.len() as i16);
-            for ((field, &format), column) in self.fields.iter().zip(&self.formats).zip(batch.columns()) {
-                value::write_sized(
-                    Value { ty: field.ty, array: column, row },
-                    format,
-                    self.zone,
-                    &mut self.scratch,
-                    out,
-                );
-            }
-        });
+        put_row(&self.fields, &self.formats, self.zone, (batch, row), &mut self.scratch, out);
     }
+}
+
+fn put_row(
+    fields: &[Field],
+    formats: &[Format],
+    zone: Zone,
+    (batch, row): (&RecordBatch, usize),
+    scratch: &mut String,
+    out: &mut BytesMut,
+) {
+    out.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
+    put_with_length(out, 4, |out| {
+        out.put_i16(fields.len() as i16);
+        for ((field, &format), column) in fields.iter().zip(formats).zip(batch.columns()) {
+            value::write_sized(Value { ty: field.ty, array: column, row }, format, zone, scratch, out);
+        }
+    });
 }
 
 struct CopyData {

@@ -110,6 +110,20 @@ impl Wire {
         }
     }
 
+    /// Waits until the next message after the startup has come whole.
+    pub async fn await_message(&mut self) -> Result<(), Failure> {
+        loop {
+            self.read().await?;
+            if self.input.get(1..5).is_some_and(|mut length| self.input.len() > length.get_u32() as usize) {
+                return Ok(());
+            }
+            // Its start may be enough to refuse it.
+            if self.buffered()?.is_some() {
+                return Err(violation("a message is shorter than it says"));
+            }
+        }
+    }
+
     async fn read(&mut self) -> Result<(), Failure> {
         // A buffer that is full doubles. No later message can be found without this one, so a refusal is the end.
         if self.input.len() > FULL_BYTES {
@@ -186,6 +200,20 @@ impl Wire {
             _ => {}
         }
         Ok(message)
+    }
+
+    /// The input that has come, and has yet to be decoded.
+    pub fn unread(&self) -> &[u8] {
+        &self.input[..self.input.len().min(FULL_BYTES)]
+    }
+
+    /// Discards so many `bytes` of that.
+    pub fn skip(&mut self, bytes: usize) {
+        let is_large = self.input.len() > FULL_BYTES;
+        self.input.advance(bytes);
+        if is_large && self.input.len() <= FULL_BYTES {
+            self.input = BytesMut::from(&self.input[..]);
+        }
     }
 
     /// Whether a `Sync` has come, with nothing before it but `Flush` and `Close`.

@@ -13,6 +13,7 @@ mod effects;
 mod held;
 mod interrupt;
 mod load;
+mod lookups;
 mod recount;
 mod recovery;
 mod rights;
@@ -25,7 +26,7 @@ mod transaction;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, RecordBatch};
 use seamline_connectors::Vault;
 use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
@@ -44,9 +45,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::cursors::Cursors;
+pub use self::held::Batch;
 use self::held::{Change, refusal};
 pub use self::interrupt::Interrupt;
 pub use self::load::part_bytes;
+use self::lookups::PlanCache;
 pub use self::recount::{Place, Recounts};
 pub use self::rows::Rows;
 pub use self::settings::Settings;
@@ -55,7 +58,7 @@ use self::transaction::{Pin, Transaction, unless_refused};
 use crate::counters::COUNTERS;
 use crate::files::Files;
 use crate::gateway::Gateway;
-use crate::guard::{compute, joined};
+use crate::guard::{compute, compute_nearby, joined, out_of_line};
 use crate::progress::Progress;
 use crate::registry::Registration;
 
@@ -94,6 +97,8 @@ struct Planned {
     statement: Statement,
     /// For the command that it comes to, if any.
     binding: Binding,
+    /// The rows of a query, if lookups have found them already.
+    rows: Option<RecordBatch>,
 }
 
 /// Something that the client should hear at once, though the statement goes on.
@@ -118,6 +123,7 @@ pub struct Session {
     /// Begun by the first statement that needs one.
     transaction: Option<Transaction>,
     cursors: Cursors,
+    plans: PlanCache,
     /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
     recent: Option<Arc<dyn Snapshot>>,
     /// Whether the running statement is known to be the last before a `FLUSH` or the end of its request.
@@ -148,12 +154,13 @@ impl Session {
             settings: Arc::new(settings),
             transaction: None,
             cursors: Cursors::default(),
+            plans: PlanCache::default(),
             recent: None,
             is_last: false,
         }
     }
 
-    pub fn settings(&self) -> &Settings {
+    pub fn settings(&self) -> &Arc<Settings> {
         &self.settings
     }
 
@@ -219,7 +226,9 @@ impl Session {
         loop {
             let (snapshot, parsed, given) = (self.snapshot().await?, parsed.clone(), given.clone());
             let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
-            let described = self.in_context(catalog, &*snapshot, move |context| parsed.describe(context, &given)).await;
+            let is_short = parsed.is_short(&[]);
+            let work = self.with_context(catalog, &*snapshot, move |context| parsed.describe(context, &given));
+            let described = async { compute_nearby(is_short, work?).await }.await;
             if described.is_ok() || self.confirm_snapshot(&*snapshot).await? {
                 return described;
             }
@@ -239,6 +248,21 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Response> {
         self.is_last = is_last;
+        self.admit(parsed)?;
+        let found = interrupt.guard(std::pin::pin!(self.look_up_again(parsed, &parameters))).await?;
+        match found {
+            Some(rows) => check_fields(described, &rows.fields).map(|()| Response::Rows(rows)),
+            None => out_of_line(|| self.plan_and_execute(parsed, parameters, described, interrupt)).await,
+        }
+    }
+
+    async fn plan_and_execute(
+        &mut self,
+        parsed: &Parsed,
+        parameters: Vec<Parameter>,
+        described: Option<&[Field]>,
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
         let mut replans = 0;
         loop {
             let may_retry = parsed.control().is_none() && self.transaction().held.is_empty();
@@ -264,7 +288,6 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Response> {
         let tag = parsed.tag();
-        self.admit(parsed)?;
         let follows_others = std::mem::replace(&mut self.transaction().has_statements, true);
         if let Some(control) = parsed.control() {
             // No rollback could undo it, so it must be a transaction by itself.
@@ -274,14 +297,17 @@ impl Session {
             self.recent = None;
             return self.control(control, tag, interrupt).await;
         }
-        let is_short = parsed.is_short_query(&parameters);
-        let (Planned { statement, binding }, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
+        let is_short = parsed.is_short(&parameters);
+        let (Planned { statement, binding, rows }, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
         let (is_held, is_in_block) = (self.holds_changes(), self.holds_changes() && self.block() == Block::Open);
         // A pipeline of inserts shares one snapshot.
         if !is_held || !matches!(statement, Statement::Mutation(_) | Statement::Returning(_)) {
             self.recent = None;
         }
         match statement {
+            Statement::Query(query) if let Some(rows) = rows => {
+                return Rows::whole(query.fields().to_vec(), rows).map(Response::Rows);
+            }
             // Moving to the threads of queries would take longer than starting it.
             Statement::Query(query) if is_short && query.only_copies() && query.effects().is_empty() => {
                 let fields = query.fields().to_vec();
@@ -538,7 +564,9 @@ impl Session {
     fn commit(&mut self) {
         self.transaction = None;
         self.cursors.commit();
-        self.settings_mut().end_transaction();
+        if self.settings.has_local() {
+            self.settings_mut().end_transaction();
+        }
     }
 
     /// Ends the transaction, and says what of it can't be undone.
@@ -728,8 +756,10 @@ impl Session {
 
 /// Fails if a result's columns are not those that were `described`, if any were.
 fn check_fields(described: Option<&[Field]>, fields: &[Field]) -> Result<()> {
-    let shape = |fields: &[Field]| Vec::from_iter(fields.iter().map(|it| (it.name.clone(), it.ty.oid())));
-    match described.is_none_or(|described| shape(described) == shape(fields)) {
+    fn shape(field: &Field) -> (&str, u32) {
+        (&field.name, field.ty.oid())
+    }
+    match described.is_none_or(|described| described.iter().map(shape).eq(fields.iter().map(shape))) {
         true => Ok(()),
         false => Err(SqlState::NOT_SUPPORTED.error(RESULT_TYPE_CHANGED)),
     }

@@ -31,7 +31,7 @@ pub struct Rows {
     rest: Option<RecordBatch>,
     /// The memory for printing that batch.
     current: Reservation,
-    batches: mpsc::Receiver<(RecordBatch, Reservation)>,
+    batches: Option<mpsc::Receiver<(RecordBatch, Reservation)>>,
     query: Option<AbortOnDropHandle<Result<()>>>,
     /// The memory that is set aside for it between requests.
     kept: Option<Reservation>,
@@ -71,18 +71,22 @@ impl Rows {
             is_committed: false,
             rest: None,
             current,
-            batches,
+            batches: Some(batches),
             query,
             kept: None,
         }
     }
 
+    /// Rows that are all there already.
+    pub fn whole(fields: Vec<Field>, batch: RecordBatch) -> Result<Self> {
+        let (current, rest) = (reserve(&batch)?, Some(batch).filter(|batch| batch.num_rows() > 0));
+        let (is_live, written, is_committed, batches, query, kept) = Default::default();
+        Ok(Self { fields, is_live, written, is_committed, rest, current, batches, query, kept })
+    }
+
     /// The rows that a write is to return. All that they need is reserved now, before anything is written.
     pub fn of_write(fields: Vec<Field>, batch: RecordBatch, is_committed: bool) -> Result<Self> {
-        let (current, (_, batches)) = (reserve(&batch)?, mpsc::channel(1));
-        let written = Some(batch.num_rows());
-        let rest = Some(batch).filter(|batch| batch.num_rows() > 0);
-        Ok(Self { fields, is_live: false, written, is_committed, rest, current, batches, query: None, kept: None })
+        Ok(Self { written: Some(batch.num_rows()), is_committed, ..Self::whole(fields, batch)? })
     }
 
     /// What may stop them on their way, given what may stop their statement. After a commit it is too late for that.
@@ -105,13 +109,22 @@ impl Rows {
         Self { is_live, ..self }
     }
 
+    /// All that are left, if they are here already, and within so many `rows` and `bytes`.
+    pub fn take_all_within(&mut self, rows: usize, bytes: usize) -> Option<RecordBatch> {
+        let is_within = |rest: &mut RecordBatch| rest.num_rows() <= rows && batches::bytes_of(rest) <= bytes;
+        let all = self.batches.is_none().then(|| self.rest.take_if(is_within))??;
+        self.current = Reservation::default();
+        Some(all)
+    }
+
     /// The next rows, at most `limit`; none once all have been given. It is safe to cancel.
     pub async fn next(&mut self, limit: usize) -> Result<Option<RecordBatch>> {
         let batch = match self.rest.take() {
             Some(rest) => Some(rest),
             None => {
                 self.current = Reservation::default();
-                self.batches.recv().await.map(|(batch, reservation)| {
+                let Some(batches) = &mut self.batches else { return Ok(None) };
+                batches.recv().await.map(|(batch, reservation)| {
                     self.current = reservation;
                     batch
                 })

@@ -202,14 +202,18 @@ impl Settings {
         self.local.retain(|name, _| name == "role");
     }
 
+    pub fn has_local(&self) -> bool {
+        !self.local.is_empty()
+    }
+
     pub fn end_transaction(&mut self) {
         self.local.clear();
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
-        let name = name.to_lowercase();
-        let set = self.local.get(&name).or(self.session.get(&name));
-        set.map(String::as_str).or(self.default_of(&name)).ok_or_else(|| unrecognized(&name))
+        let name = if name.contains(char::is_uppercase) { &name.to_lowercase() } else { name };
+        let set = self.local.get(name).or(self.session.get(name));
+        set.map(String::as_str).or(self.default_of(name)).ok_or_else(|| unrecognized(name))
     }
 
     fn default_of(&self, name: &str) -> Option<&str> {
@@ -239,7 +243,7 @@ impl Settings {
     }
 
     pub fn zone(&self) -> Zone {
-        Zone::of_session(self.value("TimeZone")).expect("checked as it was set")
+        Zone::of_session(self.value("timezone")).expect("checked as it was set")
     }
 
     pub fn atomic_blocks(&self) -> bool {

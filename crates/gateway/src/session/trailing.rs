@@ -60,7 +60,7 @@ impl Session {
             let (parsed, parameters) = (parsed.clone(), parameters.clone());
             move |context: &Context| {
                 let planned = parsed.plan_with(context, &parameters, statistics.as_ref());
-                planned.map(|(statement, binding)| Planned { statement, binding })
+                planned.map(|(statement, binding)| Planned { statement, binding, rows: None })
             }
         };
         let mut adopting_deadline = None;
@@ -68,7 +68,7 @@ impl Session {
             let snapshot = self.snapshot().await?;
             let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
             let work = self.with_context(catalog.clone(), &*snapshot, planning(None));
-            let planned = async { compute_nearby(parsed.is_short_query(&parameters), work?).await }.await;
+            let planned = async { compute_nearby(parsed.is_short(&parameters), work?).await }.await;
             // An error too, such as that a table is missing, is an answer from the snapshot.
             if !planned.as_ref().is_ok_and(|planned| planned.statement.reads_only_status())
                 && !self.confirm_snapshot(&*snapshot).await?
@@ -100,6 +100,11 @@ impl Session {
                 continue;
             }
             let snapshot = self.with_own_changes(&planned.statement, snapshot).await?;
+            if let Statement::Query(query) = &planned.statement
+                && let Some(rows) = self.look_up(parsed, &parameters, query, &*snapshot).await?
+            {
+                return Ok((Planned { rows: Some(rows), ..planned }, snapshot));
+            }
             if let Some(statistics) = planned.statement.statistics(&*snapshot).await {
                 planned = self.in_context(catalog.clone(), &*snapshot, planning(Some(statistics))).await?;
             }

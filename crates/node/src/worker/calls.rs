@@ -4,6 +4,7 @@
 //! cancels it at the other end too.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -19,6 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+use super::convoys::{self, Convoys};
 use super::exchange::grid_of;
 use super::peers::LivePeers;
 use super::{Shared, WorkerAssignment, recovering};
@@ -33,6 +35,8 @@ const LINK_TIMEOUT_IF_LEFT_OUT: Duration = Duration::from_millis(500);
 enum Call {
     /// Answered with a `Result<Response>`.
     Dataflow(Box<Request>),
+    /// Answered with a `Result<Vec<Answer>>`.
+    Convoy(Vec<Request>),
     /// Answered with a `Result<Vec<PartitionScan>>`.
     Scans,
     /// From a worker without an assignment. Answered with [`Passed`].
@@ -72,11 +76,14 @@ pub(super) struct Calls {
     pub(super) live_peers: LivePeers,
     /// By address, the links that are not in use, and since when.
     idle: Mutex<BTreeMap<PeerAddress, Vec<(Link, Instant)>>>,
+    convoys: Convoys,
+    this: Weak<Self>,
 }
 
 impl Calls {
-    pub(super) fn new(own_address: PeerAddress, host: Host, environment: Environment) -> Self {
-        Self { own_address, host, environment, live_peers: LivePeers::default(), idle: Mutex::default() }
+    pub(super) fn new(own_address: PeerAddress, host: Host, environment: Environment) -> Arc<Self> {
+        let (live_peers, idle, convoys) = Default::default();
+        Arc::new_cyclic(|this| Self { own_address, host, environment, live_peers, idle, convoys, this: this.clone() })
     }
 
     pub(super) fn close_idle(&self) {
@@ -148,7 +155,20 @@ impl Caller for Calls {
         if self.is_local(address) {
             return seamline_dataflow::serve(&self.host, request).await;
         }
-        self.ask(address, Call::Dataflow(Box::new(request))).await
+        if let Some(small) = request.if_small() {
+            let (answer, is_first) = self.convoys.join(address, small);
+            if is_first {
+                let (this, address) = (self.this.upgrade().expect("it is in use"), address.clone());
+                let carry = async move {
+                    this.convoys.carry(&address, |all| Box::pin(this.ask(&address, Call::Convoy(all)))).await
+                };
+                tokio::spawn(carry);
+            }
+            if let Ok(Some(answer)) = answer.await {
+                return answer;
+            }
+        }
+        Box::pin(self.ask(address, Call::Dataflow(Box::new(request)))).await
     }
 
     fn is_local(&self, address: &PeerAddress) -> bool {
@@ -161,6 +181,7 @@ impl Shared {
         let sender = link.sender.clone();
         loop {
             let sending = match link.receiver.recv().await? {
+                Call::Convoy(requests) => sender.send(&Result::<_>::Ok(convoys::answer(&self.host, requests))).await,
                 Call::Scans => sender.send(&self.own_scans()).await,
                 Call::Costs(manifest) => sender.send(&self.own_costs(manifest).await).await,
                 Call::Sessions => sender.send(&Result::<_>::Ok(self.own_sessions())).await,

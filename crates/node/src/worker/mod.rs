@@ -8,6 +8,7 @@
 mod assignment;
 mod calls;
 mod clock;
+mod convoys;
 mod costs;
 mod credit_gate;
 mod digests;
@@ -125,7 +126,7 @@ impl Worker {
     fn start_as(role: Role, name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
         let (memory_bytes, zone) = (Some(host.memory_bytes), environment.zone.clone());
         let me = Introduction { name, role, addresses, memory_bytes, zone };
-        let calls = Arc::new(Calls::new(me.addresses.peer.clone(), host.clone(), environment.clone()));
+        let calls = Calls::new(me.addresses.peer.clone(), host.clone(), environment.clone());
         let lease = Lease::new(environment.clock.clone());
         let shared = Arc::new(Shared {
             me,

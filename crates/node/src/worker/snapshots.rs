@@ -21,13 +21,13 @@ use seamline_control::indexes;
 use seamline_control::{Horizon, Reads};
 use seamline_core::catalog::{Kind, Relation, View, ViewState};
 use seamline_core::clock::Uptime;
-use seamline_core::cluster::{Read, Sample, Snapshot, Stored, Subject};
+use seamline_core::cluster::{Lookup, Read, Sample, Snapshot, Stored, Subject};
 use seamline_core::index::IndexCandidate;
 use seamline_core::statistics::SAMPLE_ROWS;
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, Lineage, RelationId, Result, SqlState, Trailing};
-use seamline_dataflow::{Caller, Host, choose_truncations, explain, find_hot_keys, list_seeds};
+use seamline_dataflow::{Caller, Host, Lookups, choose_truncations, explain, find_hot_keys, list_seeds};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -53,6 +53,8 @@ pub(super) struct Snapshots {
     /// How many pins there are on each.
     pins: Mutex<BTreeMap<Wanted, usize>>,
     offsets: LatestOffsets,
+    /// Those of the latest catalog that has been learnt.
+    lookups: Mutex<Option<Arc<Lookups>>>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,8 +78,8 @@ impl Snapshots {
 
     pub(super) fn start(log: CommitLog, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
         let (askers, asking) = mpsc::channel(QUEUED_ASKERS);
-        let (heard, hears_leader, pins, offsets) = Default::default();
-        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins, offsets });
+        let (heard, hears_leader, pins, offsets, lookups) = Default::default();
+        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins, offsets, lookups });
         tokio::spawn(this.clone().answer(asking));
         this
     }
@@ -144,6 +146,9 @@ impl Snapshots {
     async fn answer(self: Arc<Self>, mut asking: mpsc::Receiver<Asker>) {
         let mut askers = Vec::new();
         while asking.recv_many(&mut askers, QUEUED_ASKERS).await > 0 {
+            // The sessions that are about to ask can share this read too.
+            tokio::task::yield_now().await;
+            askers.extend(std::iter::from_fn(|| asking.try_recv().ok()).take(QUEUED_ASKERS));
             let mut learning = std::pin::pin!(self.learn());
             let learnt = timeout(TIMEOUT / 2, &mut learning).await;
             let silent = if self.log.symptom().is_some() { "the commit log" } else { "the store" };
@@ -177,6 +182,13 @@ impl Snapshots {
         let reading = self.host.store.catalog(&commit.catalog);
         let catalog = reading.or_else(|error| self.judge(commit.epoch, error)).await?;
         Ok(Arc::new(Pinned::new(self.pin(Some(&commit)), commit, catalog, generation)))
+    }
+
+    /// What lookups know of a catalog. The snapshots of the latest one share that.
+    fn lookups_in(&self, catalog: &Arc<Catalog>) -> Arc<Lookups> {
+        let mut latest = self.lookups.lock();
+        latest.take_if(|lookups| !Arc::ptr_eq(lookups.catalog(), catalog));
+        latest.get_or_insert_with(|| Lookups::new(&self.host, &self.caller, catalog.clone()).into()).clone()
     }
 }
 
@@ -213,6 +225,7 @@ pub(super) struct Pinned {
     pub(super) catalog: Arc<Catalog>,
     /// The catalog as clients see it. A view that has trailed ever since it entered the epochs is still backfilling there.
     visible_catalog: Arc<Catalog>,
+    lookups: Arc<Lookups>,
     pin: Arc<Pin>,
 }
 
@@ -229,7 +242,8 @@ impl Pinned {
             true => catalog.clone(),
             false => Arc::new(catalog.with_relations(never_whole.into_iter().filter_map(as_unfinished))),
         };
-        Self { commit, generation, catalog, visible_catalog, pin: Arc::new(pin) }
+        let lookups = pin.snapshots.lookups_in(&visible_catalog);
+        Self { commit, generation, catalog, visible_catalog, lookups, pin: Arc::new(pin) }
     }
 
     /// The same stream, which keeps the commit pinned.
@@ -311,6 +325,13 @@ impl Snapshot for Pinned {
         match listed_columns {
             Some(columns) => snapshots.offsets.at(&self.commit, columns, reading).await,
             None => reading.await,
+        }
+    }
+
+    async fn look_up(&self, lookup: &Lookup) -> Result<Option<RecordBatch>> {
+        match self.lookups.look_up(&self.commit, lookup).await {
+            Err(error) => Box::pin(self.pin.snapshots.judge(self.commit.epoch, error)).await,
+            found => found,
         }
     }
 

@@ -130,6 +130,10 @@ pub struct Binder<'a> {
     pub characters: Vec<Scalar>,
     /// Whether parameters have no values yet, and more of them may turn up.
     describing: bool,
+    /// Whether the plan is to hold for all values of the parameters.
+    pub is_generic: bool,
+    /// The index of the parameter that stands for `now()`, if the plan is to hold at any time too.
+    pub now_parameter: Option<usize>,
     /// Whether the query is a view's, and so must give the same rows whenever it runs.
     in_view: bool,
     /// The existing view whose query is being bound again, with the types that its columns had then.
@@ -218,6 +222,8 @@ impl<'a> Binder<'a> {
             parameters,
             characters: Vec::new(),
             describing,
+            is_generic: false,
+            now_parameter: None,
             in_view: false,
             rebound: None,
             now: context.now,
@@ -469,6 +475,7 @@ impl<'a> Binder<'a> {
         let (ids, own) = (std::mem::take(&mut self.ids), Binder::new(self.context, text, Vec::new(), false));
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
+        binder.now_parameter = self.now_parameter;
         binder.followed.clone_from(&self.followed);
         binder.in_c = std::mem::take(&mut self.in_c);
         (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());

@@ -139,15 +139,17 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
     let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());
     if let Some((index, on)) = relation.index().and_then(|index| Some((index, catalog.get(index.on)?))) {
-        let rest = Vec::from_iter(index.order().map(|by| by.column).filter(|column| on.visible().contains(column)));
+        let rest = Vec::from_iter(
+            index.columns().split_off(index.listed().len()).into_iter().filter(|it| on.visible().contains(it)),
+        );
         let has_all = on.visible().into_iter().all(|column| index.place(column).is_some());
         // An index of its key alone says so by including that.
-        let included = columns(on, if rest.is_empty() { index.key.clone() } else { rest });
+        let included = columns(on, if rest.is_empty() { index.listed() } else { rest });
         let include = if has_all { String::new() } else { format!(" INCLUDE ({included})") };
         return format!(
             "{start} ON {} USING btree ({}){include}",
             quote_qualified(&on.name),
-            columns(on, index.key.clone())
+            columns(on, index.listed())
         );
     }
     if let Some((sink, from)) = relation.sink.as_ref().zip(relation.needs().next().and_then(|id| catalog.get(id))) {

@@ -8,6 +8,7 @@ mod batch_size;
 mod effort;
 mod evaluator;
 mod functions;
+mod lookups;
 mod lower;
 mod scan;
 mod spill;
@@ -47,6 +48,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::batch_size::{BatchSize, PARALLELISM};
 pub use self::effort::{Effort, move_long_reads};
+pub use self::lookups::LookupPlan;
 use self::scan::Sources;
 pub(crate) use self::scan::selection;
 use crate::effect::Effect;

@@ -177,7 +177,14 @@ impl Scalar {
         }
     }
 
-    /// The same for an array whose elements the engine is to see.
+    /// The reverse of that, for a call. Its columns' ids are their places in the row.
+    pub fn of_call(call: &Expr) -> Option<Self> {
+        let mut scalar = decode(call)?;
+        scalar.replace(&|part| Some(Var { id: call.columns()[part.as_var()?.id as usize] as Id, ty: part.ty }.into()));
+        Some(scalar)
+    }
+
+    /// Like [`Self::encode`], for an array whose elements the engine is to see.
     pub fn encode_list(&self, row: &[Var]) -> Expr {
         self.encode_call(row, true)
     }
@@ -212,7 +219,13 @@ impl Scalar {
             };
             of_columns.iter().filter_map(|test| pin(test.bound_by(&comparisons)?)).collect()
         });
-        Ok(Selection { filter: Self::all(tests).map(|filter| filter.encode(row)), pins, floors, ceilings })
+        Ok(Selection {
+            filter: Self::all(tests).map(|filter| filter.encode(row)),
+            pins,
+            pins_are_keys: false,
+            floors,
+            ceilings,
+        })
     }
 
     /// A test with each column in place of its cast to a wider integer. It is only fit to be searched for pins and bounds.
@@ -224,9 +237,8 @@ impl Scalar {
     /// A column that is stored in the order of its values, and the one that this compares it with in one of these ways.
     fn bound_by(&self, comparisons: &[Comparison]) -> Option<(Var, ArrayRef)> {
         let (var, _, value) = self.as_bound().filter(|(_, comparison, _)| comparisons.contains(comparison))?;
-        let is_stored_in_order = var.ty.is_ordered() && Self::from(var).key().as_var().is_some();
         // A value may be rounded here, but only to a neighbour, and the bound includes it.
-        Some((var, var.ty.parse([Some(value)]).ok().filter(|_| is_stored_in_order)?))
+        Some((var, var.ty.parse([Some(value)]).ok().filter(|_| var.is_stored_in_order())?))
     }
 
     /// A column, and the only values that it can have if this is true.

@@ -185,6 +185,7 @@ impl Scalar {
                 let reason = arguments[1].as_literal().flatten().filter(|_| error.state.as_str().starts_with('2'));
                 reason.map(|it| SqlState::NOT_SUPPORTED.error(format!("{}: {it}", error.message))).unwrap_or(error)
             }),
+            Function::Parameter(_) => Err(SqlState::INTERNAL.error("a parameter of a generic plan has no value")),
             Function::Random(_) => unreachable!("`evaluate` made it a column"),
             _ => {
                 let (mut values, mut bytes) = (Vec::with_capacity(arguments.len()), 0);
@@ -299,6 +300,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         | Function::Coalesce
         | Function::In
         | Function::Random(_)
+        | Function::Parameter(_)
         | Function::UnsupportedOnError
         | Function::OrNull => {
             unreachable!("{function:?} evaluates its own arguments")

@@ -17,6 +17,7 @@ mod like;
 mod local;
 mod math;
 mod numerics;
+mod parameters;
 mod parts;
 mod patterns;
 mod position;
@@ -135,6 +136,8 @@ pub enum Function {
     Foreseen,
     /// Its first argument. An error that a row causes in that becomes `NOT_SUPPORTED`, with the second argument as the reason.
     UnsupportedOnError,
+    /// The parameter with this index, in a generic plan: see [`parameters`].
+    Parameter(Id),
 }
 
 impl Function {
@@ -217,6 +220,13 @@ impl Ids {
     pub fn define(&mut self, value: impl Into<Scalar>) -> (Var, Scalar) {
         let value = value.into();
         (self.var(value.ty), value)
+    }
+}
+
+impl Var {
+    /// Whether its stored values are in the order in which SQL compares them.
+    pub fn is_stored_in_order(self) -> bool {
+        self.ty.is_ordered() && Scalar::from(self).key().as_var().is_some()
     }
 }
 
@@ -487,7 +497,18 @@ impl Scalar {
             Node::Call(function, _) => {
                 matches!(
                     function,
-                    And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key | Position | EagerOr
+                    And | Or
+                        | Case
+                        | Coalesce
+                        | Not
+                        | IsNull
+                        | IsTrue
+                        | Compare(_)
+                        | In
+                        | Key
+                        | Position
+                        | EagerOr
+                        | Parameter(_)
                 )
             }
         };

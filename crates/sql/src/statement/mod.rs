@@ -1,5 +1,6 @@
 //! Statements once they are planned: what a session is to do, and the role that it needs for that.
 
+pub mod batch;
 pub mod claim;
 pub mod explain;
 pub mod returning;

@@ -32,6 +32,7 @@ impl Reads {
         match statement {
             Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation))
             | Statement::Explain(Explain::View(relation, _)) => {
+                reads.choices += usize::from(relation.index().is_some_and(|index| index.listed().len() > 1));
                 relation.view().iter().for_each(|it| reads.add_plan(&it.plan))
             }
             Statement::Query(query)

@@ -134,8 +134,12 @@ impl Target {
 
     /// The write of an action that was planned for the table's present columns.
     pub(crate) fn dml(&self, action: Action) -> Dml {
-        let binding = self.binding.clone().with(Premise::columns(self.table, &self.relation));
-        Dml::new(self.table, binding, action)
+        Dml::new(self.table, self.dml_binding(), action)
+    }
+
+    /// The binding of such a write.
+    pub(crate) fn dml_binding(&self) -> Binding {
+        self.binding.clone().with(Premise::columns(self.table, &self.relation))
     }
 
     /// The columns of the table's primary key.

@@ -71,7 +71,8 @@ impl Zone {
     }
 
     fn of_iana_name(name: &str) -> Option<Self> {
-        TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name)).copied().map(Self::Named)
+        let in_any_case = || TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name)).copied();
+        name.parse().ok().or_else(in_any_case).map(Self::Named)
     }
 
     /// As [`Self::of_word`], but an IANA name may follow a colon, as in the variable `TZ`.

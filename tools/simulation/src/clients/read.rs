@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::ViewState;
-use seamline_core::cluster::{Cluster, Read, Snapshot};
-use seamline_core::expr::Selection;
+use seamline_core::cluster::{Cluster, Lookup, Read, Snapshot};
+use seamline_core::expr::{self, Selection};
 use seamline_core::{Epoch, RelationId, Result, SqlState};
-use seamline_model::rows_of;
+use seamline_model::{Row, rows_of};
 use seamline_store::format::VERSION;
 use tokio::time::sleep;
 
@@ -92,9 +93,12 @@ impl Session {
         let reading = async {
             let columns = snapshot.catalog().get(relation).expect("a relation to read").visible();
             let read = Read { relation, selection: Selection::default(), columns };
-            let batches: Vec<_> = stream::iter(snapshot.read(read).await?).flatten().try_collect().await?;
+            let batches: Vec<_> = stream::iter(snapshot.read(read.clone()).await?).flatten().try_collect().await?;
             let mut rows: Vec<_> = batches.iter().flat_map(rows_of).collect();
             rows.sort();
+            if let Some(batch) = batches.first() {
+                check_lookup(snapshot, read, batch, &rows).await?;
+            }
             Ok(rows)
         };
         let answer = match reading.await {
@@ -116,4 +120,22 @@ impl Session {
         Mark::ReadOfLongReplacedObjects.hit_if(is_old && replaced > committed.commit.members.len() + 1);
         Ok(())
     }
+}
+
+/// A lookup of the first row of a `batch`, by all its values, must give each copy that is among the relation's `rows`, and no row that isn't.
+async fn check_lookup(snapshot: &dyn Snapshot, mut read: Read, batch: &RecordBatch, rows: &[Row]) -> Result<()> {
+    let first = batch.slice(0, 1);
+    for (place, &column) in read.columns.iter().enumerate() {
+        read.selection.pins.push(expr::Pin { column, values: first.project(&[place])? });
+    }
+    if let Some(found) = snapshot.look_up(&Lookup { read, top: None }).await? {
+        let (found, wanted) = (rows_of(&found), rows_of(&first).remove(0));
+        let copies = |rows: &[Row]| rows.iter().filter(|row| **row == wanted).count();
+        assert!(
+            copies(&found) == copies(rows) && found.iter().all(|row| rows.contains(row)),
+            "{wanted:?} led to {found:?}"
+        );
+        Mark::LookupChecked.hit();
+    }
+    Ok(())
 }

@@ -1,7 +1,6 @@
 //! The extended protocol: statements that are prepared, bound to parameters as portals, and executed.
 //!
-//! A prepared statement keeps its syntax and its types, but no plan, so each execution sees the catalog of its own
-//! snapshot.
+//! A prepared statement keeps its syntax and its types. Each execution sees the catalog of its own snapshot.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,6 +17,7 @@ use seamline_sql::{Control, Description, Field, Parsed, Type, is_padded};
 
 use super::Connection;
 use super::retry::Call;
+use crate::guard::out_of_line;
 use crate::postgres::results;
 use crate::postgres::wire::{Failure, violation};
 use crate::session::{Parameter, Rows, Session};
@@ -41,12 +41,21 @@ pub struct Prepared {
     portals: HashMap<String, Portal>,
 }
 
-struct Statement {
+pub struct Statement {
     text: Text,
     _memory: Reservation,
     /// Each parameter's type as the client knows it, and as we read it.
-    parameters: Vec<(u32, Type)>,
+    pub parameters: Vec<(u32, Type)>,
     fields: Option<Vec<Field>>,
+}
+
+impl Statement {
+    /// Its syntax, if it writes rows by its parameters and returns none.
+    pub fn row_write(&self) -> Option<Parsed> {
+        let Text::Parsed(parsed) = &self.text else { return None };
+        (self.fields.is_none() && !self.parameters.is_empty() && ["INSERT", "UPDATE", "DELETE"].contains(&parsed.tag()))
+            .then(|| parsed.clone().with_declared(self.parameters.iter().map(|&(oid, _)| oid)))
+    }
 }
 
 enum Text {
@@ -93,7 +102,14 @@ impl Prepared {
         Ok(())
     }
 
-    fn statement(&self, name: &str) -> Result<&Arc<Statement>> {
+    /// Leaves the portal without a name as an execution of this `statement` does.
+    pub fn note_execution(&mut self, statement: Arc<Statement>, savepoints_made: usize) {
+        let (memory, formats) = Default::default();
+        self.portals
+            .insert(String::new(), Portal { memory, statement, formats, savepoints_made, progress: Progress::Done });
+    }
+
+    pub fn statement(&self, name: &str) -> Result<&Arc<Statement>> {
         self.statements.get(name).ok_or_else(|| no_statement(name))
     }
 }
@@ -180,8 +196,9 @@ impl Connection<'_> {
                 // Another attempt would not replace the portal's rows.
                 self.attempt = None;
                 let described = statement.fields.clone().map(|fields| (fields, formats.clone()));
-                let call = Call { statement: query, parameters, described, is_last: false };
-                let rows = self.start(&call, &self.interrupt()).await?;
+                let call = Call { statement: query, parameters, described, is_last: false, together: None };
+                let interrupt = self.interrupt();
+                let rows = out_of_line(|| self.start(&call, &interrupt)).await?;
                 Progress::Fetching(rows.expect("a query has rows").open_ended()?)
             }
             None => Progress::Bound(parameters),
@@ -197,7 +214,7 @@ impl Connection<'_> {
         let parsed = match &statement.text {
             Text::Empty => None,
             Text::Parsed(parsed) => Some(parsed.clone()),
-            Text::Large(sql) => self.parse(sql.clone()).await?.0.pop(),
+            Text::Large(sql) => out_of_line(|| self.parse(sql.clone())).await?.0.pop(),
         };
         Ok(parsed.map(|parsed| parsed.with_declared(statement.parameters.iter().map(|&(oid, _)| oid))))
     }
@@ -242,7 +259,7 @@ impl Connection<'_> {
         let limit = if message.max_rows > 0 { message.max_rows as usize } else { usize::MAX };
         let (described, is_last) =
             (Some((statement.fields.clone().unwrap_or_default(), formats.clone())), self.wire.is_sync_next());
-        let call = |statement, parameters| Call { statement, parameters, described, is_last };
+        let call = |statement, parameters| Call { statement, parameters, described, is_last, together: None };
         let rows = match (parsed, progress) {
             (None, _) => {
                 self.wire.send(EmptyQueryResponse::new());
@@ -287,7 +304,7 @@ impl Connection<'_> {
 }
 
 /// The formats of `count` values. No code means text, and one code serves for all.
-fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
+pub fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
     let format = |&code: &i16| match code {
         0 => Ok(Format::Text),
         1 => Ok(Format::Binary),

@@ -2,11 +2,11 @@
 //!
 //! Outside a block, a request is a transaction. Its statements are answered as they run, and it commits before its `ReadyForQuery`.
 
+mod batch;
 mod copy_in;
 mod extended;
 mod retry;
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ use self::retry::{Attempt, Call, correct_counts};
 use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
-use crate::guard::{compute_nearby, panicked};
+use crate::guard::{compute_nearby, out_of_line, panicked};
 use crate::lobby::Visit;
 use crate::login::{self, Gate};
 use crate::registry::Registration;
@@ -57,7 +57,7 @@ pub struct Connection<'a> {
     /// Where in the output the last `CommandComplete` lies, and after how many flushes.
     completion: (u64, Range<usize>),
     /// The settings as the client was last told them.
-    reported: HashMap<&'static str, String>,
+    reported: Option<Arc<Settings>>,
 }
 
 impl<'a> Connection<'a> {
@@ -78,7 +78,7 @@ impl<'a> Connection<'a> {
             skipping: false,
             attempt: None,
             completion: (0, 0..0),
-            reported: HashMap::new(),
+            reported: None,
         }
     }
 
@@ -90,12 +90,18 @@ impl<'a> Connection<'a> {
         }
         visit.end();
         loop {
-            let message = match self.wire.buffered()? {
-                Some(message) => message,
-                None => {
-                    self.session.await_client();
-                    self.receive().await?
-                }
+            if !self.skipping
+                && let Some((last, batch)) = self.buffered_batch()
+            {
+                let tasks_before = self.begin_message();
+                let handled = AssertUnwindSafe(out_of_line(|| self.execute_batch(last, batch))).catch_unwind().await;
+                self.end_message(handled, tasks_before, false, false).await?;
+                continue;
+            }
+            let Some(message) = self.wire.buffered()? else {
+                self.session.await_client();
+                self.receive().await?;
+                continue;
             };
             let ends_request = match message {
                 Frontend::Terminate(_) => return Ok(()),
@@ -105,27 +111,42 @@ impl<'a> Connection<'a> {
                 _ if self.skipping => continue,
                 _ => matches!(message, Frontend::Query(_)),
             };
-            self.request.get_or_insert_with(|| self.session.start_request());
-            let flushes = ends_request || matches!(message, Frontend::Flush(_));
-            let tasks_before = Account::current().tasks();
+            let (flushes, tasks_before) = (ends_request || matches!(message, Frontend::Flush(_)), self.begin_message());
             let handled = AssertUnwindSafe(self.handle(message)).catch_unwind().await;
-            let handled = handled.unwrap_or_else(|panic| Err(panicked(panic).into()));
-            if let Err(failure @ (Failure::Fatal(_) | Failure::Disconnected)) = handled {
-                return Err(failure);
-            }
-            if flushes || handled.is_err() || self.wire.is_full() {
-                self.session.await_client();
-                self.send_notices();
-                if let Err(Failure::Statement(error, place)) = handled {
-                    let routine = self.session.routine_of(&error);
-                    let (state, detail) = (error.state, self.session.fail(&error));
-                    self.wire.send_error(error, detail, place, routine);
-                    self.skipping = true;
-                    self.session.registration.await_release(state, tasks_before).await;
-                }
-                if ends_request { self.end_request().await? } else { self.wire.flush().await? }
-            }
+            self.end_message(handled, tasks_before, flushes, ends_request).await?;
         }
+    }
+
+    /// Returns how many tasks the session has before the message.
+    fn begin_message(&mut self) -> usize {
+        self.request.get_or_insert_with(|| self.session.start_request());
+        Account::current().tasks()
+    }
+
+    /// Reports any failure, and sends the output if it is due.
+    async fn end_message(
+        &mut self,
+        handled: std::thread::Result<Result<(), Failure>>,
+        tasks_before: usize,
+        flushes: bool,
+        ends_request: bool,
+    ) -> Result<(), Failure> {
+        let handled = handled.unwrap_or_else(|panic| Err(panicked(panic).into()));
+        if let Err(failure @ (Failure::Fatal(_) | Failure::Disconnected)) = handled {
+            return Err(failure);
+        } else if !(flushes || handled.is_err() || self.wire.is_full()) {
+            return Ok(());
+        }
+        self.session.await_client();
+        self.send_notices();
+        if let Err(Failure::Statement(error, place)) = handled {
+            let routine = self.session.routine_of(&error);
+            let (state, detail) = (error.state, self.session.fail(&error));
+            self.wire.send_error(error, detail, place, routine);
+            self.skipping = true;
+            self.session.registration.await_release(state, tasks_before).await;
+        }
+        if ends_request { self.end_request().await } else { self.wire.flush().await }
     }
 
     /// Answers each request with the reason why the cluster isn't known to be open, until it is.
@@ -146,20 +167,21 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// The next message, unless the client leaves a block idle for longer than it has allowed itself.
-    async fn receive(&mut self) -> Result<Frontend, Failure> {
+    /// Waits for the next message, unless the client leaves a block idle for longer than it has allowed itself.
+    async fn receive(&mut self) -> Result<(), Failure> {
         let is_idle_in_block = self.request.is_none() && self.session.block() != Block::Outside;
-        let Some(limit) = self.session.settings().idle_in_transaction_timeout().filter(|_| is_idle_in_block) else {
-            return self.wire.receive().await;
+        let Some(limit) = is_idle_in_block.then(|| self.session.settings().idle_in_transaction_timeout()).flatten()
+        else {
+            return self.wire.await_message().await;
         };
         let expired = IDLE_IN_TRANSACTION.error("terminating connection due to idle-in-transaction timeout");
-        tokio::time::timeout(limit, self.wire.receive()).await.unwrap_or(Err(Failure::Fatal(expired)))
+        tokio::time::timeout(limit, self.wire.await_message()).await.unwrap_or(Err(Failure::Fatal(expired)))
     }
 
     async fn handle(&mut self, message: Frontend) -> Result<(), Failure> {
         match message {
-            Frontend::Query(query) => self.query(query.query).await,
-            Frontend::Parse(parse) => self.prepare(parse).await,
+            Frontend::Query(query) => out_of_line(|| self.query(query.query)).await,
+            Frontend::Parse(parse) => out_of_line(|| self.prepare(parse)).await,
             Frontend::Bind(bind) => self.bind(bind).await,
             Frontend::Describe(describe) => self.describe(describe),
             Frontend::Execute(execute) => self.execute(execute).await,
@@ -172,6 +194,9 @@ impl<'a> Connection<'a> {
 
     /// Commits the request's changes. If that fails, its last statement is not reported as complete, as in PostgreSQL.
     async fn commit_request(&mut self) -> Result<(), Failure> {
+        if self.session.held_claim().is_none() {
+            return Ok(());
+        }
         loop {
             self.mark_output();
             let committed = self.session.commit_request(&self.interrupt()).await;
@@ -184,7 +209,7 @@ impl<'a> Connection<'a> {
                 let message = format!("{}; the same goes for the statements that were sent with it", error.message);
                 return Err(Failure::Fatal(error.state.error(message)));
             }
-            if let Err(failure) = self.retry(error.into()).await {
+            if let Err(failure) = out_of_line(|| self.retry(error.into())).await {
                 if (self.completion.0, self.completion.1.end) == (self.wire.flushes, self.wire.output.len()) {
                     self.wire.output.truncate(self.completion.1.start);
                 }
@@ -210,12 +235,14 @@ impl<'a> Connection<'a> {
         if status != TransactionStatus::Transaction {
             self.prepared.close_portals_since(self.session.last_savepoint());
         }
-        for (name, value) in self.session.settings().reported() {
-            if self.reported.get(name).is_none_or(|known| known != value) {
-                self.reported.insert(name, value.into());
+        let (settings, known) = (self.session.settings(), self.reported.take());
+        if !known.as_ref().is_some_and(|known| Arc::ptr_eq(known, settings)) {
+            let is_new = |(name, value): &(&str, &str)| known.as_ref().is_none_or(|known| known.get(name) != Ok(value));
+            for (name, value) in settings.reported().filter(is_new) {
                 self.wire.send(ParameterStatus::new(name.into(), value.into()));
             }
         }
+        self.reported = Some(settings.clone());
         self.wire.send(ReadyForQuery::new(status));
         self.wire.flush().await
     }
@@ -230,7 +257,7 @@ impl<'a> Connection<'a> {
         let mut statements = statements.into_iter().peekable();
         while let Some(statement) = statements.next() {
             let is_last = statements.peek().is_none_or(|next| next.tag() == "FLUSH");
-            let call = Call { statement, parameters: Vec::new(), described: None, is_last };
+            let call = Call { statement, parameters: Vec::new(), described: None, is_last, together: None };
             self.run(call, usize::MAX, &self.interrupt()).await?;
         }
         self.commit_request().await
@@ -264,7 +291,7 @@ impl<'a> Connection<'a> {
             let answer = self.wire.output.len();
             match self.start(&call, interrupt).await {
                 Ok(rows) => break (answer, rows),
-                Err(failure) => self.retry(failure).await?,
+                Err(failure) => out_of_line(|| self.retry(failure)).await?,
             }
         };
         if let Some(rows) = &mut rows {
@@ -298,7 +325,7 @@ impl<'a> Connection<'a> {
 
     /// Runs a statement and completes it, unless it has rows: those are left to the caller.
     async fn start(&mut self, call: &Call, interrupt: &Interrupt) -> Result<Option<Rows>, Failure> {
-        let Call { statement, parameters, described, is_last } = call;
+        let Call { statement, parameters, described, is_last, .. } = call;
         let described = described.as_ref().map(|(fields, _)| &fields[..]);
         self.mark_output();
         let recounts = self.session.recounts.clone();
@@ -330,7 +357,7 @@ impl<'a> Connection<'a> {
                     results::copy(self.wire, &mut rows, style, self.session.settings().zone(), interrupt).await?;
                 self.complete(counted("COPY", sent as u64));
             }
-            Response::CopyIn(copy) => self.copy_in(copy, interrupt).await?,
+            Response::CopyIn(copy) => out_of_line(|| self.copy_in(copy, interrupt)).await?,
         }
         Ok(None)
     }

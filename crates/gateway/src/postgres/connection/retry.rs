@@ -5,6 +5,7 @@
 //! nothing. Its statements are then run again, and their new answers take the place of the old.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Buf;
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 
 use super::Connection;
 use crate::postgres::wire::{Failure, Wire};
-use crate::session::{Block, Parameter, Recounts, Restart};
+use crate::session::{Batch, Block, Parameter, Recounts, Restart};
 use crate::value::Format;
 
 /// For how long after its first conflict a transaction is tried again.
@@ -37,6 +38,24 @@ pub struct Call {
     pub described: Option<(Vec<Field>, Vec<Format>)>,
     /// Whether it is known to be the last before a `FLUSH` or the end of its request.
     pub is_last: bool,
+    /// The batch that it stands for, as the first of that.
+    pub together: Option<Pipelined>,
+}
+
+/// A batch, as its client has sent it.
+#[derive(Clone)]
+pub struct Pipelined {
+    pub batch: Arc<Batch>,
+    /// For each execution, whether its portal was described.
+    pub described: Arc<[bool]>,
+}
+
+impl Pipelined {
+    /// The execution with this index.
+    pub fn call(&self, index: usize, is_last: bool) -> Call {
+        let (statement, parameters) = self.batch.execution(self.batch.order[index]);
+        Call { statement, parameters, described: Some(Default::default()), is_last, together: None }
+    }
 }
 
 /// The statements since a transaction last held no changes.
@@ -63,8 +82,9 @@ impl Connection<'_> {
     pub(super) fn end_call(&mut self, call: Call, answer: usize) {
         let Some(attempt) = &mut self.attempt else { return };
         let text_bytes = attempt.calls.last().map_or(0, |(last, _)| call.statement.text_bytes_beside(&last.statement));
+        let batched = call.together.iter().flat_map(|it| &it.batch.parts).flat_map(|(_, parameters)| parameters);
         attempt.bytes += text_bytes * SYNTAX_BYTES_PER_BYTE_OF_SQL
-            + call.parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum::<usize>();
+            + call.parameters.iter().chain(batched).map(|(_, value)| value.get_array_memory_size()).sum::<usize>();
         // A restart doesn't undo what was done to cursors, savepoints or prepared statements.
         let is_repeatable = call.statement.tag() != "DECLARE CURSOR"
             && matches!(
@@ -80,7 +100,9 @@ impl Connection<'_> {
     /// Where in the output the answers to several pipelined statements begin, if they all still wait there.
     pub(super) fn unsent_pipeline(&self) -> Option<usize> {
         match &self.attempt.as_ref().filter(|attempt| attempt.flushes == self.wire.flushes)?.calls[..] {
-            [(Call { described: Some(_), .. }, answer), _, ..] => Some(answer.start),
+            [(Call { described: Some(_), .. }, answer), _, ..] | [(Call { together: Some(_), .. }, answer)] => {
+                Some(answer.start)
+            }
             _ => None,
         }
     }
@@ -127,7 +149,9 @@ impl Connection<'_> {
         for (call, answer) in calls {
             self.wire.output.extend_from_slice(&old[copied..answer.start]);
             let (start, interrupt) = (self.wire.output.len(), self.interrupt());
-            if let Some(mut rows) = self.start(call, &interrupt).await? {
+            if let Some(batch) = &call.together {
+                self.repeat_batch(batch).await?;
+            } else if let Some(mut rows) = self.start(call, &interrupt).await? {
                 self.send_rows(call, &mut rows, usize::MAX, &interrupt).await?;
             }
             repeated.push((call.clone(), start..self.wire.output.len()));

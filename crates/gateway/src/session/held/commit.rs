@@ -23,7 +23,7 @@ use super::draft::Draft;
 use super::spill::Spill;
 use super::write_set::{Finished, WriteSet};
 use super::{Change, Held, refusal};
-use crate::guard::compute;
+use crate::guard::{compute, out_of_line};
 use crate::session::load::Staging;
 use crate::session::{Block, Interrupt, Session};
 
@@ -87,8 +87,8 @@ impl Held {
 impl Session {
     /// Commits the changes of a request that is about to end, unless they are a block's.
     pub async fn commit_request(&mut self, interrupt: &Interrupt) -> Result<()> {
-        if self.block() == Block::Outside && self.transaction.is_some() {
-            self.release(interrupt).await
+        if self.block() == Block::Outside && self.transaction.as_ref().is_some_and(|it| !it.held.is_empty()) {
+            out_of_line(|| self.release(interrupt)).await
         } else {
             Ok(())
         }

@@ -8,7 +8,7 @@ use futures::{TryStreamExt, stream};
 use seamline_core::cluster::Snapshot;
 use seamline_core::expr::Selection;
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, ConflictUpdate, Digest, Operation, RowMap, Step, duplicate_key, repeated_conflict};
+use seamline_core::write::{Action, Digest, Operation, RowMap, Step, duplicate_key, repeated_conflict};
 use seamline_core::{Changes, Result};
 use seamline_sql::SqlCompiler;
 
@@ -60,11 +60,11 @@ impl DmlExecutor<'_> {
             Action::DeleteAmong { .. } => unreachable!("only a retention deletes by keys"),
         };
         // The selected rows have passed the filter, and a random one must decide each row once.
-        let (filter, row, unfiltered) = match &operation {
-            Operation::Delete(filter) => (filter, &[][..], Operation::Delete(None)),
-            Operation::Update(filter, row) => (filter, &row[..], Operation::Update(None, row.clone())),
-            Operation::Insert(Some(ConflictUpdate { filter, row })) => (filter, &row[..], operation.clone()),
-            _ => (&None, &[][..], operation.clone()),
+        let (filter, row) = operation.expressions();
+        let unfiltered = match &operation {
+            Operation::Delete(_) => Operation::Delete(None),
+            Operation::Update(_, row) => Operation::Update(None, row.clone()),
+            _ => operation.clone(),
         };
         let (mut targets, mut results) = (vec![table.nothing()?], vec![table.nothing()?]);
         for start in (0..rows.len()).step_by(NEW_ROWS_AT_ONCE) {
@@ -89,7 +89,7 @@ impl DmlExecutor<'_> {
         } else if let Operation::Delete(_) = operation {
             written = table.only_keys(&new);
         }
-        let is_repeatable = !moves_keys && !filter.iter().chain(row).any(is_volatile);
+        let is_repeatable = !moves_keys && !filter.into_iter().chain(row).any(is_volatile);
         let is_written = table.own.keys_of(&rows)?.iter().map(|key| keys.contains(key)).collect();
         if filter.is_some() {
             // The values of the rows that an `ON CONFLICT` has passed over have decided that.
@@ -106,7 +106,7 @@ impl DmlExecutor<'_> {
     }
 
     /// What the key of each of `rows` has.
-    async fn look_up(&mut self, rows: &Changes) -> Result<Changes> {
+    pub(super) async fn look_up(&mut self, rows: &Changes) -> Result<Changes> {
         let (own, key) = (&self.table.own, key_columns(&self.table.relation));
         let (keys, mut found) = (own.keys_of(rows)?, own.blank());
         found.put(&self.table.only_keys(rows))?;
@@ -134,13 +134,13 @@ impl DmlExecutor<'_> {
         Ok(parts)
     }
 
-    fn first_of_each_key(&mut self, rows: &Changes) -> Result<Changes> {
+    pub(super) fn first_of_each_key(&mut self, rows: &Changes) -> Result<Changes> {
         self.charge(rows.len() * RowMap::BYTES_PER_ROW)?;
         let mut seen = BTreeSet::new();
         Ok(rows.filter(&self.table.own.keys_of(rows)?.into_iter().map(|key| seen.insert(key)).collect()))
     }
 
-    fn charge(&mut self, bytes: usize) -> Result<()> {
+    pub(super) fn charge(&mut self, bytes: usize) -> Result<()> {
         self.bytes_left = self.bytes_left.checked_sub(bytes).ok_or_else(too_large)?;
         Ok(())
     }

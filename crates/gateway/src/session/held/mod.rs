@@ -4,6 +4,7 @@
 //! [`write_set`]. At the [`commit`], all their [bindings](seamline_core::binding) must still hold, and so must all that the client
 //! has been told of the rows that it wrote.
 
+mod batch;
 mod bulk;
 mod commit;
 mod dml;
@@ -25,6 +26,7 @@ use seamline_core::write::Dml;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Serials};
 
+pub use self::batch::Batch;
 use self::bulk::too_large;
 pub use self::draft::Change;
 use self::draft::{Draft, Origin};

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use seamline_core::clock::Uptime;
-use seamline_core::cluster::{Read, Sample, Snapshot, Stored, Subject};
+use seamline_core::cluster::{Lookup, Read, Sample, Snapshot, Stored, Subject};
 use seamline_core::expr::Expr;
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Catalog, Epoch, Generation, Lineage, RelationId, Result, Trailing};
@@ -46,6 +46,10 @@ impl Snapshot for Overlay {
         let mut streams = table.committed_rows(&self.commit, selection, columns).await?;
         streams.push(stream::iter(own).boxed());
         Ok(streams.into_iter().map(|rows| rows.map_ok(|rows| rows.to_batch()).boxed()).collect())
+    }
+
+    async fn look_up(&self, lookup: &Lookup) -> Result<Option<RecordBatch>> {
+        if self.tables.contains_key(&lookup.read.relation) { Ok(None) } else { self.commit.look_up(lookup).await }
     }
 
     async fn sample(&self, relation: RelationId, columns: Vec<usize>, rows: usize) -> Result<Sample> {

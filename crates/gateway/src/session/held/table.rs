@@ -19,8 +19,8 @@ use seamline_sql::SqlCompiler;
 
 use super::bulk::{Bulk, too_large};
 
-/// The most keys that one read looks up. For a key of several columns, it looks up every combination of their values.
-const MAX_LOOKUP_KEYS: f64 = 16384.0;
+/// The most keys that one read looks up.
+const MAX_LOOKUP_KEYS: usize = 16384;
 
 /// The keys whose rows will be computed again at the commit, from whatever they have by then. A key leaves this set once its new
 /// values have been shown to the client, or have decided anything. The commit then demands that its old row is unchanged.
@@ -197,13 +197,12 @@ impl Table {
 
 /// Selections that together have the rows of some `keys`, which are values of the columns `key`.
 pub fn lookups(key: &[usize], keys: &Changes) -> Vec<Selection> {
-    let at_once = MAX_LOOKUP_KEYS.powf(1.0 / key.len() as f64) as usize;
     let lookup = |start: usize| {
-        let some = keys.slice(start..keys.len().min(start + at_once));
+        let some = keys.slice(start..keys.len().min(start + MAX_LOOKUP_KEYS));
         let pin = |(place, &column)| Pin { column, values: some.project(&[place]).to_batch() };
-        Selection { pins: key.iter().enumerate().map(pin).collect(), ..Selection::default() }
+        Selection { pins: key.iter().enumerate().map(pin).collect(), pins_are_keys: true, ..Selection::default() }
     };
-    (0..keys.len()).step_by(at_once).map(lookup).collect()
+    (0..keys.len()).step_by(MAX_LOOKUP_KEYS).map(lookup).collect()
 }
 
 /// The types of a table's columns, and then that of its hidden key if it has one.

@@ -9,6 +9,7 @@ use arrow::array::{BooleanArray, Decimal128Array};
 use arrow::compute::filter_record_batch;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
+use seamline_core::ipc::column_bytes;
 use seamline_core::write::{Digest, HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
@@ -241,7 +242,9 @@ impl WriteSet {
         self.recomputed.lock().extend(recomputed);
         let is_computed = |&column: &usize| match effect.step.as_ref().map(|step| &step.operation) {
             _ if self.relation.key().contains(&column) => false,
-            Some(Operation::Update(_, row)) => row[column] != Expr::Column(column) && !row[column].columns().is_empty(),
+            Some(Operation::Update(_, row)) => {
+                row[column] != Expr::Column(column) && row[column].columns().iter().any(|&read| read < row.len())
+            }
             operation => matches!(operation, Some(Operation::Insert(Some(_)))),
         };
         self.computed_columns.extend((0..self.relation.columns.len()).filter(is_computed));
@@ -407,7 +410,9 @@ impl Size {
     fn add(&mut self, entry: &Entry) {
         let (rows, bytes) = match entry {
             Entry::Insert(put) => (put.rows.num_rows(), batches::charge(&put.rows, 0)),
-            Entry::Dml(Effect { read, written, .. }, _) => {
+            Entry::Dml(Effect { read, written, step }, _) => {
+                let parameters = step.iter().flat_map(|step| &step.rows.columns[written.columns.len()..]);
+                self.bytes += parameters.map(|values| column_bytes(values)).sum::<usize>();
                 self.bytes += read.bytes() + 4 * BYTES_PER_ARRAY * written.columns.len();
                 self.dmls += 1;
                 (written.len(), written.bytes())

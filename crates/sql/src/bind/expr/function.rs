@@ -235,6 +235,7 @@ impl Binder<'_> {
             (true, _) => binder.clock(),
             // What a literal folded away, the view still has, and breaks its ties by.
             (false, Some(_)) => literal(binder.now).unfolded(),
+            (false, None) if let Some(index) = binder.now_parameter => Scalar::parameter(Type::TimestampTz, index),
             (false, None) => literal(binder.now),
         };
         let setting = self.context.setting;
@@ -245,6 +246,7 @@ impl Binder<'_> {
                 self.convert(now, if name == "current_date" { Type::Date } else { Type::Timestamp })?
             }
             _ if self.in_view => return Err(unmaintainable(format!("the non-immutable function {name}()"))),
+            _ if self.now_parameter.is_some() => return Err(unsupported(format!("{name}() in a plan that is kept"))),
             ("statement_timestamp" | "clock_timestamp", []) => literal(self.context.now),
             ("random", []) => Scalar::random(&mut self.ids, Type::Double),
             ("gen_random_uuid", []) => Scalar::random(&mut self.ids, Type::Uuid),

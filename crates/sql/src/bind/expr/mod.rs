@@ -146,6 +146,7 @@ impl Binder<'_> {
                 self.parameters.resize_with(number.max(self.parameters.len()), || Parameter { ty: None, value: None });
                 match &self.parameters[number - 1] {
                     Parameter { ty: None, .. } => Value::Parameter(number - 1),
+                    Parameter { ty: Some(ty), .. } if self.is_generic => Scalar::parameter(*ty, number - 1).into(),
                     Parameter { ty: Some(ty), value: None } => Scalar::null(*ty).into(),
                     Parameter { ty: Some(Type::Foreign(Foreign::Enum(_))), value: Some(value) } => {
                         // The tables that have the enum may be named later in the statement, so its context checks the label.

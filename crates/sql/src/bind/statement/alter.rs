@@ -37,7 +37,7 @@ fn is_used(catalog: &Catalog, id: RelationId, column: usize) -> bool {
         || catalog.iter().any(|(_, other)| {
             let mut references = other.sql().into_iter().flat_map(|sql| &sql.references);
             references.any(|it| it.relation == id && it.used.contains(&column))
-                || other.is_named() && other.index().is_some_and(|it| it.on == id && it.key.contains(&column))
+                || other.is_named() && other.index().is_some_and(|it| it.on == id && it.listed().contains(&column))
         })
 }
 

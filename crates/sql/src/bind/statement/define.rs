@@ -14,10 +14,12 @@ use seamline_core::catalog::name::{qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
 use seamline_core::index::Index;
+use seamline_core::plan::SortKey;
 use seamline_core::rights::Need;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{RelationId, Result, SqlState};
 
+use super::index_key;
 use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::sql_type;
@@ -423,7 +425,9 @@ impl<'a> Binder<'a> {
         };
         let columns = |names: &Vec<String>| names.iter().map(column).collect::<Result<Vec<_>>>();
         let rest = new.include.as_ref().map_or_else(|| Ok(on.visible()), columns)?;
-        let index = Index::new(id, columns(&new.key)?, &[], rest);
+        let mut key = columns(&new.key)?;
+        let order = key.split_off(index_key::hashed_columns(id, on, &key, self.statistics));
+        let index = Index::new(id, key, &Vec::from_iter(order.into_iter().map(SortKey::ascending)), rest);
 
         let schema = split(&on.name).0;
         let stem = qualify(schema, &format!("{}_{}", split(&on.name).1, new.key.join("_")));

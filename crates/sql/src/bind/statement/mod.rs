@@ -6,5 +6,6 @@ pub mod copy;
 pub mod define;
 pub mod dml;
 pub mod expiry;
+mod index_key;
 mod returning;
 pub mod watch;

@@ -73,7 +73,7 @@ pub struct Index<'a> {
     /// Without its schema, which is its table's.
     pub name: String,
     pub table: (u32, &'a Relation),
-    pub key: &'a [usize],
+    pub key: Vec<usize>,
     pub is_primary: bool,
     pub is_ready: bool,
 }
@@ -82,12 +82,19 @@ pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
     catalog.iter().filter_map(|(id, relation)| match &relation.kind {
         Kind::Table { key } if !key.is_empty() => {
             let (name, table) = (relation.constraint_name(), (oid(id), &**relation));
-            Some(Index { oid: oid(id) + 1, name, table, key, is_primary: true, is_ready: true })
+            Some(Index { oid: oid(id) + 1, name, table, key: key.clone(), is_primary: true, is_ready: true })
         }
         _ => {
             let index = relation.index().filter(|_| relation.is_named())?;
             let (name, table) = (name::split(&relation.name).1.into(), (oid(index.on), &**catalog.get(index.on)?));
-            Some(Index { oid: oid(id), name, table, key: &index.key, is_primary: false, is_ready: relation.is_ready() })
+            Some(Index {
+                oid: oid(id),
+                name,
+                table,
+                key: index.listed(),
+                is_primary: false,
+                is_ready: relation.is_ready(),
+            })
         }
     })
 }
