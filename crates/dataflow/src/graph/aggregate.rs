@@ -7,7 +7,7 @@ use seamline_store::{ArrangementId, Layout};
 
 use super::index_candidate::Input;
 use super::join::Part;
-use super::lower::{Best, Lowering, Stream};
+use super::lower::{Best, Lowering, Stream, Top};
 use super::rows_of;
 use crate::operator::{FilterProject, Operator, Reading, Reduce};
 use crate::output::{Measure, Transform};
@@ -187,15 +187,13 @@ impl Lowering<'_> {
             Tally::Values { column, descending } => {
                 let mut values = input.clone().select(&[keys, &[column]].concat());
                 let by_value = SortKey { descending, ..SortKey::ascending(keys.len()) };
-                if let Some(Best::Winners(best) | Best::Shortlist(best)) =
-                    self.truncate(&values, &group, &[by_value], Ranking::RowNumber, 1)
-                {
+                let top = Top { keys: &group, order: &[by_value], ranking: Ranking::RowNumber, limit: 1 };
+                if let Some(Best::Winners(best) | Best::Shortlist(best)) = self.truncate(&values, top) {
                     values = best.select(&Vec::from_iter(0..=keys.len()));
                     self.shortlists.push(self.next_arrangement());
                 } else if keys.is_empty() && self.may_be_large(&values) {
-                    values = self.shortlist(values, &[by_value], Ranking::RowNumber, 1);
-                } else if let Some(best) = self.shortlist_hot_keys(&values, &group, &[by_value], Ranking::RowNumber, 1)
-                {
+                    values = self.shortlist(values, Transform::Spread, top);
+                } else if let Some(best) = self.shortlist_hot_keys(&values, top) {
                     values = best;
                     self.shortlists.push(self.next_arrangement());
                 }

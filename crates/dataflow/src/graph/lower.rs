@@ -141,6 +141,15 @@ impl Stream {
     }
 }
 
+/// Which rows a top-N wants: those that rank `limit` or better by `order`, among the rows with the same `keys`.
+#[derive(Clone, Copy)]
+pub(super) struct Top<'a> {
+    pub keys: &'a [usize],
+    pub order: &'a [SortKey],
+    pub ranking: Ranking,
+    pub limit: u64,
+}
+
 /// What a truncation gives.
 pub(super) enum Best {
     /// The rows that are within the limit, each with its rank.
@@ -257,19 +266,19 @@ impl Lowering<'_> {
             Plan::Join { left, right, kind, on, condition, .. } => self.join(left, right, *kind, on, condition.clone()),
             Plan::RangeJoin(join) => self.range_join(plan, join),
             Plan::TopN { input, keys, order, ranking, limit, has_many_rows } => {
-                let mut input = self.lower(input);
-                if let Some(best) = self.truncate(&input, keys, order, *ranking, *limit) {
+                let (mut input, top) = (self.lower(input), Top { keys, order, ranking: *ranking, limit: *limit });
+                if let Some(best) = self.truncate(&input, top) {
                     match best {
                         Best::Winners(winners) => return winners,
                         Best::Shortlist(rows) => input = rows,
                     }
                 } else if keys.is_empty() && *limit <= MOST_SHORTLISTED && (*has_many_rows || self.may_be_large(&input))
                 {
-                    input = self.shortlist(input, order, *ranking, *limit);
+                    input = self.shortlist(input, Transform::Spread, top);
                 } else if *limit <= MOST_SHORTLISTED {
-                    input = self.shortlist_hot_keys(&input, keys, order, *ranking, *limit).unwrap_or(input);
+                    input = self.shortlist_hot_keys(&input, top).unwrap_or(input);
                 }
-                self.top_n(&input, keys, order, *ranking, *limit)
+                self.top_n(&input, top)
             }
             Plan::Window { input, keys, order, functions, reach } => {
                 let input = self.lower(input);
@@ -298,7 +307,7 @@ impl Lowering<'_> {
         }
     }
 
-    pub fn top_n(&mut self, input: &Stream, keys: &[usize], order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
+    pub fn top_n(&mut self, input: &Stream, Top { keys, order, ranking, limit }: Top) -> Stream {
         let (rows, filter_project) = self.ordered(input, Layout::new(input.types.clone(), keys, order));
         let columns = filter_project.columns.clone();
         let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
@@ -308,25 +317,12 @@ impl Lowering<'_> {
         Stream { key: Some(keys.to_vec()), ..self.flow(operator, vec![rows], types, None).select(&shown) }
     }
 
-    /// A few of the rows, with all those that rank `limit` or better. To be ranked at once, all would have to lie in one
-    /// partition. So they are spread first, and each share gives its best.
-    pub fn shortlist(&mut self, rows: Stream, order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
-        self.shortlist_by(rows, Transform::Spread, &[], order, ranking, limit)
-    }
-
-    /// The best rows for each of `keys` and of the values that `salt` adds.
-    pub fn shortlist_by(
-        &mut self,
-        rows: Stream,
-        salt: Transform,
-        keys: &[usize],
-        order: &[SortKey],
-        ranking: Ranking,
-        limit: u64,
-    ) -> Stream {
+    /// A few of the rows, with all that `top` wants. To be ranked at once, a key's rows would have to lie in one
+    /// partition. So they are first spread by the column that `salt` adds, and each share gives its best.
+    pub fn shortlist(&mut self, rows: Stream, salt: Transform, top: Top) -> Stream {
         let width = rows.types.len();
         let spread = Stream { types: [&rows.types[..], &[DataType::Int32]].concat(), ..rows.then(salt) };
-        self.top_n(&spread, &[keys, &[width]].concat(), order, ranking, limit).select(&Vec::from_iter(0..width))
+        self.top_n(&spread, Top { keys: &[top.keys, &[width]].concat(), ..top }).select(&Vec::from_iter(0..width))
     }
 
     /// Whether they are a relation's rows, or a join's. Groups are taken to be far fewer.

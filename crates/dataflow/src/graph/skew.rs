@@ -8,11 +8,10 @@ use std::collections::BTreeMap;
 use seamline_core::catalog::View;
 use seamline_core::cluster::Sample;
 use seamline_core::index::IndexCandidate;
-use seamline_core::plan::{Ranking, SortKey};
 use seamline_core::statistics::SampledKeys;
 use seamline_core::{Catalog, Partition, RelationId};
 
-use super::lower::{Lowering, Stream};
+use super::lower::{Lowering, Stream, Top};
 use crate::Tuning;
 use crate::output::{Transform, spread};
 
@@ -66,23 +65,16 @@ pub(super) fn hot_keys(Sample { rows, relation_rows, .. }: &Sample) -> Vec<Parti
 }
 
 impl Lowering<'_> {
-    /// If the `rows` would make an index candidate that has hot keys: a few of them, with all that rank `limit` or
-    /// better in their key. Each hot key is spread over many, and each of those gives its best.
-    pub(super) fn shortlist_hot_keys(
-        &mut self,
-        rows: &Stream,
-        keys: &[usize],
-        order: &[SortKey],
-        ranking: Ranking,
-        limit: u64,
-    ) -> Option<Stream> {
+    /// If the `rows` would make an index candidate that has hot keys: a few of them, with all that `top` wants.
+    /// Each hot key is spread over many, and each of those gives its best.
+    pub(super) fn shortlist_hot_keys(&mut self, rows: &Stream, top: Top) -> Option<Stream> {
         let index_candidate: &IndexCandidate = self
             .supplies
             .get(self.index_candidates.len())
-            .filter(|index_candidate| !index_candidate.hot_keys.is_empty() && !keys.is_empty())?;
+            .filter(|index_candidate| !index_candidate.hot_keys.is_empty() && !top.keys.is_empty())?;
         self.filter_project(rows)?;
         self.index_candidates.push((index_candidate.clone(), self.next_arrangement()));
-        let salt = Transform::SpreadHot { key: keys.to_vec(), hot: index_candidate.hot_keys.clone() };
-        Some(self.shortlist_by(rows.clone(), salt, keys, order, ranking, limit))
+        let salt = Transform::SpreadHot { key: top.keys.to_vec(), hot: index_candidate.hot_keys.clone() };
+        Some(self.shortlist(rows.clone(), salt, top))
     }
 }

@@ -23,7 +23,7 @@ use seamline_core::statistics::SampledKeys;
 use seamline_core::{Catalog, Changes, RelationId};
 use seamline_store::Layout;
 
-use super::lower::{Best, Lowering, Stream};
+use super::lower::{Best, Lowering, Stream, Top};
 use super::skew::hot_keys;
 use super::{Flow, Graphs, Truncatable, list_index_candidates};
 use crate::Host;
@@ -129,18 +129,11 @@ impl Truncatable {
 }
 
 impl Lowering<'_> {
-    /// The rows that rank `limit` or better in their group, if that is one of the view's truncations.
-    pub(super) fn truncate(
-        &mut self,
-        rows: &Stream,
-        keys: &[usize],
-        order: &[SortKey],
-        ranking: Ranking,
-        limit: u64,
-    ) -> Option<Best> {
+    /// The rows that `top` wants, if that is one of the view's truncations.
+    pub(super) fn truncate(&mut self, rows: &Stream, top @ Top { keys, ranking, limit, .. }: Top) -> Option<Best> {
         let [(flow, transforms)] = &rows.branches[..] else { return None };
         let Flow { operator: Operator::Pass(_), upstream: Some(relation), .. } = self.flows[*flow] else { return None };
-        let order = Vec::from_iter(order.iter().copied().filter(|by| !keys.contains(&by.column)));
+        let order = Vec::from_iter(top.order.iter().copied().filter(|by| !keys.contains(&by.column)));
         let is_plain = transforms.iter().all(|it| matches!(it, Transform::Filter(_) | Transform::Project(_)));
         if !is_plain || order.is_empty() || ranking == Ranking::DenseRank || limit > MAX_LIMIT {
             return None;
@@ -158,22 +151,15 @@ impl Lowering<'_> {
         let salt = match self.truncations.iter().find(|it| it.number == number)?.hot_keys.clone() {
             _ if keys.is_empty() => Transform::Spread,
             hot if !hot.is_empty() => Transform::SpreadHot { key: keys.to_vec(), hot },
-            _ => return Some(Best::Winners(self.truncated_top_n(rows, keys, &order, ranking, limit))),
+            _ => return Some(Best::Winners(self.truncated_top_n(rows, Top { order: &order, ..top }))),
         };
         let width = rows.types.len();
         let salted = Stream { types: [&rows.types[..], &[DataType::Int32]].concat(), ..rows.clone().then(salt) };
-        let winners = self.truncated_top_n(&salted, &[keys, &[width]].concat(), &order, ranking, limit);
+        let winners = self.truncated_top_n(&salted, Top { keys: &[keys, &[width]].concat(), order: &order, ..top });
         Some(Best::Shortlist(winners.select(&Vec::from_iter(0..width))))
     }
 
-    fn truncated_top_n(
-        &mut self,
-        rows: &Stream,
-        keys: &[usize],
-        order: &[SortKey],
-        ranking: Ranking,
-        limit: u64,
-    ) -> Stream {
+    fn truncated_top_n(&mut self, rows: &Stream, top @ Top { keys, order, ranking, limit }: Top) -> Stream {
         let (width, passing) = (rows.types.len(), |column| Transform::Filter(Scalar::from(&Expr::Column(column))));
         let (columns, with) = (Vec::from_iter(0..width), |more: &[DataType]| [&rows.types[..], more].concat());
         let marked_order = [&[order[0], SortKey::ascending(width)], &order[1..]].concat();
@@ -195,7 +181,7 @@ impl Lowering<'_> {
         let probe = Probe { id, right: exhausted, kind: JoinKind::Mark, key, width, ranges: None, condition: None };
         let refilled = rows.clone().then(Transform::Probe(probe)).then(passing(width)).select(&columns);
         let first_of_refill = self.flows.len();
-        let others = self.top_n(&refilled, keys, order, ranking, limit);
+        let others = self.top_n(&refilled, top);
         // They nearly always have nothing to do, so they get no stages of their own, and catch up on what is exhausted meanwhile.
         let stage = self.flows[heads.branches[0].0].stage;
         self.flows[first_of_refill..].iter_mut().for_each(|flow| (flow.stage, flow.upstream) = (stage, None));

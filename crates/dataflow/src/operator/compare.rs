@@ -11,7 +11,7 @@ use seamline_core::{Changes, Result};
 use seamline_store::{Cut, Found, Key, Layout, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
-use super::Region;
+use super::Update;
 use crate::output::Output;
 
 /// The rows of its first input, with -1, 0, 1 or NULL in place of their keys. Both inputs have their key last, and are
@@ -44,12 +44,8 @@ impl Compare {
         Ok(signed)
     }
 
-    pub(super) async fn update(
-        before: &[Trace],
-        changes: &[Sorted],
-        region: &Region,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
+    pub(super) async fn update(update: &Update, output: &mut Output<'_>) -> Result<()> {
+        let (Update { before, region, .. }, changes) = (update, update.added_up()?);
         let (layout, after) = (before[0].layout(), before[1].with(&changes[1]));
         output.emit(&Self::of_rows(layout, &region.select(layout, &changes[0]), &after, output).await?).await;
         let page_rows = output.host.tuning.batch_rows.min(before[0].rows_in(output.host.tuning.batch_bytes));

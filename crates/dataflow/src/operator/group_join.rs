@@ -19,7 +19,7 @@ use seamline_store::{Found, Layout, Located, Page, Rows, Slices, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::join::matches;
-use super::{FilterProject, Reduce, Region};
+use super::{FilterProject, Reduce, Region, Update};
 use crate::Tuning;
 use crate::output::{Output, not_null};
 
@@ -58,13 +58,8 @@ impl GroupJoin {
         Ok(())
     }
 
-    pub(super) async fn update(
-        &self,
-        before: &[Trace],
-        changes: &[Sorted],
-        region: &Region,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
+    pub(super) async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
+        let (Update { before, region, .. }, changes) = (update, update.added_up()?);
         let (host, layout, others) = (output.host, before[0].layout(), || before[1..].iter().zip(&changes[1..]));
         let left = self.filter_project.select(region.select(layout, &changes[0]), output);
         if !left.is_empty() {
@@ -106,9 +101,7 @@ impl GroupJoin {
         let wanted = self.filter_project.wanted(left.layout()).filter(|_| region.is_everything());
         let mut parts = matches(output.host, left, &keys);
         while let Some(rows) = parts.next(wanted.as_deref()).await? {
-            let (partitions, order) = (rows.partitions(&keys), left.layout().order());
-            let in_region = region.contains(&Rows::new(&partitions, &rows.changes.columns, order), partitions.len());
-            let rows = self.filter_project.show(rows.filter(&in_region), output);
+            let rows = self.filter_project.show(region.select_found(left.layout(), &keys, rows), output);
             emit(&rows.changes.negated(), &rows.keys, &old, output).await;
             emit(&rows.changes, &rows.keys, &new, output).await;
         }

@@ -8,16 +8,15 @@
 //! l joined with (R + r)   +   the matches of L in r   +   the padding or the marks of L that r changes
 //! ```
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, UInt32Array, new_null_array};
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Partition, Result, batches};
-use seamline_store::{Cut, Found, Key, Layout, Matches, Page, Rows, Sorted, Trace};
+use seamline_store::{Cut, Found, Key, Layout, Matches, Page, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
-use super::{FilterProject, Region};
+use super::{FilterProject, Update};
 use crate::output::{Output, multiply, not_null};
 use crate::scalar::Scalar;
 use crate::{Host, Tuning};
@@ -46,21 +45,15 @@ struct Left {
 }
 
 impl Join {
-    /// Emits what a page from the start of `range` of the left input gives.
-    pub(super) async fn scan(
-        &self,
-        inputs: &[Trace],
-        range: &Range<Key>,
-        page: &Page,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
+    /// Emits what a page of the left input gives.
+    pub(super) async fn scan(&self, inputs: &[Trace], page: &Page, output: &mut Output<'_>) -> Result<()> {
         let (layout, right) = (inputs[0].layout(), &inputs[1]);
         let may_narrow =
             self.kind == JoinKind::Inner && self.is_selective && right.stored_rows() * FEWER < inputs[0].stored_rows();
         let mut narrowed = None;
         if may_narrow {
-            let last = range.end.partition() - Partition::from(range.end.is_start());
-            let partitions = Key::start_of(range.start.partition())..Key::start_of(last + 1);
+            let last = page.end.partition() - Partition::from(page.end.is_start());
+            let partitions = Key::start_of(page.start.partition())..Key::start_of(last + 1);
             let partners = right.page(&output.host.store, &partitions, page.rows().div_ceil(2), Cut::Anywhere).await?;
             if partners.end == partitions.end {
                 let keys = self.filter_projects[1].read(right.layout(), &partners, output).keys(right.layout());
@@ -101,13 +94,8 @@ impl Join {
         Ok(())
     }
 
-    pub(super) async fn update(
-        &self,
-        before: &[Trace],
-        changes: &[Sorted],
-        region: &Region,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
+    pub(super) async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
+        let (Update { before, region, .. }, changes) = (update, update.added_up()?);
         let ([left_filter_project, right_filter_project], layout, right_layout) =
             (&self.filter_projects, before[0].layout(), before[1].layout());
         let mut right_changes = right_filter_project.select(changes[1].clone(), output);
@@ -125,10 +113,7 @@ impl Join {
         let wanted = left_filter_project.wanted(layout).filter(|_| region.is_everything());
         let mut parts = matches(output.host, &before[0], &keys);
         while let Some(rows) = parts.next(wanted.as_deref()).await? {
-            let partitions = rows.partitions(&keys);
-            let in_region =
-                region.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
-            let left = Left::new(layout, left_filter_project.show(rows.filter(&in_region), output));
+            let left = Left::new(layout, left_filter_project.show(region.select_found(layout, &keys, rows), output));
             self.emit_matches(&left, &right_changes, &mut vec![false; left.rows.keys.len()], output).await;
             if self.kind != JoinKind::Inner && !left.rows.keys.is_empty() {
                 let was_matched = self.has_match(&left, &keys, &before[1], output).await?;

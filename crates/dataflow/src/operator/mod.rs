@@ -187,7 +187,7 @@ impl Operator {
                 scan::emit_page(page, columns, max_rows, &probed, output).await?
             }
             Self::Pipeline(pipeline) => pipeline.scan(inputs, page, output).await?,
-            Self::Join(join) => join.scan(inputs, range, page, output).await?,
+            Self::Join(join) => join.scan(inputs, page, output).await?,
             Self::GroupJoin(join) => join.scan(inputs, page, output).await?,
             Self::RangeJoin(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
             Self::Compare(_) => {
@@ -232,10 +232,10 @@ impl Operator {
                 }
             }
             Self::Pipeline(pipeline) => pipeline.update(update, output).await?,
-            Self::Join(join) => join.update(before, &added_up()?, region, output).await?,
-            Self::GroupJoin(join) => join.update(before, &added_up()?, region, output).await?,
-            Self::RangeJoin(join) => join.update(before, &added_up()?, region, output).await?,
-            Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
+            Self::Join(join) => join.update(update, output).await?,
+            Self::GroupJoin(join) => join.update(update, output).await?,
+            Self::RangeJoin(join) => join.update(update, output).await?,
+            Self::Compare(_) => Compare::update(update, output).await?,
             Self::Window(window) => window.update(before, &added_up()?[0], region, output).await?,
             Self::Reduce(_) | Self::TopN(_) | Self::Truncated(_) => {
                 let seen = self
@@ -348,8 +348,16 @@ impl Operator {
                     let rows = reduce.of_groups(&keys, inputs, output).await?;
                     output.emit(&if sign < 0 { rows.negated() } else { rows }).await;
                 }
-                Self::TopN(top_n) => top_n.emit_groups(&keys, &inputs[0], sign, output).await?,
-                Self::Truncated(truncated) => truncated.emit_groups(&keys, &inputs[0], sign, output).await?,
+                Self::TopN(top_n) => {
+                    let heads = top_n.heads(&keys, &inputs[0], output).await?;
+                    if let (Some(cutoffs), 1) = (output.cutoffs, sign) {
+                        top_n.note_cutoffs(inputs[0].layout(), &heads, cutoffs);
+                    }
+                    heads.emit(sign, output).await;
+                }
+                Self::Truncated(truncated) => {
+                    truncated.heads(&keys, &inputs[0], output).await?.emit(sign, output).await
+                }
                 _ => unreachable!("it reads whole groups"),
             }
             if !is_all {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::{BooleanArray, BooleanBufferBuilder};
-use seamline_store::{Key, Layout, Rows, Sorted};
+use seamline_store::{Found, Key, Layout, Rows, Sorted};
 
 /// All that lies inside some ranges, or all that lies outside them.
 #[derive(Clone)]
@@ -46,6 +46,16 @@ impl Region {
             return rows.clone();
         }
         rows.filter(&self.contains(&rows.rows(layout), rows.len()))
+    }
+
+    /// The same, of rows that were found by `keys`.
+    pub fn select_found(&self, layout: &Layout, keys: &Sorted, rows: Found) -> Found {
+        if self.is_everything() {
+            return rows;
+        }
+        let partitions = rows.partitions(keys);
+        let is_inside = self.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
+        rows.filter(&is_inside)
     }
 
     /// Whether each of `len` rows lies in it.

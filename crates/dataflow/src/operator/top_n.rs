@@ -10,12 +10,12 @@ use std::sync::Arc;
 use arrow::array::Int64Array;
 use seamline_core::plan::{Ranking, SortKey};
 use seamline_core::{Changes, Result};
-use seamline_store::{ArrangementId, Found, Located, Rows, Sorted, Trace};
+use seamline_store::{ArrangementId, Found, Layout, Located, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::filter_project::FilterProject;
 use crate::Tuning;
-use crate::cutoffs::GroupOrder;
+use crate::cutoffs::{Cutoffs, GroupOrder};
 use crate::output::Output;
 
 /// The winners are consulted only if the input has this many times their rows. In smaller groups most changes matter.
@@ -48,12 +48,18 @@ pub(super) struct Ranked {
     pub weight: i64,
 }
 
-impl Ranked {
-    /// Emits those of `rows` that are `ranked`, each with its rank, times `sign`.
-    pub async fn emit(ranked: &[Self], rows: &Changes, sign: i64, output: &mut Output<'_>) {
+/// The first rows of some groups, and those of them that are in.
+pub(super) struct Heads {
+    pub rows: Changes,
+    ranked: Vec<Ranked>,
+}
+
+impl Heads {
+    /// Emits the rows that are in, each with its rank, times `sign`.
+    pub async fn emit(self, sign: i64, output: &mut Output<'_>) {
         let Tuning { batch_rows, batch_bytes, .. } = output.host.tuning;
-        let (indices, mut copies) = (Self::rows(ranked), Self::copies(ranked, sign).peekable());
-        for Changes { mut columns, weights } in rows.clone().take_in_batches(indices, batch_rows, batch_bytes) {
+        let (indices, mut copies) = (Ranked::rows(&self.ranked), Ranked::copies(&self.ranked, sign).peekable());
+        for Changes { mut columns, weights } in self.rows.take_in_batches(indices, batch_rows, batch_bytes) {
             let (ranks, weights): (Vec<_>, Vec<_>) = copies.by_ref().take(weights.len()).unzip();
             columns.push(Arc::new(Int64Array::from(ranks)));
             output.emit(&Changes { columns, weights: weights.into() }).await;
@@ -62,7 +68,9 @@ impl Ranked {
             }
         }
     }
+}
 
+impl Ranked {
     /// The row of each copy.
     fn rows(all: &[Self]) -> impl Iterator<Item = u32> + Send {
         all.iter().flat_map(|it| it.ranks.clone().map(|_| it.row))
@@ -119,35 +127,28 @@ impl TopN {
         Ok(changes.filter(&changed.keys.iter().map(|&key| matters[key as usize]).collect()))
     }
 
-    /// Emits the output for some groups, times `sign`.
-    pub(super) async fn emit_groups(
-        &self,
-        keys: &Sorted,
-        input: &Located,
-        sign: i64,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
-        let (rows, ranked) = self
-            .rank_groups(keys, input, output, |group, order, rows, ranked| {
-                self.rank(group, order, &rows.weights, ranked)
-            })
-            .await?;
-        if let (Some(cutoffs), by @ [_, ..], 1) = (output.cutoffs, &self.order[..], sign) {
-            let lasts = ranked.iter().filter(|it| *it.ranks.end() as u64 == self.limit).map(|it| it.row as usize);
-            cutoffs.note(&rows, GroupOrder { key: input.layout().key(), by }, lasts);
-        }
-        Ranked::emit(&ranked, &rows, sign, output).await;
-        Ok(())
+    /// The heads of some groups.
+    pub(super) async fn heads(&self, keys: &Sorted, input: &Located, output: &mut Output<'_>) -> Result<Heads> {
+        let rank = |group, order: &Rows, rows: &Changes, ranked: &mut _| self.rank(group, order, &rows.weights, ranked);
+        self.heads_by(keys, input, output, rank).await
     }
 
-    /// The heads of the groups, and which of their rows are in by `rank`, which is like [`Self::rank`].
-    pub(super) async fn rank_groups(
+    /// Notes the last winner of each group that has all its winners.
+    pub(super) fn note_cutoffs(&self, layout: &Layout, heads: &Heads, cutoffs: &Cutoffs) {
+        if let by @ [_, ..] = &self.order[..] {
+            let lasts = heads.ranked.iter().filter(|it| *it.ranks.end() as u64 == self.limit);
+            cutoffs.note(&heads.rows, GroupOrder { key: layout.key(), by }, lasts.map(|it| it.row as usize));
+        }
+    }
+
+    /// The heads of some groups, by `rank`, which is like [`Self::rank`].
+    pub(super) async fn heads_by(
         &self,
         keys: &Sorted,
         input: &Located,
         output: &mut Output<'_>,
         rank: impl Fn(Range<usize>, &Rows, &Changes, &mut Vec<Ranked>) -> bool,
-    ) -> Result<(Changes, Vec<Ranked>)> {
+    ) -> Result<Heads> {
         let mut depth = self.depth();
         loop {
             let bytes = input.bytes_by_key(depth).into_iter().sum();
@@ -162,7 +163,7 @@ impl TopN {
                 rank(group, &order, &found.changes, &mut ranked) || is_whole
             });
             if complete {
-                return Ok((found.changes, ranked));
+                return Ok(Heads { rows: found.changes, ranked });
             }
             depth = depth.saturating_mul(4);
         }

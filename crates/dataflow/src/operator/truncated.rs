@@ -9,7 +9,7 @@ use seamline_core::Result;
 use seamline_store::{Located, Mark, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
-use super::top_n::{Ranked, TopN};
+use super::top_n::{Heads, Ranked, TopN};
 use crate::Tuning;
 use crate::output::Output;
 
@@ -34,27 +34,20 @@ impl Truncated {
         rows_per_thread * nanos.max(REFILL_NANOS) / 1e9 <= RESCANS_PER_REFILL * tuning.max_rescan.as_secs_f64()
     }
 
-    /// Emits the output for some groups, times `sign`.
-    pub(super) async fn emit_groups(
-        &self,
-        keys: &Sorted,
-        input: &Located,
-        sign: i64,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
-        let (mut rows, ranked) = (self.top_n)
-            .rank_groups(keys, input, output, |group, order, rows, ranked| {
+    /// The heads of some groups.
+    pub(super) async fn heads(&self, keys: &Sorted, input: &Located, output: &mut Output<'_>) -> Result<Heads> {
+        let mut heads = (self.top_n)
+            .heads_by(keys, input, output, |group, order, rows, ranked| {
                 let marks = rows.columns.last().expect("a column of marks").as_primitive::<Int16Type>();
                 self.rank(group, order, (marks.values(), &rows.weights), ranked)
             })
             .await?;
-        let marks = rows.columns.pop().expect("a column of marks");
+        let marks = heads.rows.columns.pop().expect("a column of marks");
         for kind in [Mark::Row, Mark::LowWater, Mark::Fence] {
             let is_of_kind = BooleanArray::from_unary(marks.as_primitive::<Int16Type>(), |mark| mark == kind as i16);
-            rows.columns.push(Arc::new(is_of_kind));
+            heads.rows.columns.push(Arc::new(is_of_kind));
         }
-        Ranked::emit(&ranked, &rows, sign, output).await;
-        Ok(())
+        Ok(heads)
     }
 
     /// Ranks the head of one group, and says whether that has settled the group's output.

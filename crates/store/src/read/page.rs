@@ -36,7 +36,8 @@ pub struct Page {
     /// See [`Self::shared`].
     decoded: Option<Decoded>,
     cut: Cut,
-    start: Key,
+    /// Where the page begins.
+    pub start: Key,
     /// Where the page ends.
     pub end: Key,
 }

@@ -15,12 +15,12 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, UInt32Array, new_null_array};
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result};
-use seamline_store::{Found, Layout, Rows, Sorted, Trace};
+use seamline_store::{Found, Layout, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use self::candidates::Candidates;
 use self::side::{Side, required, without_level};
-use super::Region;
+use super::Update;
 use crate::Tuning;
 use crate::output::{Output, level, not_null};
 use crate::scalar::Scalar;
@@ -61,13 +61,8 @@ impl RangeJoin {
         Ok(())
     }
 
-    pub(super) async fn update(
-        &self,
-        before: &[Trace],
-        changes: &[Sorted],
-        region: &Region,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
+    pub(super) async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
+        let (Update { before, region, .. }, changes) = (update, update.added_up()?);
         let (layout, right) = (before[0].layout(), &before[1]);
         self.probe(layout, &region.select(layout, &changes[0]), &right.with(&changes[1]), output).await?;
 
@@ -75,10 +70,7 @@ impl RangeJoin {
         let changed = Side::new(&changed, self.ranges[1]);
         let mut parts = Candidates::new(output.host, &before[0], self.ranges[0], &keys, &changed);
         while let Some(part) = parts.next().await? {
-            let partitions = part.partitions(&keys);
-            let in_region =
-                region.contains(&Rows::new(&partitions, &part.changes.columns, layout.order()), partitions.len());
-            let part = part.filter(&in_region);
+            let part = region.select_found(layout, &keys, part);
             let mut gains = vec![0; part.keys.len()];
             self.pair(&Side::new(&part, self.ranges[0]), &changed, Matches::Emit, &mut gains, output).await;
             if self.kind != JoinKind::Inner && gains.iter().any(|&gain| gain != 0) {
