@@ -439,10 +439,12 @@ impl Dataflow {
         }
     }
 
-    /// The write that sets the clock, if it is this worker's to make and any view reads it.
+    /// The write that sets the clock, if it is this worker's to make and any view reads it. Only commits are read, so between
+    /// them it moves only for a new view to start from.
     fn tick(&self, barrier: &Barrier) -> Option<Write> {
         let mut flows = self.views.values().flat_map(|view| &view.graph.flows);
-        (self.exchange.me == 0 && flows.any(|flow| flow.inputs.contains(&rows_of(RelationId::CLOCK))))
+        let is_due = barrier.commit || !barrier.definitions.is_empty();
+        (is_due && self.exchange.me == 0 && flows.any(|flow| flow.inputs.contains(&rows_of(RelationId::CLOCK))))
             .then(|| Write::Put(Put::new(RelationId::CLOCK, ipc::batch_of(clock_row(barrier.at), 1))))
     }
 
