@@ -281,7 +281,12 @@ impl Operator {
 
     /// The arrangement that keeps its output, if it is a top-N that can [prune](Self::prune) by that.
     pub fn winners(&self) -> Option<ArrangementId> {
-        if let Self::TopN(top_n) = self { top_n.winners.as_ref().map(|winners| winners.id) } else { None }
+        self.top_n()?.winners.as_ref().map(|winners| winners.id)
+    }
+
+    /// The top-N that it is, over a whole arrangement or a truncated one.
+    pub fn top_n(&self) -> Option<&TopN> {
+        if let Self::TopN(top_n) | Self::Truncated(Truncated { top_n }) = self { Some(top_n) } else { None }
     }
 
     /// The changes of an update, without those that can't affect the output of an operator with [filters and
@@ -299,12 +304,12 @@ impl Operator {
             .zip(update.added_up()?)
             .map(|(filter_project, changes)| filter_project.select(changes, output));
         let mut changes = Vec::from_iter(seen);
-        if let (Self::TopN(top_n), Some(cutoffs)) = (self, output.cutoffs)
+        if let (Some(top_n), Some(cutoffs)) = (self.top_n(), output.cutoffs)
             && let by @ [_, ..] = &top_n.order[..]
         {
             changes[0] = cutoffs.prune(&changes[0], GroupOrder { key: update.before[0].layout().key(), by });
         }
-        if let (Self::TopN(top_n), Some(winners)) = (self, winners) {
+        if let (Some(top_n), Some(winners)) = (self.top_n(), winners) {
             changes[0] = top_n.prune(&update.before[0], &changes[0], winners, output).await?;
         }
         Ok(changes.into_iter().map(|changes| vec![changes]).collect())
@@ -348,15 +353,16 @@ impl Operator {
                     let rows = reduce.of_groups(&keys, inputs, output).await?;
                     output.emit(&if sign < 0 { rows.negated() } else { rows }).await;
                 }
-                Self::TopN(top_n) => {
-                    let heads = top_n.heads(&keys, &inputs[0], output).await?;
-                    if let (Some(cutoffs), 1) = (output.cutoffs, sign) {
-                        top_n.note_cutoffs(inputs[0].layout(), &heads, cutoffs);
+                Self::TopN(top_n) | Self::Truncated(Truncated { top_n }) => {
+                    let (heads, by) = match self {
+                        // Its marks come second in its order, and are not among the heads' columns.
+                        Self::Truncated(it) => (it.heads(&keys, &inputs[0], output).await?, &top_n.order[..1]),
+                        _ => (top_n.heads(&keys, &inputs[0], output).await?, &top_n.order[..]),
+                    };
+                    if let (Some(cutoffs), [_, ..], 1) = (output.cutoffs, by, sign) {
+                        heads.note_cutoffs(top_n.limit, GroupOrder { key: inputs[0].layout().key(), by }, cutoffs);
                     }
                     heads.emit(sign, output).await;
-                }
-                Self::Truncated(truncated) => {
-                    truncated.heads(&keys, &inputs[0], output).await?.emit(sign, output).await
                 }
                 _ => unreachable!("it reads whole groups"),
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::Int64Array;
 use seamline_core::plan::{Ranking, SortKey};
 use seamline_core::{Changes, Result};
-use seamline_store::{ArrangementId, Found, Layout, Located, Rows, Sorted, Trace};
+use seamline_store::{ArrangementId, Found, Located, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::filter_project::FilterProject;
@@ -55,6 +55,12 @@ pub(super) struct Heads {
 }
 
 impl Heads {
+    /// Notes the last winner of each group that has one of rank `limit`.
+    pub fn note_cutoffs(&self, limit: u64, order: GroupOrder, cutoffs: &Cutoffs) {
+        let lasts = self.ranked.iter().filter(|it| *it.ranks.end() as u64 == limit);
+        cutoffs.note(&self.rows, order, lasts.map(|it| it.row as usize));
+    }
+
     /// Emits the rows that are in, each with its rank, times `sign`.
     pub async fn emit(self, sign: i64, output: &mut Output<'_>) {
         let Tuning { batch_rows, batch_bytes, .. } = output.host.tuning;
@@ -131,14 +137,6 @@ impl TopN {
     pub(super) async fn heads(&self, keys: &Sorted, input: &Located, output: &mut Output<'_>) -> Result<Heads> {
         let rank = |group, order: &Rows, rows: &Changes, ranked: &mut _| self.rank(group, order, &rows.weights, ranked);
         self.heads_by(keys, input, output, rank).await
-    }
-
-    /// Notes the last winner of each group that has all its winners.
-    pub(super) fn note_cutoffs(&self, layout: &Layout, heads: &Heads, cutoffs: &Cutoffs) {
-        if let by @ [_, ..] = &self.order[..] {
-            let lasts = heads.ranked.iter().filter(|it| *it.ranks.end() as u64 == self.limit);
-            cutoffs.note(&heads.rows, GroupOrder { key: layout.key(), by }, lasts.map(|it| it.row as usize));
-        }
     }
 
     /// The heads of some groups, by `rank`, which is like [`Self::rank`].

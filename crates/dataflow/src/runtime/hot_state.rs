@@ -10,7 +10,6 @@ use crate::Tuning;
 use crate::cutoffs::Cutoffs;
 use crate::graph::Flow;
 use crate::host::spending::FlowNumber;
-use crate::operator::Operator;
 
 /// The share of the memory that it may take, as a divisor.
 const MEMORY_SHARE: usize = 32;
@@ -27,7 +26,7 @@ impl HotState {
             let known = self.0.remove(&id).filter(|(known, _)| Arc::ptr_eq(known, flow));
             (id, known.unwrap_or_else(|| (flow.clone(), Arc::default())))
         };
-        self.0 = flows.filter(|flow| matches!(flow.operator, Operator::TopN(_))).map(carry_over).collect();
+        self.0 = flows.filter(|flow| flow.operator.top_n().is_some()).map(carry_over).collect();
         let max_bytes = (tuning.output_bytes as usize / MEMORY_SHARE).min(memory::available());
         self.0.values().for_each(|(_, cutoffs)| cutoffs.trim(max_bytes / self.0.len()));
     }
