@@ -26,6 +26,9 @@ pub struct RuntimeFilter {
     /// The multiplier and the shift that turn a value's distance from the start of the range into its bit. An exact
     /// filter's are 1 and 0, which leave the distance as it is.
     hash: (u64, u32),
+    /// For each of a value's [`digits`], a bit for each that some member has. These fit in registers, so a small set rules out
+    /// nearly all other values without a load.
+    digits: [u64; 3],
     /// The last bit is never set.
     bits: Vec<u64>,
 }
@@ -39,8 +42,9 @@ impl RuntimeFilter {
             span if span < MAX_EXACT_BITS.max(2 * hashed_bits) => ((1, 0), span + 1),
             _ => ((0x9e37_79b9_7f4a_7c15, u64::BITS - hashed_bits.ilog2()), hashed_bits),
         };
-        let mut filter = Self { range: least..=most, hash, bits: vec![0; bits as usize / 64 + 1] };
+        let mut filter = Self { range: least..=most, hash, digits: [0; 3], bits: vec![0; bits as usize / 64 + 1] };
         for &value in values {
+            filter.digits.iter_mut().zip(digits(value)).for_each(|(seen, digit)| *seen |= 1 << digit);
             let bit = filter.bit_of(value);
             filter.bits[bit / 64] |= 1 << (bit % 64);
         }
@@ -64,6 +68,13 @@ impl RuntimeFilter {
     }
 }
 
+/// Three numbers below 64 that depend on different bits of `value`.
+#[inline(always)]
+fn digits(value: i64) -> [u64; 3] {
+    let folded = (value ^ value >> 18) as u64;
+    [folded % 64, (folded >> 6) % 64, (folded >> 12).wrapping_add(folded >> 3) % 64]
+}
+
 /// A quick hash of a string, from its length and its two ends.
 #[inline(always)]
 fn hash_of(string: &[u8]) -> i64 {
@@ -84,7 +95,8 @@ wide! {
             // A comparison is quicker than a load, and keys often lie close together, as dates do.
             let mut within = 0;
             for (place, &value) in values.iter().enumerate() {
-                within |= u64::from(value.wrapping_sub(least) as u64 <= span) << place;
+                let ([a, b, c], [x, y, z]) = (filter.digits, digits(value));
+                within |= (u64::from(value.wrapping_sub(least) as u64 <= span) & a >> x & b >> y & c >> z) << place;
             }
             if within.count_ones() > 16 {
                 for (place, &value) in values.iter().enumerate() {
