@@ -19,17 +19,19 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use seamline_core::dictionary::as_encoded;
+use seamline_core::ipc::column_bytes;
 use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use self::padding::Padding;
-pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted};
+pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted, unpack_to_repack};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, StringPlanes};
 use crate::{Key, Layout, Sorted};
@@ -124,7 +126,7 @@ impl Block {
         let footer = Footer {
             size: Size {
                 rows: sorted.len() as u64,
-                unpacked_bytes: sorted.bytes() as u64,
+                unpacked_bytes: decoded_bytes(sorted) as u64,
                 columns: changes.columns.len() as u32,
                 net_rows: changes.net_rows(),
                 retractions: changes.weights.iter().filter(|&&weight| weight < 0).count() as u64,
@@ -416,7 +418,8 @@ impl PackedColumn {
                 None => Encoding::Integers(low),
             }
         };
-        Self { data_type: columns[index].data_type().clone(), validity, encoding }
+        let plain = as_encoded(&columns[index]).map_or(&columns[index], |it| it.values());
+        Self { data_type: plain.data_type().clone(), validity, encoding }
     }
 }
 
@@ -469,10 +472,21 @@ impl fmt::Debug for Block {
     }
 }
 
+/// What [`Sorted::bytes`] would be if no column were dictionary-encoded.
+fn decoded_bytes(sorted: &Sorted) -> usize {
+    let encoded = sorted.changes().columns.iter().filter_map(|column| as_encoded(column));
+    encoded.fold(sorted.bytes(), |bytes, column| {
+        let (codes, offsets) = (column.keys(), column.values().as_string::<i32>().value_offsets());
+        let lengths = codes.values().iter().map(|&code| (offsets[code as usize + 1] - offsets[code as usize]) as usize);
+        // Codes are as wide as offsets, of which there is one more.
+        bytes - column_bytes(column) + column_bytes(codes) + size_of::<i32>() + lengths.sum::<usize>()
+    })
+}
+
 fn pack_strings(column: &Column, rows: Range<usize>, out: &mut Vec<u8>) -> StringPlanes {
     let (mut dictionary, mut codes) = (Dictionary::new(), Vec::with_capacity(rows.len()));
-    let repeats = column.try_strings(rows.clone(), |string| {
-        codes.push(dictionary.code(string).into());
+    let repeats = column.try_codes(rows.clone(), &mut dictionary, |code, dictionary| {
+        codes.push(code.into());
         dictionary.may_pay(codes.len(), rows.len())
     });
     if repeats {

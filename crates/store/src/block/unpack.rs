@@ -13,11 +13,14 @@ use seamline_core::{Changes, Partition, dictionary};
 
 use super::Block;
 use crate::order::{Values, float_order};
-use crate::packed::{FEW_ROWS, Integers, Places};
+use crate::packed::{Dictionary, FEW_ROWS, Integers, Places, Prefix};
 use crate::{Layout, Sorted};
 
 /// A dictionary is worth passing on if it has fewer entries than its rows over this.
 const ROWS_PER_ENTRY: usize = 4;
+/// The most distinct texts of a column that is merged by its codes, and the length of the longest.
+const MAX_LABELS: usize = 256;
+const MAX_LABEL_BYTES: usize = 256;
 
 /// Some rows of a block. Each range has a *lead*, which sorts before its rows' columns: their partition, say.
 #[derive(Clone)]
@@ -73,6 +76,19 @@ pub(crate) fn unpack_sorted(layout: &Layout, picks: &[Pick<Partition>], wanted: 
     let (partitions, changes) = unpack(layout, picks, wanted);
     match (picks, wanted) {
         ([_], None) => Sorted::trusted(partitions, changes),
+        _ => Sorted::in_partitions(layout, &partitions, &changes),
+    }
+}
+
+/// The sum of the picked rows, only to be packed again. A column of a few distinct texts stays dictionary-encoded on the way.
+pub(crate) fn unpack_to_repack(layout: &Layout, picks: &[Pick<Partition>]) -> Sorted {
+    let (picked, types) = (Picked::new(picks), layout.types().iter().enumerate());
+    let labels = Vec::from_iter(types.map(|(column, it)| (*it == DataType::Utf8).then(|| picked.labels(column))?));
+    let others = Vec::from_iter((0..labels.len()).filter(|&column| labels[column].is_none()));
+    let (partitions, mut changes) = unpack(layout, picks, Some(&others));
+    changes.columns = labels.into_iter().zip(changes.columns).map(|(labels, plain)| labels.unwrap_or(plain)).collect();
+    match picks {
+        [_] => Sorted::trusted(partitions, changes),
         _ => Sorted::in_partitions(layout, &partitions, &changes),
     }
 }
@@ -194,6 +210,30 @@ impl<'a> Picked<'a> {
             lengths.extend(entries.inspect(|entry| bytes.extend_from_slice(entry)).map(<[u8]>::len));
         }
         let values = GenericByteArray::<T>::new(OffsetBuffer::from_lengths(lengths), bytes.into(), None);
+        Some(dictionary::encode(UInt32Array::new(codes.into(), self.nulls(column)), Arc::new(values)))
+    }
+
+    /// A column of text as codes into one dictionary, unless it has over [`MAX_LABELS`] values, or a large block has no dictionary.
+    fn labels(&self, column: usize) -> Option<ArrayRef> {
+        let (mut all, mut codes) = (Dictionary::new(), vec![0; self.len]);
+        let mut rest = &mut codes[..];
+        for (block, places) in &self.blocks {
+            let Values::PackedStrings(strings) = block.values(column) else { return None };
+            let mut code = |buffer: &'a [u8]| {
+                let code = (buffer.len() <= MAX_LABEL_BYTES).then(|| all.code(Prefix { buffer, len: buffer.len() }));
+                code.filter(|&code| (code as usize) < MAX_LABELS)
+            };
+            if let Some((own, entries)) = strings.dictionary() {
+                let of_entries: Vec<_> = entries.map(code).collect::<Option<_>>()?;
+                places.unpack(own, &mut rest, |entry| of_entries[entry as usize]);
+            } else {
+                let rows = Some(0..block.rows()).filter(|rows| rows.len() <= MAX_LABELS)?;
+                let of_rows: Vec<_> = rows.map(|row| code(strings.get(row))).collect::<Option<_>>()?;
+                places.for_each(|row| *rest.split_off_first_mut().expect("room") = of_rows[row]);
+            }
+        }
+        let offsets = OffsetBuffer::from_lengths(all.entries.iter().map(|entry| entry.len()));
+        let values = GenericByteArray::<Utf8Type>::new(offsets, all.entries.concat().into(), None);
         Some(dictionary::encode(UInt32Array::new(codes.into(), self.nulls(column)), Arc::new(values)))
     }
 

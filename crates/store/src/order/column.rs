@@ -3,13 +3,14 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray, LargeBinaryArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, LargeBinaryArray, StringArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use arrow::downcast_primitive_array;
+use seamline_core::dictionary;
 use seamline_core::plan::SortKey;
 
-use crate::packed::{Integers, Prefix, Strings};
+use crate::packed::{Dictionary, Integers, Prefix, Strings};
 
 /// A column in a given direction.
 pub(crate) struct Column<'a> {
@@ -36,6 +37,8 @@ pub(crate) enum Values<'a> {
     /// The high ones, then the low ones.
     PackedHalves(Integers<'a>, Integers<'a>),
     Text(&'a StringArray),
+    /// Codes into a dictionary.
+    EncodedText(&'a [u32], &'a StringArray),
     Binary(&'a BinaryArray),
     LargeBinary(&'a LargeBinaryArray),
     PackedStrings(Strings<'a>),
@@ -68,6 +71,7 @@ impl<'a> Values<'a> {
     pub fn bytes(&self, row: usize) -> &'a [u8] {
         match *self {
             Self::Text(values) => values.value(row).as_bytes(),
+            Self::EncodedText(codes, entries) => entries.value(codes[row] as usize).as_bytes(),
             Self::Binary(values) => values.value(row),
             Self::LargeBinary(values) => values.value(row),
             Self::PackedStrings(values) => values.get(row),
@@ -85,6 +89,10 @@ impl<'a> Column<'a> {
             DataType::Utf8 => Values::Text(array.as_string()),
             DataType::Binary => Values::Binary(array.as_binary()),
             DataType::LargeBinary => Values::LargeBinary(array.as_binary()),
+            DataType::Dictionary(..) => {
+                let encoded = dictionary::as_encoded(array).expect("codes of 32 bits");
+                Values::EncodedText(encoded.keys().values(), encoded.values().as_string())
+            }
             data_type => {
                 let bytes = downcast_primitive_array!(
                     array => array.values().inner(),
@@ -141,6 +149,28 @@ impl<'a> Column<'a> {
                 visit(Prefix { buffer, len: buffer.len() })
             }),
         }
+    }
+
+    /// The same, with each string's code in `dictionary` in its place.
+    #[inline]
+    pub fn try_codes(
+        &self,
+        mut rows: impl Iterator<Item = usize>,
+        dictionary: &mut Dictionary<'a>,
+        mut visit: impl FnMut(u32, &Dictionary) -> bool,
+    ) -> bool {
+        let Values::EncodedText(own, entries) = self.values else {
+            return self.try_strings(rows, |string| visit(dictionary.code(string), dictionary));
+        };
+        let mut codes = vec![None; entries.len() + 1];
+        rows.all(|row| {
+            let entry = if self.is_null(row) { entries.len() } else { own[row] as usize };
+            let code = codes[entry].get_or_insert_with(|| {
+                let buffer = if self.is_null(row) { &[] } else { self.values.bytes(row) };
+                dictionary.code(Prefix { buffer, len: buffer.len() })
+            });
+            visit(*code, dictionary)
+        })
     }
 
     /// Something about the string of each row.

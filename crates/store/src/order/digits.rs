@@ -39,8 +39,11 @@ impl<'a> Digits<'a> {
 
     /// Each string's rank among the distinct ones.
     pub fn of_strings(column: &Column, rows: &[u32]) -> Self {
-        let mut dictionary = Dictionary::new();
-        let mut values = column.map_strings(indices(rows), |string| i64::from(dictionary.code(string)));
+        let (mut dictionary, mut values) = (Dictionary::new(), Vec::with_capacity(rows.len()));
+        column.try_codes(indices(rows), &mut dictionary, |code, _| {
+            values.push(i64::from(code));
+            true
+        });
         let mut distinct: Vec<_> = dictionary.entries.into_iter().zip(0usize..).collect();
         distinct.sort();
         let mut ranks = vec![0; distinct.len()];

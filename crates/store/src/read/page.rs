@@ -17,7 +17,7 @@ use super::filter::{self, RuntimeFilter};
 use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
 use super::vector::{Bounds, Vector};
-use crate::block::{Pick, unpack, unpack_sorted};
+use crate::block::{Pick, unpack, unpack_sorted, unpack_to_repack};
 use crate::order::Columns;
 use crate::segment::{Address, Index, Part};
 use crate::storage::store::Access;
@@ -291,6 +291,11 @@ impl Page {
     pub fn sorted(&self, wanted: Option<&[usize]>) -> Sorted {
         let sort = || unpack_sorted(&self.layout, &self.picks, wanted);
         self.decoded.as_ref().map_or_else(sort, |decoded| decoded.sorted(wanted, sort))
+    }
+
+    /// The same with all columns, only to be packed again.
+    pub(crate) fn to_repack(&self) -> Sorted {
+        unpack_to_repack(&self.layout, &self.picks)
     }
 
     /// The same, of the rows that `keep` chooses, if it does. The others are not sorted, unless it is shared.

@@ -59,7 +59,8 @@ async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows
     let (object, mut bytes, mut run) = (ObjectName::new(Generation(1), 0, sequence), Vec::new(), Run::default());
     for start in (0..sorted.len()).step_by(segment_rows) {
         let segment =
-            Segment::pack(layout, &sorted.slice(start..sorted.len().min(start + segment_rows)), block_bytes).unwrap();
+            Segment::pack(layout, &sorted.slice(start..sorted.len().min(start + segment_rows)), block_bytes, true)
+                .unwrap();
         let (place, _) = segment.append_to(object, &mut bytes);
         run.push(segment, place);
     }
@@ -407,6 +408,26 @@ async fn a_rank_or_the_neighbours_of_a_row_in_a_large_key_cost_a_few_reads() {
 fn a_segment_is_stored_as_it_always_was() {
     let (layout, sorted) = rows(URLS, &Vec::from_iter(0..1_000), 1);
     let object = ObjectName::new(Generation(1), 0, 0);
-    let (stored, _) = Segment::pack(&layout, &sorted, 10_000).unwrap().append_to(object, &mut Vec::new());
+    let (stored, _) = Segment::pack(&layout, &sorted, 10_000, true).unwrap().append_to(object, &mut Vec::new());
     assert_eq!(stored.extent.checksum, 1_457_958_343, "raise the version, unless only a choice of encodings changed");
+}
+
+#[tokio::test]
+async fn texts_that_are_merged_by_their_codes_are_stored_like_any_others() {
+    let labels: Keys = |numbers| {
+        let label = |it: &i64| (it % 11 != 0).then(|| "é".repeat((it % 5 + it / 900) as usize));
+        vec![Arc::new(StringArray::from_iter(numbers.iter().map(label))), integers(numbers, |it| Some(it / 2))]
+    };
+    let parts = [0..1_000, 500..2_000, 7..9].map(|numbers| rows(labels, &Vec::from_iter(numbers), 0));
+    let runs = parts.iter().map(|(_, rows)| Arc::new(Run::in_memory(crate::Block::pack(rows))));
+    let (trace, folder) = (Trace::new(Arc::new(parts[0].0.clone()), runs.collect()), tempfile::tempdir().unwrap());
+    let page = trace.page(&start(&bucket(), folder.path()), &Key::everything(), 9_999, Cut::Anywhere).await.unwrap();
+    assert!(seamline_core::dictionary::as_encoded(&page.to_repack().changes().columns[0]).is_some());
+    let [encoded, plain] = [page.to_repack(), page.sorted(None)].map(|rows| crate::Block::pack(&rows));
+    assert_eq!(encoded.bytes(), plain.bytes());
+    assert_eq!(
+        crc32fast::hash(plain.bytes()),
+        2_736_338_715,
+        "raise the version, unless only a choice of encodings changed"
+    );
 }

@@ -41,11 +41,16 @@ pub(crate) struct Route {
 }
 
 impl Index {
-    /// `hashes` are those of the keys of all rows, in order.
-    pub(super) fn new(blocks: &[(Block, u32)], separators: Vec<Key>, mut hashes: Vec<u64>) -> Self {
-        hashes.dedup();
-        let (mut filter, mut end) = (Filter::new(FILTER_BITS_PER_KEY, hashes.len()), 0);
-        hashes.into_iter().for_each(|hash| _ = filter.insert_hash(remixed(hash)));
+    /// `hashes` are those of the keys of all rows, in order. Without them, the filter passes every key.
+    pub(super) fn new(blocks: &[(Block, u32)], separators: Vec<Key>, hashes: Option<Vec<u64>>) -> Self {
+        let filter_of = |mut hashes: Vec<u64>| {
+            hashes.dedup();
+            let mut filter = Filter::new(FILTER_BITS_PER_KEY, hashes.len());
+            hashes.into_iter().for_each(|hash| _ = filter.insert_hash(remixed(hash)));
+            filter
+        };
+        let full = || Filter::from_bytes(&[u8::MAX; 32]).expect("one bucket");
+        let (filter, mut end) = (hashes.map_or_else(full, filter_of), 0);
         let handle = |(block, checksum): &(Block, u32)| {
             end += block.bytes().len();
             Handle { end: end.try_into().expect("a segment below 4 GiB"), checksum: *checksum, size: block.size() }

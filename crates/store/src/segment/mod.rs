@@ -68,7 +68,8 @@ pub(crate) enum Part {
 
 impl Segment {
     /// Cuts the rows into blocks of about `block_bytes` each, once packed. There is no segment of no rows.
-    pub fn pack(layout: &Layout, sorted: &Sorted, block_bytes: usize) -> Option<Self> {
+    /// Its Bloom filter passes every key, unless it `is_probed`.
+    pub fn pack(layout: &Layout, sorted: &Sorted, block_bytes: usize, is_probed: bool) -> Option<Self> {
         // Each block has a footer, and one copy of each missing value that its rows were padded with.
         let overhead = layout.types().len() * FOOTER_BYTES_PER_COLUMN + layout.padding_bytes(0);
         let block_bytes = block_bytes.max(MIN_BLOCK_TO_OVERHEAD * overhead);
@@ -86,13 +87,20 @@ impl Segment {
             (start, sample) = (end, (block.rows(), block.bytes().len()));
             blocks.push(with_checksum(block));
         }
-        let index = (blocks.len() > 1).then(|| Index::new(&blocks, separators, layout.key_hashes(sorted.changes())));
+        let hashes = || is_probed.then(|| layout.key_hashes(sorted.changes()));
+        let index = (blocks.len() > 1).then(|| Index::new(&blocks, separators, hashes()));
         Self::new(layout, blocks, index)
     }
 
     /// A segment of one block that is packed already.
     pub fn of_block(layout: &Layout, block: Block) -> Option<Self> {
         Self::new(layout, Vec::from_iter((block.rows() > 0).then(|| with_checksum(block.padded(layout)))), None)
+    }
+
+    /// Its size in an object.
+    pub fn stored_bytes(&self) -> usize {
+        let blocks = self.blocks.iter().map(|(block, _)| block.bytes().len());
+        blocks.chain(self.index.as_ref().map(|(_, encoded)| encoded.len())).sum()
     }
 
     /// Appends it to the bytes of an object. Returns where it then lies, and its parts.

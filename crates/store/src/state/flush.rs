@@ -21,11 +21,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::backlog::{self, Backlog, Slot};
-use super::writer::{Errand, Writer};
+use super::writer::{Errand, Input, Writer};
 use super::{Arrangement, Shared};
 use crate::trace::manifest::ManifestWriter;
 use crate::trace::run::{Hold, Merge, Run};
-use crate::{ArrangementId, History, Key, Manifest, Trace, retry};
+use crate::{ArrangementId, History, Manifest, Trace, retry};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -142,8 +142,7 @@ impl Written {
         let traces = flushed.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
         let traces = Vec::from_iter(traces.chain(parts.iter().flatten().cloned()));
         let are_vital = Vec::from_iter(traces.iter().map(|trace| trace.layout.is_vital()));
-        let (vital, ordinary) =
-            traces.into_iter().map(|trace| (trace, Key::everything())).partition(|(trace, _)| trace.layout.is_vital());
+        let (vital, ordinary) = traces.into_iter().map(Input::from).partition(|it| it.trace.layout.is_vital());
 
         let mut ordinary = writer.write(&shared.objects.store, ordinary).await?.into_iter();
         let earlier = Vec::from_iter(checkpoint.iter().flat_map(|it| it.arrangements.values()).map(|arrangement| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use seamline_core::{Epoch, Partition, Result};
 
-use super::writer::Errand;
+use super::writer::{Errand, Input};
 use super::{Shared, State};
 use crate::trace::run::Run;
 use crate::{ArrangementId, Block, Key, Layout, Pool, Trace};
@@ -41,7 +41,8 @@ impl RunWriter {
             for (shard, range) in shards.iter_mut().zip(ranges) {
                 let range = Key::start_of(range.start)..Key::start_of(range.end);
                 let within = runs.iter().filter(|run| !run.entries_within(&range).is_empty()).cloned();
-                shard.push((index, (Trace::new(layout.clone(), within.collect()), range)));
+                let trace = Trace::new(layout.clone(), within.collect());
+                shard.push((index, Input { range, ..trace.into() }));
             }
         }
         let tasks = Vec::from_iter(shards.into_iter().map(|shard| {

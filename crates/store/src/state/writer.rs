@@ -43,6 +43,21 @@ pub(super) enum Errand {
     FueledMerge,
 }
 
+/// Rows that are to become one run.
+#[derive(Clone)]
+pub(super) struct Input {
+    pub trace: Trace,
+    pub range: Range<Key>,
+    /// Whether keys will be looked up in the run often enough to pay for a Bloom filter.
+    pub is_probed: bool,
+}
+
+impl From<Trace> for Input {
+    fn from(trace: Trace) -> Self {
+        Self { trace, range: Key::everything(), is_probed: true }
+    }
+}
+
 /// The objects of one worker in one generation: their names, and which are still needed.
 pub(super) struct Objects {
     pub store: Store,
@@ -100,13 +115,8 @@ impl Objects {
         (names.holds.iter().filter_map(|hold| Some(*hold.upgrade()?)).collect(), names.next.sequence)
     }
 
-    /// Stores the sum of each trace's rows in a range as one run, or as none if it comes to nothing.
-    pub async fn write_ranges(
-        &self,
-        store: &Store,
-        parts: Vec<(Trace, Range<Key>)>,
-        errand: Errand,
-    ) -> Result<Vec<Option<Run>>> {
+    /// Stores the sum of each input as one run, or as none if it comes to nothing.
+    pub async fn write_ranges(&self, store: &Store, parts: Vec<Input>, errand: Errand) -> Result<Vec<Option<Run>>> {
         let mut writer = self.writer(errand);
         let runs = writer.write(store, parts).await?;
         writer.finish().await.map(|()| runs)
@@ -117,6 +127,7 @@ impl Objects {
             objects: self,
             errand,
             heats: false,
+            expected_bytes: 0,
             open: Default::default(),
             lengths: BTreeMap::new(),
             uploads: JoinSet::new(),
@@ -130,6 +141,8 @@ pub(super) struct Writer<'a> {
     errand: Errand,
     /// Whether its objects are hot in the disk cache.
     heats: bool,
+    /// About how much it has yet to write.
+    expected_bytes: usize,
     /// The objects being filled: one for ordinary runs, and one for vital ones.
     open: [Option<(Hold, Vec<u8>)>; 2],
     lengths: BTreeMap<ObjectName, u64>,
@@ -148,12 +161,14 @@ struct Merging {
 
 impl Writer<'_> {
     /// See [`Objects::write_ranges`]. Pages are found in order, and then merged on all the threads of the caller's pool.
-    pub async fn write(&mut self, store: &Store, parts: Vec<(Trace, Range<Key>)>) -> Result<Vec<Option<Run>>> {
+    pub async fn write(&mut self, store: &Store, parts: Vec<Input>) -> Result<Vec<Option<Run>>> {
         self.heats |= store.heats;
+        let inputs = parts.iter().filter(|part| !part.range.is_empty()).flat_map(|part| &part.trace.runs);
+        self.expected_bytes = inputs.map(|run| run.packed_bytes() as usize).sum();
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
         let pool = Pool::current();
         let (threads, block_bytes) = (pool.cores(), self.objects.sizes.packed_block_bytes);
-        for (index, (trace, mut range)) in parts.into_iter().enumerate() {
+        for (index, Input { trace, mut range, is_probed }) in parts.into_iter().enumerate() {
             let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
             let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
             if let Some(block) = lone {
@@ -168,7 +183,7 @@ impl Writer<'_> {
                 range.start = page.end.clone();
                 let (layout, bytes, row_bytes) =
                     (trace.layout.clone(), page.bytes(), page.bytes() / page.rows().max(1));
-                let merge = move || Segment::pack(&layout, &page.sorted(None), block_bytes);
+                let merge = move || Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed);
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
@@ -228,6 +243,13 @@ impl Writer<'_> {
     fn append(&mut self, segment: Segment, run: &mut Run, is_vital: bool) {
         let open = &mut self.open[usize::from(is_vital)];
         let (object, bytes) = open.get_or_insert_with(|| (self.objects.next_name(), format::header(format::OBJECT)));
+        // An object that grew by doubling would touch twice its size in fresh pages.
+        let (size, object_bytes) = (segment.stored_bytes(), self.objects.sizes.object_bytes);
+        if bytes.capacity() - bytes.len() < size {
+            let room = (object_bytes / 8 * 9).saturating_sub(bytes.len());
+            bytes.reserve_exact((self.expected_bytes / 4 * 5).max(bytes.len()).min(room).max(size));
+        }
+        self.expected_bytes = self.expected_bytes.saturating_sub(size);
         let (stored, parts) = segment.append_to(**object, bytes);
         parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
         self.lengths.insert(**object, bytes.len() as u64);

@@ -159,7 +159,7 @@ mod tests {
         let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new())).slowed();
         let rows = Changes { columns: vec![Arc::new(Int64Array::from(vec![1]))], weights: vec![1].into() };
         let (layout, mut segments) = (Layout::new(vec![DataType::Int64], &[0], &[]), Vec::new());
-        let segment = Segment::pack(&layout, &Sorted::new(&layout, &rows, 1), usize::MAX).unwrap();
+        let segment = Segment::pack(&layout, &Sorted::new(&layout, &rows, 1), usize::MAX, true).unwrap();
         for sequence in 0..20 {
             let (object, mut bytes) = (ObjectName::new(Generation(1), 0, sequence), Vec::new());
             segments.extend((0..50).flat_map(|_| [segment.append_to(object, &mut bytes).0; 2]));

@@ -33,6 +33,8 @@ pub(in crate::state) fn resume(runs: &mut Runs, merge: &Merge) {
 /// The next part of a merge.
 pub(super) struct Slice {
     pub merge: Layer,
+    /// Whether its output needs a Bloom filter. Pending totals do not, as they are few and only clients read them.
+    pub is_probed: bool,
     /// Each input run that it takes segments from, with how many.
     taken: Vec<(Arc<Run>, usize)>,
     /// All of the inputs' rows below this are in those segments. None if the segments are all that is left.
@@ -59,7 +61,7 @@ impl Slice {
         }
         let end = starts.pop().map(|Reverse((start, _))| start.clone());
         let taken = inputs.into_iter().cloned().zip(counts).filter(|(_, count)| *count > 0).collect();
-        Some(Self { merge: id, taken, end })
+        Some(Self { merge: id, is_probed: true, taken, end })
     }
 
     /// The segments that it takes.

@@ -19,11 +19,11 @@ use seamline_core::Result;
 use tokio::time::Instant;
 
 use self::merge::Slice;
-use self::policy::Census;
-use super::writer::Errand;
+use self::policy::{Census, Use};
+use super::writer::{Errand, Input};
 use super::{Arrangement, Runs, Shared};
 use crate::trace::run::{FETCHES_AT_ONCE, Run};
-use crate::{ArrangementId, Cut, Key, Store, Trace};
+use crate::{ArrangementId, Cut, Key, Layout, Store, Trace};
 
 /// How long a lane waits after a look at all arrangements, for each of them. That bounds what looking costs.
 const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(200);
@@ -69,8 +69,9 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             let (arrangements, slices): (Vec<_>, Vec<_>) = claimed.into_iter().unzip();
             let traces = Vec::from_iter(arrangements.iter().zip(&slices).map(|(it, slice)| it.trace(slice.runs())));
             prefetch(store, &traces).await;
-            let parts =
-                traces.into_iter().zip(&slices).flat_map(|(it, slice)| slice.ranges().map(|to| (it.clone(), to)));
+            let parts = traces.into_iter().zip(&slices).flat_map(|(trace, slice)| {
+                slice.ranges().map(|range| Input { trace: trace.clone(), range, is_probed: slice.is_probed })
+            });
             match shared.objects.write_ranges(store, Vec::from_iter(parts), errand).await {
                 Err(error) if error.is_damage() => set_damaged_aside(store, arrangements, slices).await,
                 written => {
@@ -99,12 +100,17 @@ fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangeme
     let is_ours =
         |id: &ArrangementId| lane == Lane::Small || unfinished.contains(&id.relation) == (lane == Lane::Unfinished);
     let unread = shared.unread.lock().clone();
+    let use_of = |id, layout: &Layout| match (unread.contains(&id), layout.first_sum() < layout.types().len()) {
+        (false, _) => Use::Read,
+        (true, false) => Use::Unread,
+        (true, true) => Use::PendingTotals,
+    };
     let arrangements = shared.arrangements.lock();
     let ours = Vec::from_iter(
         arrangements
             .iter()
             .filter(|(id, _)| is_ours(id))
-            .map(|(id, it)| (it.clone(), unfinished.contains(&id.relation), !unread.contains(id))),
+            .map(|(id, it)| (it.clone(), unfinished.contains(&id.relation), use_of(*id, &it.layout))),
     );
     drop(arrangements);
 
@@ -114,15 +120,18 @@ fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangeme
         ours.iter().for_each(|(arrangement, ..)| census.count(&arrangement.runs.lock(), sizes));
         census
     });
-    for (arrangement, is_unfinished, is_read) in &ours {
+    for (arrangement, is_unfinished, used) in &ours {
         let runs = &mut *arrangement.runs.lock();
-        policy::begin_merges(runs, is_small, *is_read, census.as_ref(), sizes);
+        policy::begin_merges(runs, is_small, *used, census.as_ref(), sizes);
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
-        waiting.extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id(), *is_unfinished)));
+        waiting.extend(
+            merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id(), *is_unfinished, *used)),
+        );
     }
     waiting.sort_by_key(|(rows_left, ..)| *rows_left);
-    let slices = waiting.into_iter().filter_map(|(_, arrangement, id, is_unfinished)| {
-        let slice = Slice::claim(&mut arrangement.runs.lock(), &arrangement.layout, id, sizes.slice_bytes)?;
+    let slices = waiting.into_iter().filter_map(|(_, arrangement, id, is_unfinished, used)| {
+        let mut slice = Slice::claim(&mut arrangement.runs.lock(), &arrangement.layout, id, sizes.slice_bytes)?;
+        slice.is_probed = used != Use::PendingTotals;
         Some((is_unfinished, (arrangement.clone(), slice)))
     });
     let mut claimed = [Vec::new(), Vec::new()];

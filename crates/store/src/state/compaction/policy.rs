@@ -37,6 +37,17 @@ const SMALL_ROWS_PER_RETRACTION: u64 = 4;
 /// The same for a large one, whose size matters: it stays within 4/3 of its live rows.
 const LARGE_ROWS_PER_RETRACTION: u64 = 8;
 
+/// What an arrangement's runs are merged for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Use {
+    /// Epochs look keys up in it.
+    Read,
+    /// Epochs only append to it.
+    Unread,
+    /// The same, and its rows are changes to totals that lie elsewhere. So a negative weight is no sign of a dead row.
+    PendingTotals,
+}
+
 /// The bytes that small runs have in each object. A large run shares few objects, so it needn't be counted.
 #[derive(Default)]
 pub(super) struct Census(HashMap<ObjectName, u64>);
@@ -58,16 +69,17 @@ impl Census {
 
 /// Begins the small merges that are due in an arrangement, or else the large ones.
 /// Without a `census`, it leaves dead bytes alone.
-pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, is_read: bool, census: Option<&Census>, sizes: &Sizes) {
+pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, used: Use, census: Option<&Census>, sizes: &Sizes) {
     let all_rows: u64 = runs.stored.iter().map(|run| run.size.rows).sum();
     if !is_small && all_rows < sizes.small_merge_rows {
         return;
     }
     let tier = |size: &Size| {
-        let fan_in = if is_read && size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
+        let fan_in = if used == Use::Read && size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
         (fan_in, size.rows.max(FIRST_TIER_ROWS).ilog2() / fan_in.ilog2())
     };
-    if census.is_none() && !may_be_due(&runs.stored, tier) {
+    let may_be_dead = used != Use::PendingTotals;
+    if census.is_none() && !may_be_due(&runs.stored, may_be_dead, tier) {
         return;
     }
     let is_free = |layer: &Layer| !runs.damaged.contains(layer) && runs.merges.iter().all(|it| !it.involves(*layer));
@@ -80,7 +92,7 @@ pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, is_read: bool, censu
     let stranded = alone.filter(|run| census.is_some_and(|it| it.is_stranded(run)) && Some(tier(&run.size)) > growing);
     let stranded = Vec::from_iter(stranded.map(|run| vec![run.layer()]));
 
-    let whole = has_many_dead_rows(&free, all_rows, sizes).then(|| free.keys().copied().collect());
+    let whole = (may_be_dead && has_many_dead_rows(&free, all_rows, sizes)).then(|| free.keys().copied().collect());
     for inputs in whole.into_iter().chain(full_tiers(&free, &runs.stored, tier)).chain(stranded) {
         let rows: Option<u64> = inputs.iter().map(|layer| Some(free.get(layer)?.rows)).sum();
         if rows.is_some_and(|rows| (rows < sizes.small_merge_rows) == is_small) {
@@ -91,7 +103,7 @@ pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, is_read: bool, censu
 }
 
 /// Whether a tier may be full, or many rows dead. It is far quicker than finding out.
-fn may_be_due(runs: &[Arc<Run>], tier: impl Fn(&Size) -> (u64, u32)) -> bool {
+fn may_be_due(runs: &[Arc<Run>], may_be_dead: bool, tier: impl Fn(&Size) -> (u64, u32)) -> bool {
     let (mut counts, size) = ([0; u64::BITS as usize], runs.iter().map(|run| run.size).sum::<Size>());
     let mut fills_tier = |run: &Run| {
         let (fan_in, number) = tier(&run.size);
@@ -99,7 +111,7 @@ fn may_be_due(runs: &[Arc<Run>], tier: impl Fn(&Size) -> (u64, u32)) -> bool {
         counts[number as usize] >= fan_in
     };
     runs.iter().any(|run| run.layer.is_some() || fills_tier(run))
-        || runs.len() > 1 && size.retractions * 2 * LARGE_ROWS_PER_RETRACTION >= size.rows
+        || may_be_dead && runs.len() > 1 && size.retractions * 2 * LARGE_ROWS_PER_RETRACTION >= size.rows
 }
 
 /// Whether it pays to merge all `free` layers. They must be nearly all rows, or the retractions might cancel nothing.
