@@ -304,7 +304,7 @@ def test_strings_update_and_read_a_row_that_a_stream_keeps_changing(cluster):
     with repeating(send):
         until(lambda: len(rows(cluster)) > 1, "the stream runs")
         for _ in range(3):
-            cluster.sql("UPDATE t SET n = -n WHERE id = 0 RETURNING n; SELECT pg_sleep(0.3)")
+            cluster.sql("UPDATE t SET n = -n WHERE id = 0 RETURNING n; SELECT pg_sleep(0.5)")
     send(sent[-1] + 1)
     until(lambda: rows(cluster) == [(0, sent[-1]), *((n, n) for n in sent)], "all batches have been applied")
 
