@@ -69,5 +69,5 @@ and to trying dictionaries on strings that never repeat (6 to 9%). q21 matches t
   Reading small batches only every 100 ms might save 1.4 µs, by an estimate, at the price of that much staleness. It was not built.
 - **A prepared statement is still planned for each execution,** unless it is [a lookup](serving.md), and a view's layout decoded for each read.
 - **An idle cluster** of two workers with 900 views takes 80 to 120 ms of processor time a second. An epoch without data is about 2.5 ms of that for a worker. One that changes a row of all 900 took it 50 to 75 ms.
-- **A view with a filter on `now()` costs 1 ms at every barrier,** even if no row expires: it searches 128 ranges, and stores its bound 128 times. Only commits can be read, so the clock need not move at the other barriers.
+- **A view with a filter on `now()` costs 1 ms at every commit,** even if no row expires: it searches 128 ranges, and stores its bound 128 times. Only commits can be read, so the clock no longer moves at the other barriers.
 - **Beyond memory a change takes 2.2 disk reads,** merges included, where the goal is one: `--workers 1 --threads 2 --memory 384MiB --variant scattered --rows 26000000 --rate 3120`, with 1.7 GiB of state. Nothing here addresses that.

@@ -58,6 +58,25 @@ Much of what is left is paid for each commit. `6b8f1b82` ran beside a build whos
 
 The quarter stays. The other saves time only on a cluster that has time to spare, and takes a second from what a fault may cost within the promise.
 
+## Merges and top-Ns
+
+At 50M rows, merges took a quarter of all time, and top-Ns an eighth. A log of each merge showed that a change is flushed as 200 bytes, and merged as 59 rows and 490 bytes: 27 rows of pending totals, and
+25 of tables, indexes and views' state. Two builds then ran side by side on a crowded machine, with one worker, 25M rows and 12,500 changes a second. That is one run, and both were exact.
+
+| threads | changes | µs before | after |
+| --- | --- | --: | --: |
+| epochs | A [truncated](truncation.md) top-N had neither cut-offs nor winners to prune by, so it looked every change up. A rescan tests three digits of a key in registers, before its bitmap. | 39.0 | 34.6 |
+| merges | Labels are merged by their codes. Pending totals have no Bloom filters. An object's buffer is sized at once, where doubling took it to 32 MiB, which the allocator never keeps. | 16.8 | 14.3 |
+
+They were not timed apart. The log also showed that two merges in five were needless: a negative count among pending totals was taken for a dead row, so they were merged at every flush.
+That was 53 bytes a change.
+
+| tried, and not kept | |
+| --- | --- |
+| Never purging freed memory, as only a third of the heap was in huge pages | 64.4 µs both ways. |
+| `-C target-cpu=x86-64-v3`, in three quiet runs at 5M rows | 32.8, 32.4 and 31.6 µs, against 34.1, 34.1 and 33.0. Too little for a binary that older processors can't run. |
+| Thin LTO on top of that | 32.6, 33.3 and 31.4 µs, and a tenth more time to build. |
+
 ## Wrong guesses, and what is left
 
 - **Epochs took under half as long, and a change cost only a tenth less.** Data epochs are spaced by their own length, so they came twice as often. The gain went into freshness.
