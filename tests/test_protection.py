@@ -1,9 +1,11 @@
 """Statements that ask for too much are refused or contained, and workers that only take scans."""
 
+import contextlib
 import os
 import signal
 import sys
 import time
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
@@ -11,7 +13,7 @@ from harness import in_background, refused, until
 from harness.cluster import BINARY, patiently
 from harness.loads import USUAL, hashed, stream_steadily
 from harness.processes import spawn
-from harness.staleness import answers_within
+from harness.staleness import Pulse, answers_within
 from shop import ORDERS, WITNESSES
 
 #: Ten billion pairs.
@@ -100,14 +102,81 @@ def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch):
     cluster.create_view("v", query)
     in_background(cluster.sql, f"SELECT id FROM generate_series(1, 90000000) AS ids (id) WHERE {hashed(20, 'id::text')} < '0001'")
 
-    def processor_s():
-        with open(f"/proc/{cluster.workers[0].pid}/stat") as stat:
-            return sum(map(int, stat.read().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
-
     time.sleep(2)
-    began, before_s = time.monotonic(), processor_s()
+    began, before_s = time.monotonic(), processor_s(cluster.workers[0].pid)
     time.sleep(8)
-    assert 0.3 < (processor_s() - before_s) / (time.monotonic() - began) < 1.25
+    assert 0.3 < (processor_s(cluster.workers[0].pid) - before_s) / (time.monotonic() - began) < 1.25
+
+
+def processor_s(pid, thread_name=None):
+    """The time that a process has run, or its threads of one name."""
+    threads = [it for it in Path(f"/proc/{pid}/task").iterdir() if thread_name and name_of(it) == thread_name]
+    stats = [(it / "stat").read_text() for it in (threads if thread_name else [Path(f"/proc/{pid}")])]
+    return sum(int(ticks) for it in stats for ticks in it.rpartition(")")[2].split()[11:13]) / os.sysconf("SC_CLK_TCK")
+
+
+def name_of(thread):
+    with contextlib.suppress(OSError):
+        return (thread / "comm").read_text().strip()
+
+
+def endless_backfill(cluster):
+    cluster.create_view("endless", "SELECT count(*) FROM hot WHERE md5(repeat(id::text, 100000)) < '1'")
+    until(lambda: processor_s(cluster.workers[0].pid, "backfills") > 0.2, "the backfill runs")
+
+
+@pytest.mark.timed
+def test_a_backfill_competes_with_other_programs_that_fill_the_machine(launch):
+    """Its fair share is as much as the other program gets. At the lowest priority it would get a three-hundredth of that."""
+    cluster = launch(workers=2, threads=1)
+    # The kernel shares a core among sessions first, so the worker has to be in ours.
+    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
+    cluster.revive(worker)
+    patiently(cluster.sql, "FLUSH")
+    load_hot_key(cluster)
+    hog = cluster.spawn_node([sys.executable, "-c", "while True: pass"], "hog")
+    for thread in [hog.pid, *map(int, os.listdir(f"/proc/{worker.pid}/task"))]:
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
+    cluster.create_view("v", "SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
+    cluster.await_ready("v")
+
+    endless_backfill(cluster)
+    backfill_s, hog_s = processor_s(worker.pid, "backfills"), processor_s(hog.pid)
+    until(lambda: processor_s(hog.pid) > hog_s + 2, "the other program has run for two seconds")
+    assert processor_s(worker.pid, "backfills") - backfill_s > 1
+
+
+@pytest.fixture
+def half_a_core():
+    """The file that takes processes into a control group with this CPU quota. Ask for it before `launch`, so that it outlasts them."""
+    hierarchies = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+    name = next((name for name in hierarchies if "cpu" in name.split(",")), "")
+    group = Path(f"/sys/fs/cgroup/{name}/{hierarchies[name]}/seamline-test-{os.getpid()}")
+    with contextlib.ExitStack() as cleanup:
+        try:
+            group.mkdir()
+            cleanup.callback(group.rmdir)
+            (group / ("cpu.cfs_quota_us" if name else "cpu.max")).write_text("50000")
+        except OSError as error:
+            pytest.skip(f"this machine lets us set no CPU quota: {error}")
+        yield group / "cgroup.procs"
+        until(lambda: not (group / "cgroup.procs").read_text(), "its processes have ended")
+
+
+@pytest.mark.timed
+def test_under_a_cpu_quota_backfills_advance_and_ready_views_stay_fresh(half_a_core, launch):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2})
+    load_hot_key(cluster)
+    half_a_core.write_text(str(worker := cluster.workers[0].pid))
+    pulse = Pulse(cluster)
+    pulse.control()
+    endless_backfill(cluster)
+    began, all_s, backfill_s = time.monotonic(), processor_s(worker), processor_s(worker, "backfills")
+    pulse.assert_fresh(8)
+    all_s, backfill_s = processor_s(worker) - all_s, processor_s(worker, "backfills") - backfill_s
+    assert all_s / 2 < backfill_s <= all_s + 0.1 < 0.6 * (time.monotonic() - began)
+    assert answers_within(20, cluster, "CREATE MATERIALIZED VIEW v AS SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
 
 
 @pytest.mark.timed

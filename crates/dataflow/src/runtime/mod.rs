@@ -223,20 +223,22 @@ impl Dataflow {
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
         report.view_times = view_times;
         (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
+        let stages = report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done, build.overrun));
         tracing::debug!(
-                   epoch = barrier.epoch.0,
-                   commit = barrier.commit,
-                   data_epoch = barrier.data_epoch,
-                   changes = row_count,
-                   writes_ms = writes_took.as_millis(),
-                   flows_ms = flows_took.as_millis(),
-                   total_ms = began.elapsed().as_millis(),
-                   most_runs = self.state.most_runs(),
-                   on_trial = barrier.allowance.trial.views.len(),
-        shed = barrier.shed.len(),
-                   stages = ?Vec::from_iter(report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done))),
-                   "ran an epoch"
-               );
+            epoch = barrier.epoch.0,
+            commit = barrier.commit,
+            data_epoch = barrier.data_epoch,
+            changes = row_count,
+            writes_ms = writes_took.as_millis(),
+            flows_ms = flows_took.as_millis(),
+            total_ms = began.elapsed().as_millis(),
+            most_runs = self.state.most_runs(),
+            on_trial = barrier.allowance.trial.views.len(),
+            shed = barrier.shed.len(),
+            stages = ?Vec::from_iter(stages),
+            view_times = ?report.view_times,
+            "ran an epoch"
+        );
         Ok(Sealed { report, outcomes, upload })
     }
 
