@@ -250,10 +250,12 @@ impl Cadence {
 
     /// The time from one regular commit's data epoch to the next. Staleness peaks at this plus the next commit's latency.
     ///
-    /// So it is what the latency leaves of the freshness that is asked for, or longer if data epochs are costly.
+    /// So it is what the latency leaves of the freshness that is asked for, or longer if data epochs are costly. One that has
+    /// run already, as a full inbox called for it, costs nothing more.
     fn interval(&self) -> Duration {
         let left = self.settings.freshness.saturating_sub(self.data_epoch_took + self.upload_took);
-        left.max(self.spacing()).min(self.settings.fixed_interval())
+        let has_run = self.last_data_epoch > self.last_commit.epoch;
+        if has_run { left } else { left.max(self.spacing()) }.min(self.settings.fixed_interval())
     }
 
     /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so a busy
@@ -346,5 +348,6 @@ mod tests {
         let (commits, data_epochs, staleness) = play(1000, 1499, 300, true);
         assert_eq!((commits, data_epochs), (20, 20));
         assert!(staleness <= 2 * 1500 + 300, "{staleness}");
+        assert_eq!(play(1000, 999, 100, true), (30, 30, 2100));
     }
 }

@@ -14,7 +14,8 @@
 //!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; the former as little as half of that, once it has passed by the wall clock
 //!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
 //!   their tables would be backpressured meanwhile.
-//! * **Trial.** The views that the leader has put on [`Trial`] run last, and are stopped at its deadline by the wall clock.
+//! * **Trial.** The views that the leader has put on [`Trial`] run last, and are stopped at its deadline by the wall clock. The last
+//!   steps of those that join come first, and so get only what the other views' usual time leaves of it.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
 //!   it has stopped, as the next may take up the same scan.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
@@ -98,6 +99,8 @@ struct Accounts {
     /// How long the flows have run by the wall clock, without pauses; and as of when.
     elapsed: Duration,
     checked_at: Option<Instant>,
+    /// The time that is set aside for work that has yet to start.
+    reserved: Duration,
     /// How many flows have been stopped for their waits.
     long_waits: u32,
 }
@@ -143,6 +146,11 @@ impl EpochBudget {
     pub fn pool_for(&self, host: &Host, view: RelationId) -> Pool {
         let Trial { views, deadline } = &self.workload.trial;
         host.foreground.behind_by(if views.contains(&view) { *deadline * view.0 } else { Duration::ZERO })
+    }
+
+    /// Keeps this much `time` before the deadline from the views on trial, until it is called again.
+    pub fn reserve(&self, time: Duration) {
+        self.accounts.lock().reserved = time;
     }
 
     /// The processor time of each view that has had work so far.
@@ -223,7 +231,7 @@ impl EpochBudget {
     /// Notes that a view has taken this much more processor `time`, in a task that has now run for `task_time`.
     fn spend(&self, view: RelationId, time: Duration, task_time: Duration) -> Option<Overrun> {
         let (now, is_bulk) = (Instant::now(), self.workload.bulk_readers.contains(&view));
-        let Accounts { by_view, excess, totals, elapsed, checked_at, .. } = &mut *self.accounts.lock();
+        let Accounts { by_view, excess, totals, elapsed, checked_at, reserved, .. } = &mut *self.accounts.lock();
         *elapsed += checked_at.map_or(Duration::ZERO, |then| (now - then).min(MAX_GAP));
         *checked_at = Some(now).max(*checked_at);
         let (account, total) = (by_view.entry(view).or_default(), &mut totals[usize::from(is_bulk)]);
@@ -236,6 +244,10 @@ impl EpochBudget {
         let earned = if is_on_trial { Duration::MAX } else { earned.max((2 * account.usual).min(self.timeout)) };
         account.excess = account.time.saturating_sub(earned);
         *excess = of_others + counted(account);
+        let misses_deadline = self.workload.puts_took + *elapsed + *reserved > self.workload.trial.deadline;
+        if is_on_trial && misses_deadline && account.time > account.slice / 4 {
+            return Some(Overrun::Overload);
+        }
         self.overdue_at.filter(|&at| now >= at)?;
 
         let (allowance, slice) = match *elapsed > 2 * self.timeout {
@@ -246,10 +258,7 @@ impl EpochBudget {
         let taken = task_time.max(*total / self.threads);
         let is_late = is_bulk && *elapsed + self.workload.puts_took > max_total;
         let is_spent = taken > if is_late { max_total / 2 } else { max_total };
-        if *elapsed + self.workload.puts_took > self.workload.trial.deadline && is_on_trial && account.time > slice / 4
-        {
-            Some(Overrun::Overload)
-        } else if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
+        if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
             (is_spent && account.time > slice).then_some(Overrun::BulkChange)

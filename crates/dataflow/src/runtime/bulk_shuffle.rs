@@ -18,7 +18,7 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::{Epoch, RelationId, Result};
-use seamline_store::{ArrangementId, Block, Bulk, Layout, RunWriter, State, Trace};
+use seamline_store::{ArrangementId, Block, Bulk, Class, Layout, RunWriter, State, Trace};
 use tokio::time::Instant;
 
 use crate::backfill::Lags;
@@ -62,7 +62,9 @@ enum Received {
 impl Shipper {
     /// The `exchange` is not that of the epochs.
     pub fn new(host: &Host, exchange: Exchange) -> Self {
-        Self { host: host.in_background(), exchange, state: BulkShuffle::None }
+        // It goes ahead of all steps, whose work counts only once it has arrived.
+        let background = host.background.for_class(Class::CatchUps);
+        Self { host: Host { background, ..host.in_background() }, exchange, state: BulkShuffle::None }
     }
 
     pub fn is_idle(&self) -> bool {

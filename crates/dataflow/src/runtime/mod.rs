@@ -350,6 +350,7 @@ impl Dataflow {
             trial: barrier.allowance.trial.clone(),
         };
         let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
+        budget.reserve(self.pacing.usual_flows_time);
         let outputs =
             self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {
                 let output = view.take_last_step(host, state, &exchange.ownership, budget);
@@ -358,6 +359,7 @@ impl Dataflow {
         let joining_began = Instant::now();
         let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
         self.joining_time = joining_began.elapsed();
+        budget.reserve(Duration::ZERO);
         let shed = barrier.shed.iter().filter(|id| self.views.get(id).is_some_and(View::is_in_epoch));
         let (mut carried, mut overruns) = (Carried::new(), Vec::from_iter(shed.map(|&id| (id, Overrun::Overload))));
         for (id, output) in outputs.map_err(|(_, error)| error)? {

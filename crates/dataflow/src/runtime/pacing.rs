@@ -18,6 +18,8 @@ const MIN_LARGE_WRITE_ROWS: u64 = 10_000;
 
 pub(super) struct Pacing {
     pub quotas: Quotas,
+    /// How long the flows of the last data epoch took, but for those that were stopped.
+    pub usual_flows_time: Duration,
     /// For each ready view, the tables that it reads, however indirectly.
     sources: BTreeMap<RelationId, Vec<RelationId>>,
 }
@@ -44,7 +46,8 @@ impl Timed<'_> {
 
 impl Pacing {
     pub fn new(host: &Host, workers: usize) -> Self {
-        Self { quotas: Quotas::new(host.table_costs.clone(), workers, host.threads), sources: BTreeMap::new() }
+        let quotas = Quotas::new(host.table_costs.clone(), workers, host.threads);
+        Self { quotas, usual_flows_time: Duration::ZERO, sources: BTreeMap::new() }
     }
 
     /// Must be called whenever the catalog has changed.
@@ -79,6 +82,10 @@ impl Pacing {
 
     /// Learns from the epoch that has just run, and has left the `views` so.
     pub fn observe(&mut self, barrier: &Barrier, epoch: Timed, views: &BTreeMap<RelationId, View>) {
+        if barrier.data_epoch {
+            let whole = epoch.wall_times().filter(|(view, _)| !epoch.stopped.contains_key(view));
+            self.usual_flows_time = whole.map(|(_, time)| time).sum();
+        }
         let samples = self.samples(&epoch);
         let sources = |view: &RelationId| self.sources.get(view).into_iter().flatten().copied();
         let costliest_source = |view| sources(view).filter_map(|table| Some((samples.get(&table)?.time, table))).max();

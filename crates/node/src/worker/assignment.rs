@@ -216,7 +216,8 @@ impl WorkerAssignment {
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {
                 let (leader, store_waits) = (self.leader.clone(), store_waits.clone());
-                self.spawn(&host.foreground, async move {
+                // Among the tasks of the next epoch, the report would wait for most of that.
+                self.spawn(&host.storing, async move {
                     upload.await.map(|it| leader.report(Progress::Uploaded(it, store_waits.take())))
                 });
             }
