@@ -221,7 +221,7 @@ impl Builds {
                 // Whether it can keep up shows only once the other backfills leave it time.
                 let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;
                 is_behind && (self.last_scan.is_some_and(competes) || build.wait.holds_its_ground())
-                    || self.load.is_full() && (view.rate_limit == Some(0) || !is_behind && !was_shed)
+                    || self.load.is_full() && view.rate_limit == Some(0)
             } else {
                 // It fails with its upstream, if at all, and then comes back with it.
                 build.is_rebuild || awaits_upstream || was_shed || self.load.is_full()

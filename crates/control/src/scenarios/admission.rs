@@ -132,9 +132,9 @@ fn a_view_that_has_caught_up_does_not_wait_for_a_bulk_load_to_end() {
 }
 
 #[test]
-fn a_view_that_a_full_cluster_stops_for_good_is_refused_within_ten_minutes_or_one_if_it_falls_behind() {
+fn a_view_that_a_full_cluster_stops_for_good_is_refused_within_a_minute() {
     for (is_flood, milliseconds) in [(true, 300), (false, 1800)] {
-        assert_eq!(committed_state(backfilling(true).live(620, is_flood, |_| milliseconds)), "failed");
+        assert_eq!(committed_state(backfilling(true).live(65, is_flood, |_| milliseconds)), "failed");
         let mut story = backfilling(true);
         story.symptoms(|_, report| fall_behind(report));
         assert_eq!(committed_state(story.live(65, is_flood, |_| milliseconds)), "failed");

@@ -92,11 +92,10 @@ impl Pacing {
         let stopped = epoch.stopped.iter().filter(|(_, overrun)| **overrun == Overrun::BulkChange);
         let cut_short = BTreeSet::from_iter(stopped.filter_map(|(view, _)| Some(costliest_source(view)?.1)));
         let (mut absent, mut awaited) = (BTreeMap::new(), BTreeSet::new());
-        for (id, overrun) in views.iter().filter_map(|(id, view)| Some((id, view.overrun()?))) {
-            sources(id)
-                .filter(|_| !epoch.stopped.contains_key(id) || overrun == Overrun::Overload)
-                .for_each(|table| *absent.entry(table).or_insert(0) += 1);
-            awaited.extend(sources(id).filter(|_| overrun == Overrun::BulkChange));
+        // Room that was kept for any other trailing view would only make epochs small, and leave it no time to catch up.
+        for (id, _) in views.iter().filter(|(_, view)| view.overrun() == Some(Overrun::BulkChange)) {
+            sources(id).filter(|_| !epoch.stopped.contains_key(id)).for_each(|it| *absent.entry(it).or_insert(0) += 1);
+            awaited.extend(sources(id));
         }
 
         for (table, &sample) in &samples {

@@ -351,8 +351,11 @@ impl Scheduler {
         let (_, epoch, flow, rows, behind) = behind.min()?;
         let (backfill, mut behind) = (&build.backfills[&flow], behind.into_iter().map(|(_, it)| it).peekable());
         // On one thread alone, a view that needs more than the epochs leave of it would never catch up.
-        let shards = (view.graph.flows[flow].catch_up_shards(&self.host, state, epoch))
-            .max(shard::count_by_share(&self.host, rows as usize, 1.0));
+        let shards = (view.graph.flows[flow].catch_up_shards(&self.host, state, epoch)).max(shard::count_by_share(
+            &self.host,
+            rows as usize,
+            1.0,
+        ));
         let count = partitions_with(self.host.tuning.step_rows, rows, backfill)
             .min(backfill.progress().partitions().len().div_ceil(shards));
         // A partition that is in a chunked catch-up has a step to itself.
