@@ -98,6 +98,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [transactions](transactions.md) | Transactions of several writes |
 | [one-commit](one-commit.md) | Definitions with writes, and transactions larger than memory |
 | [starvation](starvation.md) | Reserved rows, corrected counts and large upserts in query strings |
+| [ordinary-sql](ordinary-sql.md) | calendars, the date in a view, recursion, functions and lesser types |
 | [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |

@@ -1,7 +1,7 @@
 # Time zones of sessions
 
 JDBC sends its machine's zone as it connects, and no option turns that off. To refuse it would shut out most JDBC users, so such a session
-is in that zone, as in PostgreSQL. No other client can choose one, except for a view, as `SHOW CREATE` must name its zone.
+is in that zone, as in PostgreSQL. Any other client can `SET TimeZone`, and a view can name one, as `SHOW CREATE` must.
 
 All values, casts and calendar functions stay in UTC. The binder replaces each step that depends on the zone with a function that takes the zone's
 name (`sql/bind/expr/zone.rs`), so plans mean the same on every node and at every time. The gateway reads and prints text in the zone. A view

@@ -61,36 +61,18 @@ def with_character(connection, statement, value, oid=1042, format=0):
     return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or sorted(result.get_value(row, 0) for row in range(result.ntuples))
 
 
-def test_a_parameter_of_type_character_is_refused_if_it_has_padding(cluster, oracle):
-    oracle.run("CREATE TABLE t (id int PRIMARY KEY, v varchar(4))", "INSERT INTO t VALUES (1, 'NY'), (2, 'LA  ')")
-    single = ["SELECT id FROM t WHERE v = $1", "SELECT id FROM t WHERE v = coalesce($1, v)", "INSERT INTO t SELECT max(id) + 1, $1 FROM t RETURNING v"]
-    with cluster.connect() as connection:
-        for statement in single:
-            for format in (0, 1):
-                assert with_character(connection, statement, b"LA  ", format=format) == b"0A000"
-            for value in (b"NY", None):
-                assert with_character(connection, statement, value) == with_character(oracle.postgres, statement, value)
-        delete = "DELETE FROM t WHERE v <> ALL ($1) RETURNING id"
-        assert with_character(connection, delete, b'{NY,NULL,"LA  "}', 1014) == b"0A000"
-        for value, oid in [(None, 1014), (b"{NY,NULL}", 1014), (b'{"LA  "}', 1015), (b"{NY}", 1014)]:
-            assert with_character(connection, delete, value, oid) == with_character(oracle.postgres, delete, value, oid)
-
-
-def test_a_parameter_of_type_character_is_refused_where_a_varchars_trailing_spaces_would_decide(cluster, oracle):
+def test_a_parameter_of_type_character_has_padding_that_does_not_count(cluster, oracle):
     oracle.run("CREATE TABLE t (v varchar(4), bare varchar(4), s text)", "INSERT INTO t VALUES ('LA  ', 'LA', 'LA  '), ('NY', 'NY', 'NY')")
-    tests = ["v = $1", "$1 < v", "v IN ($1, 'x')", "v IN (SELECT $1)", "v = coalesce($1, v)", "$1 = 'LA '"]
+    tests = ["v = $1", "$1 < v", "v IN ($1, 'x')", "v IN (SELECT $1)", "v = coalesce($1, v)", "$1 = 'LA '", "s <> $1", "bare = $1"]
     tests += ["nullif(v, $1) IS NULL", "CASE v WHEN $1 THEN true END", "(v, 1) = ($1, 1)", "v IS DISTINCT FROM $1"]
-    cases = [(test, b"%s", 1042) for test in tests] + [(test, b"{x,%s}", 1014) for test in ["v = ANY ($1)", "v <> ALL ($1)"]]
+    tests += ["bare = coalesce($1, v)", "$1 = ANY (ARRAY[v] || v)"]
+    statements = [f"SELECT concat(v) FROM t WHERE {test}" for test in tests] + ["INSERT INTO t VALUES ($1) RETURNING concat(v)"]
+    cases = [(statement, value, 1042, format) for statement in statements for value in [b"LA", b"NY ", None] for format in (0, 1)]
+    arrays = [b"{x,LA}", b'{NULL,"NY "}', None]
+    cases += [(f"SELECT concat(v) FROM t WHERE v {test} ($1)", array, 1014) for test in ["= ANY", "<> ALL"] for array in arrays]
     with cluster.connect() as connection:
-        for test, form, oid in cases:
-            query = f"SELECT v FROM t WHERE {test}"
-            assert with_character(connection, query, form % b"LA", oid) == b"0A000", test
-            assert with_character(connection, query, form % b"NY", oid) == with_character(oracle.postgres, query, form % b"NY", oid), test
-        assert with_character(connection, "SELECT v FROM t WHERE bare = coalesce($1, v)", None) == b"0A000"
-        for statement in ["DELETE FROM t WHERE v <> $1", "SELECT v FROM t WHERE $1 = ANY (ARRAY[v] || v)"]:
-            assert with_character(connection, statement, b"LA") == b"0A000"
-        for query in ["SELECT v FROM t WHERE s <> $1", "SELECT v FROM t WHERE bare = $1"]:
-            assert with_character(connection, query, b"LA") == with_character(oracle.postgres, query, b"LA")
+        for case in [*cases, ("DELETE FROM t WHERE v <> $1", b"LA"), ("SELECT concat(v, $1) FROM t", b" ")]:
+            assert with_character(connection, *case) == with_character(oracle.postgres, *case), case
 
 
 def test_a_prepared_statement_reads_the_latest_epoch_and_outlives_an_error(cluster):

@@ -73,11 +73,11 @@ def test_no_string_continues_a_dollar_quoted_one(oracle):
 
 
 def test_a_parameter_of_a_missing_type_is_not_read_as_another(cluster):
-    """As `inet` and as `time` the first value is the lesser, and as text it isn't."""
+    """As `inet` and as `timetz` the first value is the lesser, and as text it isn't."""
     with cluster.connect() as connection:
         for oid, values in [
             (869, [b"9.0.0.1", b"10.0.0.1"]),
-            (1083, [b"9:00", b"10:00"]),
+            (1266, [b"9:00", b"10:00"]),
         ]:
             result = connection.pgconn.exec_params(b"SELECT $1 < $2", values, [oid, oid])
             assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"0A000"

@@ -94,8 +94,8 @@ def test_concurrent_updates_each_return_what_they_wrote(cluster):
             connection.execute("COMMIT")
 
 
-def test_asyncpg_with_a_pool_and_arrays_of_text(same):
-    """For an array of any other type, asyncpg asks the catalog with a recursive query."""
+def test_asyncpg_with_a_pool_and_arrays(same):
+    """For an array of anything but text, asyncpg asks the catalog with a recursive query."""
 
     async def seen(url):
         async with asyncpg.create_pool(url, min_size=1, max_size=2) as pool:
@@ -105,6 +105,7 @@ def test_asyncpg_with_a_pool_and_arrays_of_text(same):
             async with pool.acquire() as connection:
                 await connection.copy_records_to_table("t", records=[(["c"],)], columns=["tags"])
             rows += await pool.fetch("SELECT * FROM t WHERE tags && $1 ORDER BY id", ["a", "b", "c"])
+            rows += await pool.fetch("SELECT id, ARRAY[price] FROM t WHERE n = ANY ($1)", [1, 2])
             return [tuple(row) for row in rows]
 
     same(lambda url: asyncio.run(seen(url)))

@@ -184,6 +184,27 @@ def test_rights_hold_at_every_door_and_outlast_a_restart(cluster, stack):
             log_in(stack, cluster.workers[1].sql, "ana")
 
 
+def test_a_kept_plan_and_a_batch_lose_a_revoked_right(cluster, stack):
+    cluster.sql(f"CREATE ROLE ana LOGIN PASSWORD '{PASSWORD}'; CREATE ROLE idle; GRANT idle TO ana")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY); GRANT ALL ON t TO ana")
+    ana = log_in(stack, cluster.workers[1].sql, "ana")
+
+    def read():
+        return ana.execute("SELECT * FROM t WHERE id = %s", [1]).fetchall()
+
+    def write():
+        ana.cursor().executemany("INSERT INTO t VALUES (%s) ON CONFLICT DO NOTHING", [[1], [2], [3]])
+
+    for lose in [lambda: ana.execute("SET ROLE idle"), lambda: cluster.sql("REVOKE ALL ON t FROM ana")]:
+        ana.execute("RESET ROLE")
+        write()
+        assert read() == read() == read() == [(1,)]
+        lose()
+        for use in [read, write]:
+            with refused("42501"):
+                use()
+
+
 def test_only_an_admins_cascade_takes_what_others_own(cluster, stack):
     cluster.sql(f"""CREATE USER ana PASSWORD '{PASSWORD}' ROLE none; CREATE USER bob PASSWORD '{PASSWORD}' ROLE none;
         CREATE USER will PASSWORD '{PASSWORD}' ROLE writer; CREATE SCHEMA AUTHORIZATION ana;

@@ -307,7 +307,7 @@ def test_a_view_that_depends_on_more_than_its_tables_is_refused(cluster):
     cluster.sql(ORDERS.definition())
     for query, construct in {
         "SELECT id, now() - placed AS age FROM orders": "now",
-        "SELECT id, current_date AS today FROM orders": "current_date",
+        "SELECT id, localtimestamp AS seen FROM orders": "now",
         "SELECT id, random() FROM orders": "random",
         "SELECT id, current_epoch() FROM orders": "current_epoch",
         "SELECT name FROM seamline.views": "views",

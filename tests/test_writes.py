@@ -254,13 +254,13 @@ def test_no_clause_is_dropped(oracle):
 
 NOT_BUILT = """
 COPY t TO 's3://bucket/key'; COPY t TO '/tmp/t'; COPY t FROM PROGRAM 'true'; COPY t FROM STDIN WHERE id > 0
-COPY t FROM STDIN (FORCE_NULL (v)); COPY t FROM STDIN (ENCODING 'latin1'); COPY (DELETE FROM t RETURNING id) TO STDOUT
+COPY t FROM STDIN (ENCODING 'sjis'); COPY t TO STDOUT (ENCODING 'latin1'); COPY (DELETE FROM t RETURNING id) TO STDOUT
 CREATE SINK s FROM t WITH (connector = 'kafka'); ALTER TABLE t SET (topic = 'other'); ALTER TABLE t RESET (retention_days)
 GRANT SELECT (v) ON t TO PUBLIC; REVOKE ALL ON TYPE e FROM PUBLIC; CREATE POLICY p ON t; CREATE ROLE ana CREATEROLE
 ALTER ROLE a RENAME TO b; SET SESSION AUTHORIZATION seamline; SET LOCAL SESSION AUTHORIZATION ana; SET session_authorization = ana
 SELECT set_config('session_authorization', 'ana', false); CREATE ROLE ana VALID UNTIL '2030-01-01'
-WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r; INSERT INTO t WITH RECURSIVE r AS (SELECT 5) SELECT * FROM r
-CREATE MATERIALIZED VIEW twin AS WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r; CREATE RECURSIVE VIEW twin (n) AS SELECT 1
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET c USING p SELECT * FROM r
+CREATE MATERIALIZED VIEW twin AS WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r; CREATE RECURSIVE VIEW twin (n) AS SELECT 1
 SELECT * FROM t ORDER BY v FETCH FIRST 1 ROW WITH TIES; SELECT rank(1) WITHIN GROUP (ORDER BY v) FROM t
 SELECT * FROM t TABLESAMPLE SYSTEM (10); SELECT sum(id) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM t
 SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES) FROM t
@@ -271,7 +271,7 @@ MERGE INTO t USING date ON true WHEN MATCHED THEN DELETE; WITH w AS (DELETE FROM
 WITH w AS (SELECT 5) INSERT INTO t SELECT * FROM w; INSERT INTO t VALUES (5) ON CONFLICT DO NOTHING RETURNING id
 UPDATE t SET id = DEFAULT; UPDATE t AS x (v, id) SET v = 5; DELETE FROM t WHERE CURRENT OF c; DELETE FROM t WITH ORDINALITY
 INSERT INTO t OVERRIDING USER VALUE VALUES (5); SELECT 1 INTO twin
-SELECT 'ab' LIKE ALL (ARRAY['a%']); SELECT 'ab' NOT ILIKE ALL (ARRAY['a%']); SELECT make_interval(years := 2)
+SELECT 'ab' LIKE ALL (ARRAY['a%']); SELECT 'ab' NOT ILIKE ALL (ARRAY['a%']); SELECT parse_ident(str := 'a')
 SELECT ((SELECT 2) UNION SELECT 2); SELECT ((SELECT abs(2)) EXCEPT (SELECT 2))
 SELECT concat(VARIADIC ARRAY['a']); SELECT concat_ws(',', VARIADIC ARRAY['a']); SELECT * FROM ROWS FROM (generate_series(1, 2))
 INSERT INTO t TABLE t; INSERT INTO public.t TABLE public.t LIMIT 0; INSERT INTO t (id) TABLE t; SELECT * FROM (TABLE t) x
@@ -289,13 +289,13 @@ CREATE TEMPORARY TABLE twin (id int); CREATE UNLOGGED TABLE twin (id int); CREAT
 CREATE TABLE twin (id int) INHERITS (t); ALTER TABLE t ALTER v SET NOT NULL; ALTER TABLE t ALTER v SET DEFAULT 1
 ALTER TABLE t ALTER v TYPE bigint USING v + 1; CREATE TABLE twin (LIKE date); CREATE TABLE twin (n int, LIKE t INCLUDING ALL)
 CREATE VIEW twin AS SELECT * FROM t WITH CHECK OPTION; REFRESH MATERIALIZED VIEW twin WITH NO DATA
-CREATE SEQUENCE s; SELECT nextval('s'); CREATE FUNCTION f() RETURNS int RETURN 1; CALL p(); CREATE TYPE e AS ENUM ('a')
+CREATE SEQUENCE s; SELECT nextval('s'); CREATE FUNCTION f() RETURNS int RETURN (SELECT v FROM t); CALL p(); CREATE TYPE e AS ENUM ('a')
 CREATE TRIGGER g AFTER INSERT ON t EXECUTE FUNCTION f(); CREATE DOMAIN d AS int; CREATE EXTENSION hstore; CREATE DATABASE d
 COMMENT ON TYPE e IS 'a'; LISTEN c; CREATE MATERIALIZED VIEW twin AS SELECT random() FROM t
 CREATE MATERIALIZED VIEW twin AS SELECT name FROM seamline.views; CREATE MATERIALIZED VIEW twin AS SELECT id, now() FROM t
-CREATE TABLE twin (at time); CREATE TABLE twin (c char(3)); CREATE TABLE twin (a inet); SELECT ARRAY[[1], [2]]
+CREATE TABLE twin (at timetz); CREATE TABLE twin (c bit(3)); CREATE TABLE twin (a inet); SELECT ARRAY[[1], [2]]
 SELECT date 'infinity'; SELECT 'a' COLLATE "en_US"; CREATE TABLE twin (s text COLLATE "en_US")
-SET TIME ZONE 'Asia/Tokyo'; SET NAMES 'latin1'; SET DateStyle = German; SET extra_float_digits = 0; SET work_mem = '1GB'
+SET TIME ZONE -7; SET NAMES 'latin1'; SET DateStyle = German; SET extra_float_digits = 0; SET work_mem = '1GB'
 SET transaction_timeout = '1h'; SET transaction_read_only = on
 DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1; DECLARE c BINARY CURSOR WITH HOLD FOR SELECT 1; FETCH PRIOR c; MOVE c
 """
@@ -489,8 +489,8 @@ AS_JDBC_SENDS = {"client_encoding": "UTF8", "DateStyle": "ISO", "TimeZone": "Ame
 
 
 def test_a_zone_or_an_encoding_that_a_client_starts_with_is_honoured_or_refused(cluster):
-    """JDBC sends its machine's zone unasked, so that is honoured."""
-    for asked in [{"TimeZone": "Asia/Tokyo"}, {"timezone": "Asia/Tokyo"}, {"client_encoding": "LATIN1"}]:
+    assert started_with(cluster, "SHOW TimeZone", timezone="asia/tokyo")[b"D"].endswith(b"Asia/Tokyo")
+    for asked in [{"TimeZone": "JST-9"}, {"client_encoding": "LATIN1"}]:
         assert b"C0A000" in started_with(cluster, **asked).get(b"E", b""), asked
     for asked in [{"TimeZone": "Etc/UTC"}, {"client_encoding": "'utf-8'"}, {"client_encoding": "SQL_ASCII"}, AS_JDBC_SENDS | {"TimeZone": "GMT"}]:
         assert started_with(cluster, **asked).keys() & {b"D", b"E", b"N"} == {b"D"}, asked
@@ -506,7 +506,8 @@ def test_the_zone_that_jdbc_sends_is_honoured(cluster):
 
 def test_a_time_zone_that_is_asked_for_in_the_options_is_honoured_or_refused(cluster):
     """And so is any other setting."""
-    for option in ["TimeZone=America/New_York", "DateStyle=ISO,DMY", "extra_float_digits=0", "session_authorization=ana"]:
+    assert started_with(cluster, "SHOW TimeZone", options="-c TimeZone=America/New_York")[b"D"].endswith(b"New_York")
+    for option in ["DateStyle=ISO,DMY", "extra_float_digits=0", "session_authorization=ana"]:
         with pytest.raises(psycopg.OperationalError, match=option.split("=")[0]):
             psycopg.connect(cluster.workers[0].sql, options=f"-c {option}").close()
     psycopg.connect(cluster.workers[0].sql, options="-c TimeZone=UTC -c extra_float_digits=3").close()

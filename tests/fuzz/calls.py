@@ -26,6 +26,8 @@ INCOMPARABLE = re.compile(r"(sum|avg|var\w+|stddev\w*)\(\{float|corr|covar|regr_
 HINTS = {
     r"regexp_replace": ["word", "regex", "replacement", "flags"],
     r"regexp|~\*? |substring": ["word", "regex", "flags", "flags", "flags"],
+    r"SIMILAR": ["word", "similar", "key"],
+    r"similar_to": ["similar", "key"],
     r"~~|LIKE|like": ["word", "like", "key"],
     r"to_char\(\{(time|interval)": [None, "time_template"],
     r"to_char": [None, "number_template"],
@@ -50,6 +52,8 @@ SYNTAX = """
     trim(LEADING {text} FROM {text}); position({T} IN {T}); substring({text} FROM {int4} FOR {int4}); substring({text} FOR {int4})
     round({int4} / {int4}::numeric(12,2), 2); round({int8}::numeric / {int4}, 3); round({int4} * 0.001 / 7.0); round({int8} * 0.005, 2)
     overlay({text} PLACING {text} FROM {int4} FOR {int4}); overlay({text} PLACING {text} FROM {int4})
+    {text} SIMILAR TO {text}; ({timestamp}, {timestamp}) OVERLAPS ({date}, {interval}); ({T}, {any}) IS NOT NULL; to_json(ROW({any}, {any}))
+    point({float8}, {float8}) <-> point({float8}, {int4}); jsonb_path_query_array({jsonb}, '$.*[0 to 1] ? (@ > 1 || @.a == "a")')
 """
 #: The ordered-set aggregates, whose arguments are not all between their parentheses.
 ORDERED_SETS = [
@@ -58,7 +62,7 @@ ORDERED_SETS = [
     for type in ["T", "float8", "interval"]
     for direction in ["", " DESC"]
 ]
-BOUNDED_TYPES = """numeric(5,2); numeric(18,6); numeric(38,10); numeric(3); varchar(3); timestamp(0); timestamptz(2); interval(1);
+BOUNDED_TYPES = """numeric(5,2); numeric(18,6); numeric(38,10); numeric(3); varchar(3); timestamp(0); timestamptz(2); interval(1); time(1); bpchar(3);
     interval year; interval day to hour; interval minute to second; interval second(3)""".split(";")
 
 

@@ -106,6 +106,9 @@ class Values:
 
     timestamptz = timestamp
 
+    def time(self):
+        return f"{self.day()} " * self.often(0.1) + self.clock() + self.pick(*[""] * 8, " pm", " AM", "Z", "+05")
+
     def interval(self):
         amount = lambda: self.pick(self.int4(), self.int2(), self.int2(), f"{self.random.uniform(-40, 40):.{self.pick(1, 7)}f}")  # noqa: E731
         if self.often(0.15):
@@ -197,6 +200,12 @@ class Values:
 
     def encoded(self):
         return self.pick(self.of("0123456789abcdefAB \n", 8), self.of(["YWJj", "YQ==", "YWI=", "YR==", "+/9z", "=", " ", "Y"], 3))
+
+    def bpchar(self):
+        return self.pick(self.word, self.key)() + " " * self.pick(0, 0, 1, 2)
+
+    def similar(self):
+        return self.of(["a", "b", "%", "_", "|", "*", "+", "(a|b)", "[^a]", "[]%]", ".", "\\", '\\"', "{2}"], 5)
 
     def text(self):
         kinds = [self.regex, self.like, self.field, self.zone, self.time_template, self.numeric, self.timestamp, self.json]

@@ -226,7 +226,8 @@ impl<'a> Rights<'a> {
             }
             Named::RelationsIn(schema) => {
                 catalog.check_schema(schema)?;
-                let is_listed = |it: &Relation| !matches!(it.noun(), Noun::Index | Noun::Sink) && !it.is_staging;
+                let is_listed =
+                    |it: &Relation| !matches!(it.noun(), Noun::Index | Noun::Sink | Noun::Function) && !it.is_staging;
                 let within = catalog.iter().filter(|(_, it)| is_listed(it) && split(&it.name).0 == schema);
                 within.map(|(id, _)| Securable::Relation(id)).collect()
             }

@@ -36,7 +36,8 @@ type Located<T> = Result<T, (usize, Error)>;
 pub fn read(ty: Type, format: Format, zone: Zone, values: &[Option<&[u8]>]) -> Located<ArrayRef> {
     let parse = |texts: Vec<Option<String>>| ty.parse(texts.iter().map(Option::as_deref));
     let array: ArrayRef = match (format, ty) {
-        (Format::Text, _) | (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
+        (Format::Text, _)
+        | (_, Type::Character(_) | Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
             return ty.parse_in(zone, each::<_, Vec<_>>(values, text)?);
         }
         (_, Type::Jsonb) => {
@@ -58,7 +59,7 @@ pub fn read(ty: Type, format: Format, zone: Zone, values: &[Option<&[u8]>]) -> L
         (_, Type::Bytea) => Arc::new(each::<_, BinaryArray>(values, Ok)?),
         (_, Type::SmallInt) => fixed::<Int16Type, _>(values, i16::from_be_bytes)?,
         (_, Type::Int) => fixed::<Int32Type, _>(values, i32::from_be_bytes)?,
-        (_, Type::BigInt) => fixed::<Int64Type, _>(values, i64::from_be_bytes)?,
+        (_, Type::BigInt | Type::Time) => fixed::<Int64Type, _>(values, i64::from_be_bytes)?,
         (_, Type::Real) => fixed::<Float32Type, _>(values, f32::from_be_bytes)?,
         (_, Type::Double) => fixed::<Float64Type, _>(values, f64::from_be_bytes)?,
         (_, Type::Date) => fixed::<Date32Type, _>(values, |b| i32::from_be_bytes(b).saturating_add(DAYS_TO_2000))?,
@@ -86,7 +87,7 @@ fn write(value: Value, format: Format, zone: Zone, scratch: &mut String, out: &m
         (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
             out.put_slice(array.as_string::<i32>().value(row).as_bytes())
         }
-        (Format::Text, _) => {
+        (Format::Text, _) | (_, Type::Character(_)) => {
             ty.print_in(zone, array, row, scratch);
             out.put_slice(scratch.as_bytes());
         }
@@ -122,7 +123,7 @@ fn write(value: Value, format: Format, zone: Zone, scratch: &mut String, out: &m
         (_, Type::Bytea | Type::Uuid) => out.put_slice(array.as_binary::<i32>().value(row)),
         (_, Type::SmallInt) => out.put_i16(array.as_primitive::<Int16Type>().value(row)),
         (_, Type::Int) => out.put_i32(array.as_primitive::<Int32Type>().value(row)),
-        (_, Type::BigInt) => out.put_i64(array.as_primitive::<Int64Type>().value(row)),
+        (_, Type::BigInt | Type::Time) => out.put_i64(array.as_primitive::<Int64Type>().value(row)),
         (_, Type::Real) => out.put_f32(array.as_primitive::<Float32Type>().value(row)),
         (_, Type::Double) => out.put_f64(array.as_primitive::<Float64Type>().value(row)),
         (_, Type::Date) => out.put_i32(array.as_primitive::<Date32Type>().value(row).saturating_sub(DAYS_TO_2000)),

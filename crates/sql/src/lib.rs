@@ -35,8 +35,10 @@ pub use statement::explain::Explain;
 pub use statement::returning::Returning;
 pub use statement::serial::Serials;
 pub use statement::verify::Verification;
-pub use statement::write::{CopyFiles, CopyFormat, CopyIn, CopyStyle, Evaluated, Insertion, Mutation, Target};
+pub use statement::write::{
+    CopyEncoding, CopyFiles, CopyFormat, CopyIn, CopyStyle, Evaluated, Insertion, Mutation, Target,
+};
 pub use statement::{Statement, Subscription};
 pub use statistics::Statistics;
 pub use value::zone::Zone;
-pub use value::{Element, Foreign, Interval, Lists, Object, Type, is_padded, parse_char, print_char};
+pub use value::{Element, Foreign, Interval, Lists, Object, Type, parse_char, print_char};

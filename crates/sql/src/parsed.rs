@@ -13,12 +13,11 @@ use seamline_core::memory::measured;
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};
 use crate::read::{Field, LookupPlan, Query};
-use crate::scalar::Scalar;
 use crate::statement::Statement;
 use crate::statement::batch::RowWrites;
 use crate::statement::explain::Explain;
 use crate::statistics::Statistics;
-use crate::value::{CHARACTER_OID, CHARACTERS_OID, Type};
+use crate::value::Type;
 
 /// The most bytes of a statement that `pg_stat_activity` shows, as in PostgreSQL.
 const MAX_PUBLIC_BYTES: usize = 1024;
@@ -38,14 +37,7 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let has_secrets = statements.iter().any(|(_, syntax)| may_have_secrets(syntax));
     let public_bytes = head.find(['\'', '$', '=']).filter(|_| has_secrets).unwrap_or(head.len());
     let is_alone = statements.len() == 1;
-    let parsed = |(tag, syntax)| Parsed {
-        text: shared.clone(),
-        public_bytes,
-        is_alone,
-        tag,
-        syntax: Arc::new(syntax),
-        characters: Vec::new(),
-    };
+    let parsed = |(tag, syntax)| Parsed { text: shared.clone(), public_bytes, is_alone, tag, syntax: Arc::new(syntax) };
     Ok(statements.into_iter().map(parsed).collect())
 }
 
@@ -75,8 +67,6 @@ pub struct Parsed {
     is_alone: bool,
     tag: &'static str,
     syntax: Arc<Syntax>,
-    /// The indices of the parameters that are declared as `character`, or as an array of it.
-    characters: Vec<usize>,
 }
 
 /// What a statement takes and gives.
@@ -89,12 +79,6 @@ pub struct Description {
 }
 
 impl Parsed {
-    /// The same statement, whose client has declared its parameters with these OIDs.
-    pub fn with_declared(self, oids: impl Iterator<Item = u32>) -> Self {
-        let characters = oids.enumerate().filter(|(_, oid)| [CHARACTER_OID, CHARACTERS_OID].contains(oid));
-        Self { characters: characters.map(|(index, _)| index).collect(), ..self }
-    }
-
     /// What it asks of the session, if that is all. Then it is neither described nor planned.
     pub fn control(&self) -> Option<&Control> {
         match &*self.syntax {
@@ -135,9 +119,7 @@ impl Parsed {
 
     /// Its text, if it may have a generic plan. That then serves all statements with this text and the same types of parameters.
     pub fn text_of_plan(&self) -> Option<&Arc<str>> {
-        Some(&self.text).filter(|text| {
-            self.is_of_rows() && self.is_alone && self.characters.is_empty() && text.len() <= MAX_GENERIC_TEXT_BYTES
-        })
+        Some(&self.text).filter(|text| self.is_of_rows() && self.is_alone && text.len() <= MAX_GENERIC_TEXT_BYTES)
     }
 
     /// Whether it has a query with a `FROM` that names anything.
@@ -222,8 +204,6 @@ impl Parsed {
             let given = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
             let mut binder = Binder::new(context, &self.text, given.collect(), false);
             binder.statistics = statistics;
-            let characters = self.characters.iter().map(|&index| &parameters[index]);
-            binder.characters = characters.map(|(ty, value)| Scalar::of_value(*ty, value)).collect();
             binder
         };
         let mut binder = fresh();

@@ -347,6 +347,8 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
         (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
         (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_)))
         | (Some(own @ Foreign(self::Foreign::Composite(_))), Foreign(self::Foreign::Composite(_))) => Ok(own),
+        (Some(Type::Character(_)), Foreign(self::Foreign::Char(_) | self::Foreign::ByteChar(_))) => Ok(local),
+        (Some(own), _) if own.element().unwrap_or(own) == Type::Time && own.oid() == theirs.base_oid => Ok(own),
         (Some(Varchar(_)), Text | Varchar(_)) => Ok(Varchar(None)),
         (Some(own @ (Text | Varchar(_))), _)
         | (Some(own @ (SmallInt | Int | BigInt | Numeric | Decimal { .. })), SmallInt | Int | BigInt) => Ok(own),

@@ -235,6 +235,8 @@ impl Column {
             (BPCHAR, _) => return unfit(" without a length"),
             (INET, _) => Type::Foreign(Foreign::Inet),
             (BPCHAR_ARRAY, _) => Type::Foreign(Foreign::Other(self.base_oid)),
+            // Tables that were followed before there was a `time` have it so. A new one can list the column as that type.
+            (oid, Some(ty)) if ty.element().unwrap_or(ty) == Type::Time => Type::Foreign(Foreign::Other(oid)),
             // Upstream enforces the length, and may raise it at any time.
             (_, Some(Type::Varchar(_))) => Type::Varchar(None),
             // Ours has no lower bound of 0.

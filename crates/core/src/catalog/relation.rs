@@ -118,6 +118,9 @@ pub enum Noun {
     Index,
     /// `SINK`.
     Sink,
+    /// `FUNCTION`. It is kept as a plain view whose name ends in `()`, with its parameters as columns, and with the rest of its definition
+    /// in place of a query. So views depend on it as they do on each other.
+    Function,
 }
 
 impl Noun {
@@ -135,6 +138,7 @@ impl fmt::Display for Noun {
             Self::PlainView => "view",
             Self::Index => "index",
             Self::Sink => "sink",
+            Self::Function => "function",
         })
     }
 }
@@ -270,6 +274,7 @@ impl Relation {
             Kind::View(View { index: Some(_), .. }) => Noun::Index,
             Kind::View(_) => Noun::MaterializedView,
             Kind::PlainView(_) if self.sink.is_some() => Noun::Sink,
+            Kind::PlainView(ref sql) if sql.text.starts_with("RETURNS ") => Noun::Function,
             Kind::PlainView(_) => Noun::PlainView,
         }
     }

@@ -1,5 +1,6 @@
 //! `COPY ... FROM` in PostgreSQL's formats: bytes in, cut anywhere, and columns out.
 
+mod encoding;
 mod records;
 mod unload;
 
@@ -7,7 +8,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use seamline_core::write::Put;
 use seamline_core::{Error, SqlState, batches};
-use seamline_sql::{CopyFormat, CopyIn, CopyStyle, Zone};
+use seamline_sql::{CopyEncoding, CopyFormat, CopyIn, CopyStyle, Zone};
 
 pub use self::records::malformed;
 use self::records::{Fields, Next};
@@ -17,6 +18,7 @@ use crate::value::{self, Format};
 /// Input is turned into columns in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
 const BATCH_ROWS: usize = 8192;
+const UNTRANSLATABLE: SqlState = SqlState::new("22P05");
 /// The most bytes that a batch has in the columns which the data leaves out. A few bytes of data may be many rows.
 const LEFT_OUT_BYTES: usize = 1 << 20;
 
@@ -87,7 +89,7 @@ impl Loader {
     /// Takes more of the data, and says whether it is time to [`Self::convert`].
     pub fn push(&mut self, data: &[u8]) -> bool {
         if !self.ended || self.is_file {
-            self.input.extend_from_slice(data);
+            encoding::append_as_utf8(self.copy.style.encoding, data, &mut self.input);
         }
         self.input.len() >= self.convert_at
     }
@@ -172,6 +174,7 @@ impl Loader {
             }
             match fields.len() - *rows * width {
                 _ if self.awaits_header => {
+                    self.check_header(fields)?;
                     *fields = Fields::default();
                     (self.lines, self.awaits_header) = (1, false);
                 }
@@ -185,6 +188,18 @@ impl Loader {
         Ok(())
     }
 
+    fn check_header(&self, fields: &Fields) -> Result<(), Error> {
+        let names = Vec::from_iter((0..self.copy.target.columns.len()).map(|column| self.column_name(column)));
+        let is_same =
+            (0..fields.len()).map(|index| fields.get(index)).eq(names.iter().map(|name| Some(name.as_bytes())));
+        match self.copy.style.matches_header && !is_same {
+            true => {
+                Err(malformed(format!("the header line does not match the columns, which are {}", names.join(", "))))
+            }
+            false => Ok(()),
+        }
+    }
+
     fn columns(&self, fields: &Fields, rows: usize) -> Result<RecordBatch, BadData> {
         let types = self.copy.target.types();
         let (mut arrays, mut faults) = (Vec::new(), Vec::new());
@@ -192,6 +207,12 @@ impl Loader {
             let values: Vec<_> = (0..rows).map(|row| fields.get(row * types.len() + column)).collect();
             match value::read(ty, format_of(&self.copy.style), self.zone, &values) {
                 Ok(array) => arrays.push(array),
+                Err((row, _))
+                    if self.copy.style.encoding == CopyEncoding::Win1252
+                        && values[row].is_some_and(|it| it.contains(&encoding::UNDEFINED)) =>
+                {
+                    faults.push((row, column, UNTRANSLATABLE.error("a byte in encoding \"WIN1252\" is no character")))
+                }
                 Err((row, error)) => faults.push((row, column, error)),
             }
         }

@@ -83,10 +83,14 @@ pub fn next(
     }
     let field = if style.format == CopyFormat::Csv { csv_field } else { text_field };
     let mut at = 0;
-    for _ in 0..=width {
+    for column in 0..=width {
         let start = fields.bytes.len();
         let end = at + field(style, &line[at..], &mut fields.bytes)?;
-        fields.end_field(start, line[at..end] == *style.null.as_bytes());
+        let is_null = match line[at..end] == *style.null.as_bytes() {
+            true => !style.force_not_null.contains(&column),
+            false => style.force_null.contains(&column) && fields.bytes[start..] == *style.null.as_bytes(),
+        };
+        fields.end_field(start, is_null);
         if end == line.len() {
             break;
         }

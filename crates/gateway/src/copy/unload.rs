@@ -26,7 +26,10 @@ impl Unloader {
             out.put_slice(SIGNATURE);
             out.put_bytes(0, 8);
         } else if self.style.header {
-            self.fields.iter().enumerate().for_each(|(column, field)| self.field(column, Some(&field.name), out));
+            self.fields
+                .iter()
+                .enumerate()
+                .for_each(|(column, field)| self.field(column, Some(&field.name), false, out));
             out.put_u8(b'\n');
         }
     }
@@ -52,12 +55,12 @@ impl Unloader {
             let is_valid = values
                 .is_valid(row)
                 .then(|| self.fields[column].ty.print_in(self.zone, values, row, &mut self.scratch));
-            self.field(column, is_valid.map(|()| &*self.scratch), out);
+            self.field(column, is_valid.map(|()| &*self.scratch), self.style.force_quote.contains(&column), out);
         }
         out.put_u8(b'\n');
     }
 
-    fn field(&self, column: usize, text: Option<&str>, out: &mut BytesMut) {
+    fn field(&self, column: usize, text: Option<&str>, is_quoted: bool, out: &mut BytesMut) {
         let CopyStyle { format, delimiter, ref null, quote, escape, .. } = self.style;
         out.extend((column > 0).then_some(delimiter));
         let Some(text) = text else { return out.put_slice(null.as_bytes()) };
@@ -72,7 +75,7 @@ impl Unloader {
         }
         let would_end = self.fields.len() == 1 && text.as_bytes() == END_MARKER;
         let is_ambiguous = text == null || would_end || looks_marked;
-        if !(is_ambiguous || text.bytes().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(&byte))) {
+        if !(is_quoted || is_ambiguous || text.bytes().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(&byte))) {
             return out.put_slice(text.as_bytes());
         }
         out.put_u8(quote);

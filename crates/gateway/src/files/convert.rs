@@ -14,7 +14,7 @@ const TYPE_MISMATCH: SqlState = SqlState::new("42804");
 pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
     use DataType::*;
     let given = values.data_type();
-    let is_text = matches!(ty, Type::Text | Type::Varchar(_));
+    let is_text = matches!(ty, Type::Text | Type::Varchar(_) | Type::Character(_));
     let is_integer = matches!(ty, Type::SmallInt | Type::Int | Type::BigInt);
     let is_numeric = matches!(ty, Type::Numeric | Type::Decimal { .. });
     let takes_numbers = is_text || is_integer || is_numeric || matches!(ty, Type::Real | Type::Double);
@@ -30,6 +30,7 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
                 .join(ty);
         }
         Utf8View if !is_text => return ty.parse_in(zone, values.as_string_view()).map_err(|(_, error)| error),
+        Time32(_) | Time64(_) if ty == Type::Time => (ty, cast(values, &Utf8)?),
         // Old writers don't mark their strings as such.
         Utf8View | BinaryView | Time32(_) | Time64(_) if is_text => (ty, cast(values, &Utf8)?),
         BinaryView | FixedSizeBinary(_) if ty == Type::Bytea => (ty, cast(values, &Binary)?),

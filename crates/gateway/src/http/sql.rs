@@ -69,7 +69,7 @@ pub(super) async fn run(
     let question = question
         .ok_or_else(|| refusal(SqlState::INVALID_ARGUMENT.error(r#"send {"sql": "..."} as application/json"#)))?;
     // A request can't report progress, and the console shows it anyway.
-    let settings = Settings::initial(login.name(), None, [("background_ddl", "on")]);
+    let settings = Settings::initial(login.name(), [("background_ddl", "on")]);
     let (sender, mut notices) = mpsc::unbounded_channel();
     let registration = site.gateway.sessions.register(login.name()).map_err(refusal)?;
     let (terminated, mut answer) = (registration.terminated(), Answer::default());

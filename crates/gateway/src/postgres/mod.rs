@@ -132,15 +132,11 @@ async fn log_in(
 
 /// The settings that a client asks for.
 fn settings_of(startup: &Startup) -> Result<Settings> {
-    let (mut asked, mut zone) = (Vec::new(), None);
-    // JDBC always sends this, and with it its machine's zone, which no option turns off.
-    let is_jdbc =
-        startup.parameters.iter().any(|(name, value)| name.eq_ignore_ascii_case("DateStyle") && value == "ISO");
+    let mut asked = Vec::new();
     for (name, value) in &startup.parameters {
         match name.as_str() {
             "options" => asked.extend(options(value)?),
             "user" | "database" => {}
-            _ if is_jdbc && name.eq_ignore_ascii_case("TimeZone") => zone = Some(value.as_str()),
             // This asks for no conversion, and psql sends it in the C locale.
             "client_encoding" if value.eq_ignore_ascii_case("sql_ascii") => {}
             // Drivers spell it with quotes, dashes or underscores, which PostgreSQL skips.
@@ -150,7 +146,7 @@ fn settings_of(startup: &Startup) -> Result<Settings> {
         }
     }
     let user = startup.parameters.get("user").map_or("seamline", String::as_str);
-    Settings::initial(user, zone, asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))
+    Settings::initial(user, asked.iter().map(|(name, value)| (name.as_str(), value.as_str())))
 }
 
 /// Reads `-c name=value --name=value ...`, in which a backslash makes a space part of a word.

@@ -29,6 +29,8 @@ enum Domain {
     FloatDigits,
     /// A time of at most [`MAX_PIN`].
     PinTime,
+    /// The name of a time zone.
+    Zone,
     /// Any text.
     Any,
     Fixed,
@@ -121,7 +123,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("session_authorization", "seamline", Domain::Only(&[])),
     ("standard_conforming_strings", "on", Domain::Only(&["on", "true"])),
     ("synchronous_commit", "on", Domain::OneOf(COMMIT_LEVELS)),
-    ("TimeZone", "UTC", Domain::Only(UTC_NAMES)),
+    ("TimeZone", "UTC", Domain::Zone),
 ];
 
 /// The settings whose values a client is told, at the start and whenever they change.
@@ -151,17 +153,10 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The settings that a connection of this `user` starts with. Only here can it be given a `zone` other than UTC.
-    pub fn initial<'a>(
-        user: &str,
-        zone: Option<&str>,
-        asked: impl IntoIterator<Item = (&'a str, &'a str)>,
-    ) -> Result<Self> {
+    /// The settings that a connection of this `user` starts with.
+    pub fn initial<'a>(user: &str, asked: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Self> {
         let mut initial = BTreeMap::from([("session_authorization".into(), user.into())]);
-        if let Some(zone) = zone.filter(|zone| canonical("timezone", zone).is_err()) {
-            Zone::of_session(zone)?;
-            initial.insert("timezone".into(), zone.into());
-        }
+
         for (name, value) in asked {
             initial.insert(name.to_lowercase(), canonical(name, value)?);
         }
@@ -188,7 +183,7 @@ impl Settings {
         let name = name.to_lowercase();
         let value = match (value, known(&name)) {
             (None, Some((_, Domain::Only(_)))) => self.default_of(&name).expect("a known setting").into(),
-            (Some(zone), _) if name == "timezone" && value == self.default_of(&name) => zone.into(),
+            (Some("local"), Some((_, Domain::Zone))) => self.default_of(&name).expect("a known setting").into(),
             _ => canonical(&name, value.or(self.default_of(&name)).unwrap_or_default())?,
         };
         self.local.remove(&name);
@@ -360,6 +355,8 @@ fn canonical(name: &str, value: &str) -> Result<String> {
         Domain::Only(spellings) if spellings.contains(&&*word) => Ok(default.into()),
         Domain::Only([]) => refused(format!("changing \"{name}\" is not supported")),
         Domain::Only(_) => refused(format!("\"{name}\" can only be \"{default}\"")),
+        Domain::Zone if UTC_NAMES.contains(&&*word) => Ok(default.into()),
+        Domain::Zone => Zone::canonical_name(value),
         Domain::FloatDigits => match word.parse::<i32>() {
             Ok(digits @ 1..=3) => Ok(digits.to_string()),
             Ok(-15..=0) => refused(format!("\"{name}\" must be 1 or more, as floats are always printed exactly")),

@@ -91,6 +91,6 @@ async fn settings_are_checked_and_follow_their_transaction() {
     assert_eq!(client.rows(&format!("BEGIN; SET LOCAL statement_timeout = '2h'; {show}; COMMIT")).await, ["2h"]);
     assert_eq!(client.rows(&format!("{show}; RESET statement_timeout; {show}")).await, ["1min", "0"]);
     assert_eq!(client.error("SET backfill_rate_limit = -1").await, "22023");
-    assert_eq!(client.error("SET TIME ZONE 'Asia/Tokyo'").await, "0A000");
+    assert_eq!(client.error("SET TIME ZONE 'JST-9'").await, "0A000");
     assert_eq!(client.error("SET backgruond_ddl = true").await, "42704");
 }

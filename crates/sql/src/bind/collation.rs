@@ -80,9 +80,9 @@ impl InC {
             Rel::Values(vars, rows) => {
                 rows.iter().flat_map(|row| vars.iter().zip(row)).for_each(|(var, value)| self.derive(*var, [value]));
             }
-            Rel::Union(vars, inputs) => {
-                let columns = inputs.iter().flat_map(|input| vars.iter().zip(input.columns()));
-                columns.for_each(|(var, column)| self.derive(*var, [&column.into()]));
+            Rel::Union(..) | Rel::Recursion(_) => {
+                let columns = rel.inputs().into_iter().flat_map(|input| rel.columns().into_iter().zip(input.columns()));
+                columns.for_each(|(var, column)| self.derive(var, [&column.into()]));
             }
             Rel::Scan(..) | Rel::Filter(..) | Rel::Join { .. } | Rel::Sort { .. } => {}
         }

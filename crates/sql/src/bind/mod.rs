@@ -9,7 +9,6 @@ mod columns;
 mod expr;
 mod followed;
 mod names;
-mod padding;
 mod query;
 mod statement;
 
@@ -126,8 +125,11 @@ pub struct Binder<'a> {
     context: &'a Context<'a>,
     text: &'a str,
     parameters: Vec<Parameter>,
-    /// The values of those that the client has declared as `character`, or as an array of it.
-    pub characters: Vec<Scalar>,
+
+    /// What `$1` and so on stand for, in the body of a function.
+    arguments: Vec<Scalar>,
+    /// Whether the text is from the catalog, and not the client's.
+    is_stored: bool,
     /// Whether parameters have no values yet, and more of them may turn up.
     describing: bool,
     /// Whether the plan is to hold for all values of the parameters.
@@ -192,6 +194,9 @@ struct Scope {
     group_keys: Vec<Key>,
     /// Each table's primary key, and all its columns.
     keys: Vec<(Vec<Id>, Vec<Var>)>,
+    /// The columns that an outer join pads with NULL, and those of them that are NULL only then.
+    padded: BTreeSet<Id>,
+    matched: BTreeSet<Id>,
     clause: Clause,
     aggregates: Vec<(Var, Aggregate)>,
     /// The calls of `GROUPING`.
@@ -220,8 +225,10 @@ impl<'a> Binder<'a> {
             context,
             text,
             parameters,
-            characters: Vec::new(),
+
             describing,
+            arguments: Vec::new(),
+            is_stored: false,
             is_generic: false,
             now_parameter: None,
             in_view: false,
@@ -271,18 +278,26 @@ impl<'a> Binder<'a> {
             Syntax::Update(update) => self.update(update)?,
             Syntax::Delete(delete) => self.delete(delete)?,
             Syntax::Copy { table, columns, path: Some(path), options } => {
-                let (style, mut target) =
-                    (copy::style_of_files(path, options)?, self.target(table, columns, Privileges::INSERT)?);
+                let mut target = self.target(table, columns, Privileges::INSERT)?;
+                let style = copy::style_of_files(path, options, &target)?;
                 self.add_defaults(&mut target)?;
                 Statement::CopyFiles(CopyFiles { target, path: path.clone(), style })
             }
             Syntax::Copy { table, columns, path: None, options } => {
-                let (style, mut target) = (copy::style(options)?, self.target(table, columns, Privileges::INSERT)?);
+                let mut target = self.target(table, columns, Privileges::INSERT)?;
+                let style = copy::style(options, copy::Copied::Into(&target))?;
                 self.add_defaults(&mut target)?;
                 Statement::CopyIn(CopyIn { target, style })
             }
             Syntax::CopyOut(rows, options) => {
-                Statement::CopyOut(Box::new(self.statement(rows)?), copy::style(options)?)
+                let rows = self.statement(rows)?;
+                let fields = match &rows {
+                    Statement::Query(query) => query.fields(),
+                    Statement::Subscribe(subscription) => &subscription.fields,
+                    _ => unreachable!("nothing else is parsed after COPY"),
+                };
+                let style = copy::style(options, copy::Copied::Out(fields))?;
+                Statement::CopyOut(Box::new(rows), style)
             }
             Syntax::Subscribe(name, since) => Statement::Subscribe(self.subscribe(name, since.as_deref())?),
             Syntax::Declare { name, hold, rows } => {
@@ -343,7 +358,12 @@ impl<'a> Binder<'a> {
                 let measured = found.filter(|_| options.analyze).map(|(id, _)| Figures::Measured(id));
                 Statement::Explain(Explain::View(view, measured.unwrap_or(options.figures())))
             }
-            Syntax::ShowCreate(name) => Statement::Query(self.show_create(name)?),
+            Syntax::ShowCreate(name) => Statement::Query(self.show_create(self.existing(name)?.1)?),
+            Syntax::ShowCreateFunction(name) => Statement::Query(self.show_create(self.existing_function(name)?)?),
+            Syntax::CreateFunction(function) => Statement::Command(self.create_function(function)?),
+            Syntax::DropFunction { name, parameters, if_exists, cascade } => {
+                Statement::Command(self.drop_function(name, parameters.as_deref(), *if_exists, *cascade)?)
+            }
             Syntax::RefreshTable(name) => self.refresh_table(name)?,
             Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),
             &Syntax::Rename { ref name, noun, if_exists, ref column, ref to } => {
@@ -416,6 +436,9 @@ impl<'a> Binder<'a> {
 
     fn finish_with(&mut self, mut table: Table, ties: Ties) -> Query {
         table.rel.share_volatile_calls();
+        if self.in_view {
+            table.rel.coarsen_clocks(&mut self.ids);
+        }
         let vars = table.vars();
         let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();
         let broadcasts = match (self.context.setting)("broadcast_joins").as_deref() {
@@ -475,7 +498,7 @@ impl<'a> Binder<'a> {
         let (ids, own) = (std::mem::take(&mut self.ids), Binder::new(self.context, text, Vec::new(), false));
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
-        binder.now_parameter = self.now_parameter;
+        (binder.now_parameter, binder.is_stored) = (self.now_parameter, true);
         binder.followed.clone_from(&self.followed);
         binder.in_c = std::mem::take(&mut self.in_c);
         (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());

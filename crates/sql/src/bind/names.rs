@@ -8,8 +8,8 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
-use seamline_core::catalog::Relation;
 use seamline_core::catalog::name::{PUBLIC, qualify};
+use seamline_core::catalog::{Noun, Relation};
 use seamline_core::rights::Need;
 use seamline_core::{RelationId, Result, SqlState};
 
@@ -105,7 +105,13 @@ impl<'a> Binder<'a> {
     /// The catalog's name for a user's relation. If there is no such relation, it is the name that a new one would get.
     pub(super) fn own_name(&self, written: &ObjectName) -> Result<String> {
         let (schema, name, _) = self.qualified(written)?;
-        self.find_name(schema.as_deref(), &name).map_or_else(|| self.new_name(written), Ok)
+        let found = self.find_name(schema.as_deref(), &name);
+        match found.as_ref().and_then(|found| self.context.catalog.find(found)) {
+            Some((_, it)) if it.noun() == Noun::Function => {
+                Err(SqlState::WRONG_KIND.error(format!("\"{name}\" is a function")))
+            }
+            _ => found.map_or_else(|| self.new_name(written), Ok),
+        }
     }
 
     /// The catalog's name for a relation that is being created.

@@ -6,10 +6,10 @@ use std::ops::Range;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
-use seamline_core::catalog::{Expiry, Kind, Reference, Relation, Sql};
+use seamline_core::catalog::{Expiry, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::{Catalog, RelationId};
 
-use crate::parse::{fold, quote, quote_qualified, quote_relation, quote_string, tokenize};
+use crate::parse::{fold, offset, quote, quote_qualified, quote_relation, quote_string, tokenize};
 use crate::value::Type;
 
 /// The names of some of a relation's columns, as a list.
@@ -43,7 +43,14 @@ pub fn standalone_query(sql: &Sql, catalog: &Catalog) -> String {
     let (text, definitions) = (with_names(sql, catalog, &stand_ins), definitions.join(", "));
     match text.split_at_checked("WITH".len()) {
         _ if stand_ins.is_empty() => text,
-        Some((first, rest)) if first.eq_ignore_ascii_case("WITH") => format!("WITH {definitions},{rest}"),
+        Some((first, rest)) if first.eq_ignore_ascii_case("WITH") => {
+            match &tokenize(&text).expect("it has been parsed")[1] {
+                second if matches!(&second.token, Token::Word(word) if word.keyword == Keyword::RECURSIVE) => {
+                    format!("WITH RECURSIVE {definitions},{}", &text[offset(&text, second.span.end)..])
+                }
+                _ => format!("WITH {definitions},{rest}"),
+            }
+        }
         _ => format!("WITH {definitions}\n{text}"),
     }
 }
@@ -86,7 +93,9 @@ fn with_names(sql: &Sql, catalog: &Catalog, stand_ins: &BTreeMap<RelationId, Str
             Some(stand_in) => (stand_in.clone(), true),
             None => (quote_qualified(now), split(now).1 != reference.name),
         };
-        if reference.is_literal {
+        if catalog.get(reference.relation).is_some_and(|it| it.noun() == Noun::Function) {
+            edit(&reference.at, quote_qualified(&now[..now.len() - "()".len()]));
+        } else if reference.is_literal {
             edit(&reference.at, quote_string(&qualified));
         } else if let Some(at) = reference.alias_at.filter(|_| is_renamed) {
             let alias = quote(&alias(sql, reference));
@@ -135,6 +144,14 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     let zone_option = |name: &str, zone: Option<&str>| {
         zone.or((!is_in_utc).then_some("UTC")).map(|zone| format!("{name} = {}", quote_string(zone)))
     };
+    if let Some(sql) = relation.sql().filter(|_| relation.noun() == Noun::Function) {
+        let parameters = relation.columns.iter().map(|it| {
+            let name = if it.name.is_empty() { String::new() } else { quote(&it.name) + " " };
+            name + &it.sql_type + &it.default.as_ref().map(|default| format!(" DEFAULT {default}")).unwrap_or_default()
+        });
+        let name = quote_relation(&relation.name[..relation.name.len() - "()".len()]);
+        return format!("CREATE FUNCTION {name}({}) {}", Vec::from_iter(parameters).join(", "), query(sql, catalog));
+    }
     // An index is in the schema of what it is on.
     let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
     let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());

@@ -93,7 +93,7 @@ impl Reader<'_> {
     }
 
     /// The text of the tokens that have been read, from the one at this index on. Some may have been reordered.
-    fn text_from(&self, first: usize) -> &str {
+    pub(super) fn text_from(&self, first: usize) -> &str {
         let span = Span::union_iter((first..self.parser.index()).map(|index| self.parser.token_at(index).span));
         &self.text[offset(self.text, span.start)..offset(self.text, span.end)]
     }

@@ -9,6 +9,7 @@ mod cursor;
 mod define;
 mod dialect;
 mod explain;
+mod function;
 mod grammar;
 mod quote;
 mod schema;
@@ -32,12 +33,13 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
+pub use self::function::{FunctionBody, NewFunction};
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;
 pub use self::spelling::Spelling;
 pub use self::tokens::tokenize;
 use crate::error::{locate, too_complex, unsupported};
-use crate::value::{MAX_NAME_BYTES, parse_boolean};
+use crate::value::{MAX_NAME_BYTES, array, parse_boolean};
 
 /// The first words of PostgreSQL's statements. One of these that we can't read is unsupported, not misspelt.
 const VERBS: &str = "alter analyze call checkpoint cluster comment create discard do drop execute explain \
@@ -101,6 +103,14 @@ pub enum Syntax {
     },
     CreateView(NewView),
     CreateIndex(NewIndex),
+    CreateFunction(NewFunction),
+    DropFunction {
+        name: ObjectName,
+        parameters: Option<Vec<NewColumn>>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    ShowCreateFunction(ObjectName),
     /// Of a query, or of the creation of a view or an index.
     Explain(Box<Syntax>, ExplainOptions),
     ExplainExisting(ObjectName, ExplainOptions),
@@ -281,6 +291,9 @@ impl<'a> Reader<'a> {
         {
             return Ok(("SHOW", Syntax::ShowCreate(self.name()?)));
         }
+        if self.eat("show create function") {
+            return Ok(("SHOW", Syntax::ShowCreateFunction(self.name()?)));
+        }
         if let Some((tag, control)) = self.control()? {
             return Ok((tag, Syntax::Control(control)));
         }
@@ -313,6 +326,8 @@ impl<'a> Reader<'a> {
             _ if let Some(replace) = self.eat_create("view") => {
                 ("CREATE VIEW", self.create_view(Noun::PlainView, replace)?)
             }
+            _ if let Some(replace) = self.eat_create("function") => ("CREATE FUNCTION", self.create_function(replace)?),
+            _ if self.eat("drop function") => ("DROP FUNCTION", self.drop_function()?),
             _ if self.eat("create sink") => ("CREATE SINK", self.create_sink()?),
             _ if self.eat("alter sink") => ("ALTER SINK", self.alter_sink()?),
             _ if self.eat("drop sink") => ("DROP SINK", self.drop(Noun::Sink)?),
@@ -453,9 +468,15 @@ impl<'a> Reader<'a> {
             };
             options.push(match name.as_str() {
                 "csv" | "binary" if !listed => ("format".into(), Some(name)),
-                "where" | "force" | "force_not_null" | "force_null" | "force_quote" => {
-                    return Err(unsupported(format!("{} in COPY", name.to_ascii_uppercase())));
+                "where" => return Err(unsupported("WHERE in COPY")),
+                "force" if !listed => {
+                    let kind = ["not null", "null", "quote"]
+                        .into_iter()
+                        .find(|kind| self.eat(kind))
+                        .ok_or_else(|| self.unexpected())?;
+                    (format!("force_{}", kind.replace(' ', "_")), Some(self.forced_columns()?))
                 }
+                "force_not_null" | "force_null" | "force_quote" => (name, Some(self.forced_columns()?)),
                 "format" | "delimiter" | "null" | "quote" | "escape" if bare => return Err(self.unexpected()),
                 _ if bare => (name, None),
                 _ => {
@@ -467,6 +488,18 @@ impl<'a> Reader<'a> {
         }
         self.no_more("COPY")?;
         Ok(options)
+    }
+
+    /// The columns that an option of `COPY` is for: `*`, or their names as an array.
+    fn forced_columns(&mut self) -> Result<String> {
+        if self.parser.consume_token(&Token::Mul) {
+            return Ok("*".into());
+        }
+        let mut names = self.column_list()?;
+        if names.is_empty() {
+            names = self.with(|parser| parser.parse_comma_separated(Parser::parse_identifier))?;
+        }
+        array::join(names.iter().map(|name| Some(fold(name))))
     }
 
     fn identifier(&mut self) -> Result<String> {

@@ -138,7 +138,7 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, size: &Arc<BatchSize>) -> R
         None => size.gauge(value(scalar), scalar.ty, Use::Buffered),
     };
     match rel {
-        Rel::Values(..) | Rel::Scan(..) => unreachable!("a leaf has no input"),
+        Rel::Values(..) | Rel::Scan(..) | Rel::Recursion(_) => unreachable!("it is opened as a leaf"),
         Rel::Filter(_, tests) => {
             let test = Scalar::all(tests.clone()).expect("a filter has tests");
             logical::Filter::try_new(value(&test), Arc::new(input)).map(LogicalPlan::Filter)

@@ -161,7 +161,11 @@ impl Query {
 
     /// Starts it. Dropping the stream cancels it.
     pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
-        let (query, sources, effort) = (Arc::new(self), Sources { cluster, snapshot }, Effort::default());
+        self.run_on(Sources { cluster, snapshot, effort: Effort::default() }).await
+    }
+
+    async fn run_on(self, sources: Sources) -> Result<Batches> {
+        let (query, effort) = (Arc::new(self), sources.effort.clone());
         let mut size = BatchSize::first();
         let mut batches = query.clone().attempt(sources.clone(), size.clone(), effort.clone()).await?;
         let settled = async move {

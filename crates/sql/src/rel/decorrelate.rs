@@ -10,7 +10,7 @@ use recursive::recursive;
 use seamline_core::Result;
 use seamline_core::plan::Ranking;
 
-use super::{JoinKind, Rel, Window, keep};
+use super::{JoinKind, Rel, Source, Window, keep};
 use crate::error::unsupported;
 use crate::scalar::{Comparison, Function, Id, Ids, Scalar, Var};
 
@@ -61,6 +61,23 @@ impl Domain<'_> {
         let tests = renamed.iter().map(|(new, old)| old.clone().compare(Comparison::Same, (*new).into())).collect();
         let own = keep(rel.columns().into_iter().filter(|var| self.columns.iter().all(|column| column.id != var.id)));
         (rel.project([own, renamed].concat()), tests)
+    }
+
+    /// The work table with this id gets the domain's columns after its first `width`. Has `step` read only the rows of one outer row there.
+    #[recursive]
+    fn correlate_work_table(&mut self, step: &mut Rel, id: Id, width: usize) {
+        match step {
+            Rel::Scan(Source::WorkTable(own, _), scanned) if *own == id => {
+                let (columns, mut tests) = (keep(scanned.iter().map(|column| column.0)), Vec::new());
+                for (&outer, index) in self.columns.iter().zip(width..) {
+                    let carried = self.ids.var(outer.ty);
+                    scanned.push((carried, index));
+                    tests.push(Scalar::from(outer).compare(Comparison::Same, carried.into()));
+                }
+                *step = std::mem::replace(step, Rel::unit()).filter(tests).project(columns);
+            }
+            _ => step.inputs_mut().into_iter().for_each(|input| self.correlate_work_table(input, id, width)),
+        }
     }
 
     /// The rows that `rel` has for each row of the domain, beside that row.
@@ -115,6 +132,15 @@ impl Domain<'_> {
                 let right = self.apply(*right)?;
                 let (right, same) = self.rename(right);
                 self.apply(*left)?.join(kind, right, [tests, same].concat())
+            }
+            Rel::Recursion(mut recursion) => {
+                self.correlate_work_table(&mut recursion.step, recursion.id, recursion.columns.len());
+                for input in [&mut recursion.base, &mut recursion.step] {
+                    let columns = [keep(input.columns()), carried.clone()].concat();
+                    *input = self.apply(std::mem::replace(input, Rel::unit()))?.project(columns);
+                }
+                recursion.columns.extend(&self.columns);
+                Rel::Recursion(recursion)
             }
             Rel::Unnest(input, _, arrays) => self.apply(*input)?.unnest(arrays),
             Rel::Window(input, mut windows) => {

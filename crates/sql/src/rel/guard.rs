@@ -146,7 +146,7 @@ impl Rel {
             }
             Self::Window(_, windows) => windows.iter_mut().flat_map(|(_, call)| call.operands()).for_each(wrap),
             Self::Sort { order, .. } => order.iter_mut().for_each(|sort| wrap(&mut sort.key)),
-            Self::Values(..) | Self::Scan(..) | Self::Union(..) => {}
+            Self::Values(..) | Self::Scan(..) | Self::Union(..) | Self::Recursion(_) => {}
         }
     }
 
@@ -273,7 +273,7 @@ impl Rel {
                 hold(keys.iter_mut().map(|key| &mut key.1).chain(operands), column);
             }
             Self::Window(_, windows) => hold(windows.iter_mut().flat_map(|(_, call)| call.operands()), column),
-            Self::Values(..) | Self::Scan(..) | Self::Union(..) | Self::Sort { .. } => {}
+            Self::Values(..) | Self::Scan(..) | Self::Union(..) | Self::Sort { .. } | Self::Recursion(_) => {}
         }
         self.gate_joins(outer, ids)
     }

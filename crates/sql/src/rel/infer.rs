@@ -58,7 +58,7 @@ fn reads_only_as(value: &Scalar, var: Var) -> bool {
 }
 
 /// Whether `test` is never true of a row that has NULL in all these columns, as one that a left join has padded does.
-pub(super) fn rejects_nulls(test: &Scalar, ids: &BTreeSet<Id>) -> bool {
+pub fn rejects_nulls(test: &Scalar, ids: &BTreeSet<Id>) -> bool {
     match &test.node {
         Node::Call(Function::And, parts) => parts.iter().any(|part| rejects_nulls(part, ids)),
         Node::Call(Function::Or, choices) => choices.iter().all(|choice| rejects_nulls(choice, ids)),

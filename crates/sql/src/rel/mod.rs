@@ -5,6 +5,7 @@
 //! [`Scalar::key`]s.
 
 mod as_of;
+mod clock;
 mod decorrelate;
 mod group_early;
 mod guard;
@@ -29,12 +30,14 @@ mod volatile;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use recursive::recursive;
 use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
 pub use self::guard::Reach;
+pub use self::infer::rejects_nulls;
 pub use self::joins::{Broadcasts, JoinPlanner};
 pub use self::small_groups::counted_groupings;
 pub use self::ties::Ties;
@@ -88,6 +91,22 @@ pub enum Rel {
         /// Whether it is a [fence](Self::fenced) that stands for all of a view's rows, and so leaves out no value that can fail.
         is_stored: bool,
     },
+    Recursion(Box<Recursion>),
+}
+
+/// `WITH RECURSIVE`: the rows of `base`, and those that `step` makes of the last that were added, until it makes none.
+/// The columns of both are matched by position.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Recursion {
+    /// That of the [`Source::WorkTable`] from which `step` reads those rows.
+    pub id: Id,
+    pub columns: Vec<Var>,
+    pub base: Rel,
+    pub step: Rel,
+    /// Whether a row that it has already is left out.
+    pub is_distinct: bool,
+    /// How many of the columns are the query's own. The others tell the rows of an outer query apart, by their stored values.
+    pub width: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -103,6 +122,8 @@ pub enum Source {
         stop: i64,
         step: i64,
     },
+    /// The rows that the [`Recursion`] with this id has added last. They are filled in for each step.
+    WorkTable(Id, Vec<RecordBatch>),
 }
 
 impl PartialEq for Source {
@@ -112,6 +133,7 @@ impl PartialEq for Source {
             (Self::System(ours), Self::System(theirs)) => ours.name() == theirs.name(),
             (Self::Catalog(ours), Self::Catalog(theirs)) => std::ptr::eq(*ours, *theirs),
             (Self::Clock, Self::Clock) => true,
+            (Self::WorkTable(ours, _), Self::WorkTable(theirs, _)) => ours == theirs,
             (Self::Series { start, stop, step }, Self::Series { start: a, stop: b, step: c }) => {
                 (start, stop, step) == (a, b, c)
             }
@@ -447,6 +469,7 @@ impl Rel {
     pub fn columns(&self) -> Vec<Var> {
         match self {
             Self::Values(columns, _) | Self::Union(columns, _) => columns.clone(),
+            Self::Recursion(recursion) => recursion.columns.clone(),
             Self::Scan(_, columns) => columns.iter().map(|column| column.0).collect(),
             Self::Project(_, columns) => columns.iter().map(|column| column.0).collect(),
             Self::Filter(input, _) | Self::Sort { input, .. } => input.columns(),
@@ -472,6 +495,7 @@ impl Rel {
             Self::Aggregate { input, .. } | Self::Sort { input, .. } => vec![input],
             Self::Join { left, right, .. } => vec![left, right],
             Self::Union(_, inputs) => inputs.iter().collect(),
+            Self::Recursion(recursion) => vec![&recursion.base, &recursion.step],
         }
     }
 
@@ -484,6 +508,7 @@ impl Rel {
             Self::Aggregate { input, .. } | Self::Sort { input, .. } => vec![input],
             Self::Join { left, right, .. } => vec![left, right],
             Self::Union(_, inputs) => inputs.iter_mut().collect(),
+            Self::Recursion(recursion) => vec![&mut recursion.base, &mut recursion.step],
         }
     }
 
@@ -493,7 +518,7 @@ impl Rel {
             order.iter().map(|sort| &sort.key)
         }
         match self {
-            Self::Scan(..) | Self::Union(..) => Vec::new(),
+            Self::Scan(..) | Self::Union(..) | Self::Recursion(_) => Vec::new(),
             Self::Values(_, rows) => rows.iter().flatten().collect(),
             Self::Filter(_, tests) => tests.iter().collect(),
             Self::Project(_, columns) | Self::Unnest(_, _, columns) => columns.iter().map(|column| &column.1).collect(),

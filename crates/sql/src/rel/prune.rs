@@ -74,6 +74,13 @@ impl Rel {
         let is_unused = self.is_unused_join(needed);
         match self {
             Self::Values(..) => self,
+            Self::Recursion(mut recursion) => {
+                for input in [&mut recursion.base, &mut recursion.step] {
+                    let columns = keep(input.columns());
+                    *input = std::mem::replace(input, Self::unit()).prune_to(ids, columns);
+                }
+                Self::Recursion(recursion)
+            }
             Self::Scan(source, columns) => {
                 Self::Scan(source, columns.into_iter().filter(|column| is_needed(&column.0)).collect())
             }

@@ -37,6 +37,10 @@ impl Rel {
         let (is_inner, is_fence) = (self.loses_padding_to(&tests), self.is_fence());
         let pushed = match self {
             Self::Values(..) | Self::Scan(..) => self,
+            Self::Recursion(mut recursion) => {
+                (recursion.base, recursion.step) = (recursion.base.push(Vec::new()), recursion.step.push(Vec::new()));
+                Self::Recursion(recursion)
+            }
             Self::Filter(input, own) => {
                 let common: Vec<_> = own.iter().flat_map(common_to_choices).collect();
                 return input.push([common, own, tests].concat());

@@ -1,25 +1,26 @@
 //! An optimized query as the engine's [`Plan`], or the name of what stands in the way.
 
 use recursive::recursive;
-use seamline_core::Result;
 use seamline_core::catalog::{Sql, View};
 use seamline_core::expr::Expr;
 use seamline_core::plan::{self, JoinStrategy, Operand, Plan, Ranking, SortKey};
+use seamline_core::{Result, SqlState};
 
 use super::reach::reach;
 use super::reduce::reduce;
 use super::small_groups;
 use super::unique::{UniqueKey, covers};
 use super::{Aggregate, JoinKind, JoinMethod, Rel, Sort, Source, Window, keep, range_join};
-use crate::error::{too_complex, unmaintainable};
-use crate::scalar::{Comparison, Fold, Id, Scalar, Var, WindowFunction};
+use crate::error::unmaintainable;
+use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var, WindowFunction};
 use crate::statistics::Statistics;
 use crate::value::Type;
 
 /// Each doubles the size of a plan.
 const MAX_NESTED_FULL_JOINS: usize = 8;
-/// Each row of a series is a part of the plan.
-const MAX_SERIES_ROWS: usize = 2000;
+/// The most rows of a series that are each a part of the plan. A longer one is computed as one array.
+const MAX_LISTED_ROWS: usize = 2000;
+const MAX_SERIES_ROWS: usize = 1_000_000;
 
 fn position(operand: &Scalar, row: &[Var]) -> usize {
     match operand.encode(row) {
@@ -108,8 +109,10 @@ fn join(
             return Ok(Plan::Compare { input: Box::new(left.to_plan()?), column: on[0].0, bound: Box::new(bound) });
         }
         _ if on.is_empty() && left.is_clock() != right.is_clock() => {
-            return Err(unmaintainable(
-                "now() or current_date, other than on one side of a comparison (as in at > now() - interval '7 days'),",
+            return Err(SqlState::NOT_SUPPORTED.error(
+                "now() as a value in each row is not supported in a materialized view, as all rows would change all the time: \
+                 compute that column in a plain view on this one. now() works on one side of a comparison, and \
+                 current_date or date_trunc('hour', now()) anywhere",
             ));
         }
         JoinKind::Inner => plan::JoinKind::Inner,
@@ -157,15 +160,23 @@ fn full_join(left: &Rel, right: &Rel, keys: &[(Scalar, Scalar)], tests: &[Scalar
     Rel::Union(matched.columns(), vec![matched, unmatched.project(padded.collect())])
 }
 
-/// A short series, as its values.
+/// A series, in operators that a view has.
 fn series(start: i64, stop: i64, step: i64, columns: Vec<Var>) -> Result<Rel> {
     let values = std::iter::successors(Some(start), |value| value.checked_add(step));
     let values = values.take_while(|&value| if step > 0 { value <= stop } else { value >= stop });
     let row = |value: i64| columns.iter().map(|var| Scalar::literal(var.ty, value)).collect();
-    let rows = Vec::from_iter(values.take(MAX_SERIES_ROWS + 1).map(row));
+    let rows = Vec::from_iter(values.clone().take(MAX_LISTED_ROWS + 1).map(row));
     match rows.len() {
         0 => Ok(Rel::Values(columns.clone(), vec![row(0)]).filter(vec![Scalar::boolean(false)])),
-        1..=MAX_SERIES_ROWS => Ok(Rel::Values(columns, rows)),
+        1..=MAX_LISTED_ROWS => Ok(Rel::Values(columns, rows)),
+        _ if { values }.nth(MAX_SERIES_ROWS).is_none() => {
+            // As a literal, the array would be in the catalog.
+            let ends = [start, stop, step].map(|end| Scalar::literal(Type::BigInt, end));
+            let array =
+                Scalar { ty: Type::BigInt.array()?, node: Node::Call(Function::Arrays(Arrays::Series), ends.into()) };
+            let var = columns.first().copied().unwrap_or(Var { id: 0, ty: Type::BigInt });
+            Ok(Rel::unit().unnest(vec![(var, array)]).project(keep(columns)))
+        }
         _ => Err(unmaintainable(format!("generate_series of over {MAX_SERIES_ROWS} rows"))),
     }
 }
@@ -211,6 +222,7 @@ impl Rel {
             }
             Self::Scan(Source::Clock, columns) if columns.is_empty() => Plan::Unit,
             Self::Scan(Source::Clock, _) => Plan::Now,
+            Self::Recursion(_) | Self::Scan(Source::WorkTable(..), _) => return Err(unmaintainable("WITH RECURSIVE")),
             Self::Scan(Source::Catalog(table), _) => return Err(unmaintainable(format!("pg_catalog.{}", table.name))),
             Self::Scan(Source::System(view), _) => {
                 return Err(unmaintainable(format!("the system view seamline.{}", view.name())));
@@ -234,7 +246,7 @@ impl Rel {
                 }
             }
             Self::Join { kind: JoinKind::Full, .. } if self.nested_full_joins() > MAX_NESTED_FULL_JOINS => {
-                return Err(too_complex());
+                return Err(unmaintainable(format!("a chain of over {MAX_NESTED_FULL_JOINS} full joins")));
             }
             Self::Join { left, right, kind, keys, tests, method } => join(left, right, *kind, keys, tests, *method)?,
             Self::Unnest(input, kept, arrays) => {

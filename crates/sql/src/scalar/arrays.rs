@@ -1,6 +1,7 @@
 //! Functions of arrays. Positions count from 1.
 
 use std::collections::HashMap;
+use std::iter::successors;
 
 use arrow::array::{Array, ArrayRef};
 use seamline_core::cancel::checkpoint;
@@ -8,9 +9,9 @@ use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::Comparison;
-use crate::value::array::{Lists, join, quote, split};
+use crate::value::array::{Lists, join, quote, split, try_join};
 use crate::value::rows::{Rows, check_value, reader};
-use crate::value::{Type, key};
+use crate::value::{Interval, Type, key, time};
 
 /// Where one takes an element to look for, that comes as an array of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ pub enum Arrays {
     Lookup,
     /// `parse_ident`, with whether anything may follow the name.
     ParseIdent,
+    /// The timestamps from a start to a stop, each an interval after the one before.
+    Times,
 }
 
 /// The keys of the elements of a column or a constant.
@@ -155,6 +158,9 @@ impl Arrays {
                 rows.each(|row| Ok(known.get(&keys(row)).copied().flatten()))
             }
             Self::Series => rows.map3(series),
+            Self::Times => {
+                rows.map3(|start, stop, step: Interval| times(first, [start, stop], step, |at| step.after(at)))
+            }
             _ => self.search(first, rows),
         }
     }
@@ -201,6 +207,25 @@ fn pieces<'a>(text: &'a str, separator: Option<&'a str>) -> Box<dyn Iterator<Ite
         Some("") => Box::new(std::iter::once(text)),
         Some(separator) => Box::new(text.split(separator)),
     }
+}
+
+/// The array of timestamps of type `ty` between two ends, given how to find the `next`.
+pub(super) fn times(
+    ty: Type,
+    [start, stop]: [i64; 2],
+    step: Interval,
+    next: impl Fn(i64) -> Result<i64>,
+) -> Result<String> {
+    if step.span() == 0 {
+        return Err(SqlState::INVALID_ARGUMENT.error("step size cannot equal zero"));
+    }
+    let times = successors(Some(Ok(start)), |last| Some(next(*last.as_ref().ok()?)));
+    let is_past = |&at: &i64| if step.span() > 0 { at > stop } else { at < stop };
+    try_join(times.take_while(|at| !at.as_ref().is_ok_and(is_past)).map(|at| {
+        let mut text = String::new();
+        time::print(ty, at?, &mut text);
+        Ok(Some(text))
+    }))
 }
 
 fn series(start: i64, stop: i64, step: i64) -> Result<String> {

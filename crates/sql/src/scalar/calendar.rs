@@ -39,6 +39,8 @@ pub enum Calendar {
     /// A timestamp or an interval, to this many digits of a second.
     Round,
     MakeTimestamp,
+    /// Of years, months, weeks, days, hours, minutes and seconds, or the first few of those.
+    MakeInterval,
 }
 
 impl Calendar {
@@ -50,6 +52,30 @@ impl Calendar {
             }
             (Self::Subtract, Type::Date) => {
                 rows.map2(|date: i32, days: i32| checked_date(i64::from(date) - i64::from(days)))
+            }
+            (Self::Add | Self::Subtract, Type::Time) => rows.map2(|time: i64, interval: Interval| {
+                let moved = if self == Self::Add {
+                    time.checked_add(interval.micros)
+                } else {
+                    time.checked_sub(interval.micros)
+                };
+                moved
+                    .map(|time| time.rem_euclid(DAY))
+                    .ok_or_else(|| unsupported("moving a time by so long an interval"))
+            }),
+            (Self::Difference, Type::Time) => {
+                rows.map2(|a: i64, b: i64| Ok(Interval { months: 0, days: 0, micros: a - b }))
+            }
+            (Self::Round, Type::Time) => rows.map2(|time, digits| Ok(round(time, digits) as i64)),
+            (Self::Extract, Type::Time) => extract_all(rows, extract_from_time),
+            (Self::MakeInterval, _) => {
+                let counts = Vec::from_iter(rows.0.iter().take(6).map(reader::<i32>));
+                let seconds = rows.0.get(6).map(reader::<f64>);
+                rows.each(|row| {
+                    let counts: Option<Vec<_>> = counts.iter().map(|count| count(row)).collect();
+                    let all = counts.zip(seconds.as_ref().map_or(Some(0.0), |seconds| seconds(row)));
+                    all.map(|(counts, seconds)| make_interval(&counts, seconds)).transpose()
+                })
             }
             (Self::Add | Self::Subtract, Type::Interval) => rows.map2(|a: Interval, b| a.add(signed(b)?)),
             (Self::Add | Self::Subtract, _) => rows.map2(|at, interval| signed(interval)?.after(at)),
@@ -151,6 +177,18 @@ fn make_timestamp(date: [i32; 3], hours: i32, minutes: i32, seconds: f64) -> Res
         );
     }
     checked_timestamp(i128::from(day) * i128::from(DAY) + i128::from(clock()))
+}
+
+fn make_interval(counts: &[i32], seconds: f64) -> Result<Interval> {
+    if !seconds.is_finite() {
+        return Err(DATETIME_OVERFLOW.error("interval out of range"));
+    }
+    let times =
+        |place: usize, factor: i64| counts.get(place).map_or(0, |&count| i128::from(count) * i128::from(factor));
+    let micros = ((seconds * 1e6).round_ties_even() as i128).saturating_add(times(4, HOUR) + times(5, MINUTE));
+    // PostgreSQL 15 lets these wrap around.
+    Interval::checked([times(0, 12) + times(1, 1), times(2, 7) + times(3, 1), micros])
+        .map_err(|_| unsupported("so long an interval"))
 }
 
 /// Microseconds, rounded away from zero to this many digits of a second.
@@ -333,6 +371,17 @@ pub(super) fn extract_in(zone: Zone, rows: Rows) -> Result<ArrayRef> {
             name => extract(Type::TimestampTz, if name == "epoch" { at } else { local }, field),
         }
     })
+}
+
+fn extract_from_time(micros: i64, Field { name: field, unit }: &Field) -> Result<Scaled> {
+    match (*unit, field.as_str()) {
+        (Some(Unit::Micros(unit @ ..DAY)), _) => Ok(clock_field(unit, micros)),
+        (_, "epoch") => Ok(scaled(micros, 6)),
+        (Some(_), _) | (_, "dow" | "isodow" | "doy" | "isoyear" | "julian") => {
+            Err(unsupported(format!("unit \"{field}\" for type time")))
+        }
+        _ => Err(unknown_unit(field, Type::Time)),
+    }
 }
 
 fn extract_from_interval(interval: Interval, Field { name: field, unit }: &Field) -> Result<Scaled> {

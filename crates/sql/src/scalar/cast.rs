@@ -12,7 +12,7 @@ use super::arithmetic::check_float;
 use crate::value::json::{Document, Jsonb, Kind};
 use crate::value::rows::{Input, Output, Rows, reader};
 use crate::value::time::DAY;
-use crate::value::{Lists, Numeric, Type, parse_char, print_char};
+use crate::value::{Interval, Lists, Numeric, Type, parse_char, print_char};
 
 /// Whether every value of one type is known to have one of the other.
 pub fn is_safe(from: Type, to: Type) -> bool {
@@ -21,7 +21,14 @@ pub fn is_safe(from: Type, to: Type) -> bool {
         (Some(from_digits), Some(to_digits)) if from.is_integer() || !to.is_integer() => {
             to_digits.1 >= from_digits.1 && to_digits.0 - to_digits.1 >= from_digits.0 - from_digits.1
         }
-        _ => matches!((from, to), (Type::Real, Type::Double) | (Type::Date, Type::Timestamp | Type::TimestampTz)),
+        _ => matches!(
+            (from, to),
+            (Type::Real, Type::Double)
+                | (Type::Date, Type::Timestamp | Type::TimestampTz)
+                | (Type::Timestamp | Type::TimestampTz, Type::Time)
+                | (Type::Character(_) | Type::Varchar(_), Type::Character(None))
+                | (Type::Character(_), Type::Text)
+        ),
     }
 }
 
@@ -29,6 +36,11 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
     use Type::*;
     let Rows([array], to) = rows else { unreachable!("a cast has one argument") };
     match (from, to) {
+        (Character(_), Text | Varchar(_) | Name) => rows.map(|text: &str| to.fit(text.trim_end_matches(' '))),
+        (Character(_), _) => cast(Text, Rows(&[rows.each(|row| Ok(from.to_text(array, row)))?], to)),
+        (Timestamp | TimestampTz, Time) => rows.map(|micros: i64| Ok(micros.rem_euclid(DAY))),
+        (Interval, Time) => rows.map(|interval: self::Interval| Ok(interval.micros.rem_euclid(DAY))),
+        (Time, Interval) => rows.map(|micros| Ok(self::Interval { months: 0, days: 0, micros })),
         (Char, Int) => rows.map(|text| Ok(parse_char(text) as i8 as i32)),
         (Int, Char) => {
             rows.map(|code: i32| i8::try_from(code).map(|it| print_char(it as u8)).map_err(|_| to.overflow()))
@@ -51,7 +63,8 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         (Array(own) | Vector(own), Array(element) | Vector(element)) => {
             let mut lists = Lists::new(from, array)?;
             if own != element {
-                let is_direct = !element.ty().is_text() || matches!((own.ty(), element.ty()), (Int, Char) | (_, Name));
+                let is_direct = !element.ty().is_text()
+                    || matches!((own.ty(), element.ty()), (Int | Character(_), Char) | (_, Name));
                 let by = if is_direct { element.ty() } else { Text };
                 let convert = |values: ArrayRef| {
                     let values = cast(own.ty(), Rows(&[values], by))?;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::jsonb::{self, change, place_of, wrong};
 use super::strings::most_bytes;
+use crate::error::unsupported;
 use crate::value::array::{self, Item};
 use crate::value::json::{self, Document, Json, Jsonb, Kind};
 use crate::value::rows::{Input, Output, Rows, reader};
@@ -56,6 +57,13 @@ pub enum Documents {
     WithoutKey,
     /// Its argument, a `jsonb` or an array of those, or an error if its keys may have another order in another encoding.
     RequireKeyOrder,
+    /// Like `Object`, with no spaces, as a row is shown.
+    Row,
+    /// An object's member, as the text of a value of JSON, of an array, or of another type.
+    Field {
+        is_json: bool,
+        is_array: bool,
+    },
 }
 
 impl Documents {
@@ -88,15 +96,16 @@ impl Documents {
             Self::StripNulls => rows.map(jsonb::strip_nulls),
             Self::RequireKeyOrder => first.require_key_order(&rows.0[0]).map(|()| rows.0[0].clone()),
             Self::From => rows.each(|row| first.to_text(&rows.0[0], row).map(|text| from(first, &text)).transpose()),
-            Self::Object | Self::Array => {
+            Self::Object | Self::Array | Self::Row => {
                 let parts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
                 rows.each(|row| {
                     let values = Vec::from_iter(parts.iter().map(|part| part(row).unwrap_or("null")));
                     if self == Self::Array {
                         return Ok(Some(format!("[{}]", values.join(", "))));
                     }
-                    let members = values.chunks(2).map(|pair| Ok(format!("{} : {}", key(Json(pair[0]))?, pair[1])));
-                    Ok(Some(format!("{{{}}}", members.collect::<Result<Vec<_>>>()?.join(", "))))
+                    let (colon, comma) = if self == Self::Row { (":", ",") } else { (" : ", ", ") };
+                    let members = values.chunks(2).map(|pair| Ok(format!("{}{colon}{}", key(Json(pair[0]))?, pair[1])));
+                    Ok(Some(format!("{{{}}}", members.collect::<Result<Vec<_>>>()?.join(comma))))
                 })
             }
             _ if first == Type::Jsonb => self.read(rows, |part: Jsonb<'a>| part.0),
@@ -134,6 +143,18 @@ impl Documents {
                     if last.1.contains(&None) { Ok(None) } else { follow(value.checked()?, &last.1) }
                 })
             }
+            Self::Field { is_json, is_array } => rows.find(|value: D, key| {
+                let field = expect(value, Kind::Object, true)?.member(key)?.filter(|it| it.kind() != Kind::Null);
+                let text = |field: D| match field.kind() {
+                    _ if is_json => Ok(field.printed()),
+                    Kind::Array if is_array && field.parts().any(|part| part.kind() == Kind::Array) => {
+                        Err(unsupported("an array of more than one dimension"))
+                    }
+                    Kind::Array if is_array => list(&mut field.parts()).map(Into::into),
+                    _ => field.unquoted(),
+                };
+                field.map(text).transpose()
+            }),
             Self::Kind => rows.map(|value: D| Ok(value.kind().name())),
             Self::Length => rows.map(|value: D| Ok(expect(value, Kind::Array, false)?.parts().count() as i32)),
             Self::Elements => rows.map(|value: D| list(&mut expect(value, Kind::Array, as_text)?.parts())),

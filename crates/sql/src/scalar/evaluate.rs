@@ -19,6 +19,7 @@ use seamline_core::{Result, SqlState};
 use super::compare::compare;
 use super::sums::{numerics_to_terms, small_numerics_to_terms};
 use super::{Calendar, Comparison, Function, Math, Node, Scalar, Sums, cast, position};
+use crate::error::DATA_EXCEPTION;
 use crate::value::rows::{self, Input, Operand, Output, Rows};
 use crate::value::{Type, key};
 
@@ -280,6 +281,11 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
             true => Ok(true),
             false => Err(SqlState::CONFLICT.error("another write has changed the rows to return; try again")),
         }),
+        Function::RangeInOrder if values[0].as_boolean().true_count() > 0 => {
+            Err(DATA_EXCEPTION.error("range lower bound must be less than or equal to range upper bound"))
+        }
+        Function::RangeInOrder => rows.each(|_| Ok(Some(true))),
+        Function::JsonPath(function) => function.apply(rows),
         Function::Required if values[0].null_count() == 0 => Ok(values[0].clone()),
         Function::Required => Err(SqlState::NOT_NULL_VIOLATION.error(values[1].as_string::<i32>().value(0))),
         Function::Arithmetic(function) => function.apply(first, rows),

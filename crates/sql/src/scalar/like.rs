@@ -8,7 +8,7 @@ use memchr::memmem;
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
-use crate::error::INVALID_ESCAPE;
+use crate::error::{INVALID_ESCAPE, INVALID_USE_OF_ESCAPE};
 use crate::value::rows::{Operand, Rows};
 
 pub fn like(rows: Rows) -> Result<ArrayRef> {
@@ -87,4 +87,45 @@ pub fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
         is_escaped = is_escape;
     }
     Ok(out)
+}
+
+/// The regular expression for a pattern of `SIMILAR TO`. Its one group is the part between two escaped double quotes.
+pub fn similar_as_regex(pattern: &str, escape: &str) -> Result<String> {
+    if escape.chars().count() > 1 {
+        return Err(INVALID_ESCAPE.error("invalid escape string"));
+    }
+    let (mut regex, mut chars, mut separators) =
+        (String::from("^(?:"), pattern.chars(), ["){1,1}?(", "){1,1}(?:"].into_iter());
+    // How many brackets are open, and whether the next `]` would still be the first member of their class.
+    let (mut depth, mut leading) = (0, 0i32);
+    while let Some(c) = chars.next() {
+        match c {
+            _ if escape.starts_with(c) => match chars.next() {
+                Some('"') if depth == 0 => {
+                    let message = "SQL regular expression may not contain more than two escape-double-quote separators";
+                    regex += separators.next().ok_or_else(|| INVALID_USE_OF_ESCAPE.error(message))?;
+                }
+                Some(escaped) => {
+                    regex.extend(['\\', escaped]);
+                    leading = 0;
+                }
+                None => {}
+            },
+            _ if depth > 0 => {
+                regex.extend((c == '\\').then_some(c).into_iter().chain([c]));
+                depth += i32::from(c == '[') - i32::from(c == ']' && leading == 0);
+                leading = if c == '^' { (leading - 1).max(0) } else { 0 };
+            }
+            '[' => {
+                regex.push(c);
+                (depth, leading) = (1, 2);
+            }
+            '%' => regex += ".*",
+            '_' => regex.push('.'),
+            '(' => regex += "(?:",
+            '\\' | '.' | '^' | '$' => regex.extend(['\\', c]),
+            _ => regex.push(c),
+        }
+    }
+    Ok(regex + ")$")
 }

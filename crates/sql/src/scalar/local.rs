@@ -2,14 +2,12 @@
 //!
 //! Each takes the zone's name as its last argument. So an expression means the same wherever and whenever it runs.
 
-use std::iter::successors;
-
 use arrow::array::{ArrayRef, AsArray};
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
+use super::arrays::times;
 use super::calendar::{age_by_clocks, extract_in, truncate_to};
-use crate::value::array::try_join;
 use crate::value::rows::{Rows, reader};
 use crate::value::time::{Unit, checked_timestamp};
 use crate::value::zone::Zone;
@@ -57,12 +55,9 @@ impl Local {
             Self::Instant => rows.map(instant),
             Self::Add => rows.map2(after),
             Self::Subtract => rows.map2(|at, interval: Interval| after(at, interval.negate()?)),
-            Self::Series => rows.map3(|start: i64, stop: i64, step: Interval| {
-                let times = successors(Some(Ok(start)), |last| Some(after(*last.as_ref().ok()?, step)));
-                let is_past = |&at: &i64| step.span() == 0 || if step.span() > 0 { at > stop } else { at < stop };
-                let times = times.take_while(|at| !at.as_ref().is_ok_and(is_past));
-                try_join(times.map(|at| Ok(Some(Zone::UTC.text_of(at?, false)))))
-            }),
+            Self::Series => {
+                rows.map3(|start, stop, step| times(Type::TimestampTz, [start, stop], step, |at| after(at, step)))
+            }
             Self::Extract => extract_in(zone, rows),
             Self::Truncate => rows.map2(|unit: &str, at: i64| {
                 let local = zone.clock(at)?;

@@ -34,6 +34,8 @@ pub enum Math {
     Acos,
     Atan,
     Atan2,
+    /// The length of a vector, rounded as in the distance of two points in PostgreSQL.
+    Hypot,
     Radians,
     Degrees,
     BitAnd,
@@ -107,6 +109,13 @@ impl Math {
             }
             (Type::Double, Self::Power) => rows.map2(power),
             (Type::Double, Self::Atan2) => rows.map2(|a: f64, b| Ok(a.atan2(b))),
+            (Type::Double, Self::Hypot) => {
+                rows.map2(|a: f64, b: f64| match (a.abs().max(b.abs()), a.abs().min(b.abs())) {
+                    _ if !(a.is_finite() && b.is_finite()) => Ok(a.hypot(b)),
+                    (long, 0.0) => Ok(long),
+                    (long, short) => check_float(long * (1.0 + (short / long) * (short / long)).sqrt(), false, false),
+                })
+            }
             (Type::Double, _) => rows.map(|a| self.of_float(a)),
             _ => self.of_numerics(rows),
         }

@@ -12,6 +12,7 @@ mod code;
 mod compare;
 mod documents;
 mod evaluate;
+mod json_path;
 mod jsonb;
 mod like;
 mod local;
@@ -44,6 +45,7 @@ pub use self::bytes::Bytes;
 pub use self::calendar::Calendar;
 pub use self::code::SqlCompiler;
 pub use self::documents::Documents;
+pub use self::json_path::JsonPath;
 pub use self::local::Local;
 pub use self::math::Math;
 pub use self::patterns::Patterns;
@@ -138,6 +140,9 @@ pub enum Function {
     UnsupportedOnError,
     /// The parameter with this index, in a generic plan: see [`parameters`].
     Parameter(Id),
+    /// True, unless its argument says that the lower bound of a range is above the upper one. Then it fails.
+    RangeInOrder,
+    JsonPath(JsonPath),
 }
 
 impl Function {
@@ -335,8 +340,15 @@ impl Scalar {
 
     /// The value as another type. Where nothing about it changes, a column stays a column.
     pub fn cast(self, to: Type) -> Self {
+        // Padding that is only taken off again would hide a column, which may be a key.
+        if let (Type::Character(None), Type::Text, Node::Call(Function::Cast, from)) = (self.ty, to, &self.node)
+            && matches!(from[0].ty, Type::Character(_))
+        {
+            return from[0].clone().cast(to);
+        }
         let alike = self.ty.data_type() == to.data_type()
-            && !matches!(to, Type::Varchar(Some(_)) | Type::Name | Type::Char | Type::Oid(_))
+            && self.ty != Type::Character(None)
+            && !matches!(to, Type::Varchar(Some(_)) | Type::Name | Type::Char | Type::Oid(_) | Type::Character(_))
             && to.is_ordered();
         if self.ty == to || alike && self.as_var().is_some() {
             Self { ty: to, ..self }
@@ -349,6 +361,7 @@ impl Scalar {
     pub fn key(self) -> Self {
         match self.ty {
             ty @ (Type::Real | Type::Double) => Self::call(Function::Key, vec![self], ty),
+            Type::Character(None) => self.cast(Type::Text),
             // It has no key, so this call fails, wherever a query needs one.
             Type::Foreign(foreign) if !foreign.has_equality() => Self::call(Function::Key, vec![self], Type::Bytea),
             Type::Numeric | Type::Interval | Type::Char | Type::Jsonb | Type::Array(_) | Type::Vector(_) => {
@@ -356,6 +369,12 @@ impl Scalar {
             }
             _ => self,
         }
+    }
+
+    /// A time, a timestamp or an interval, rounded to any given digits of a second.
+    pub fn rounded(self, digits: Option<u64>) -> Self {
+        let (Some(digits @ ..6), ty) = (digits, self.ty) else { return self };
+        Self::call(Function::Calendar(Calendar::Round), vec![self, Self::literal(Type::Int, digits)], ty)
     }
 
     /// A float as a `bigint` that sorts the same, and is equal only if the float is stored alike.
@@ -410,6 +429,12 @@ impl Scalar {
             Node::Literal(text) => Some(text.as_deref()),
             _ => None,
         }
+    }
+
+    /// Whether it is a literal template of `to_char` that has only these `patterns`, each set apart by punctuation.
+    pub fn is_template_of(&self, patterns: &str) -> bool {
+        let is_known = |word: &str| word.is_empty() || patterns.split(' ').any(|own| own == word);
+        self.as_literal().flatten().is_some_and(|text| text.split([' ', '-', ':', '/', '.', ',']).all(is_known))
     }
 
     /// As a comparison of a column with a literal that is not NULL.

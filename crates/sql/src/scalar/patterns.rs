@@ -23,6 +23,8 @@ pub enum Patterns {
     Count,
     /// The first match.
     First,
+    /// An array of what `Groups` gives for each match, or without the flag `g` for the first, as text.
+    Matches,
 }
 
 impl Patterns {
@@ -37,10 +39,16 @@ impl Patterns {
             }
             Self::Split => self.each(rows, Wanted::Range, |regex, text, _, _| split(regex, text).map(Some)),
             Self::Groups => self.each(rows, Wanted::Groups, |regex, text, _, _| {
-                let Some((found, _)) = regex.find(text, 0) else { return Ok(None) };
-                let captures = regex.captures(text, found);
-                let groups = captures.iter().skip((captures.len() > 1).into());
-                array::join(groups.map(|group| group.clone().map(|group| &text[group]))).map(Some)
+                regex.find(text, 0).map(|(found, _)| groups(regex, text, found)).transpose()
+            }),
+            Self::Matches => self.each(rows, Wanted::Groups, |regex, text, _, flags| {
+                let mut from = Some(0);
+                let next = || {
+                    let (found, next) = regex.find(text, from?)?;
+                    from = flags.is_global.then_some(next);
+                    Some(groups(regex, text, found).map(Some))
+                };
+                array::try_join(std::iter::from_fn(next)).map(Some)
             }),
             Self::Replace => self.each(rows, Wanted::Groups, |regex, text, with, flags| {
                 replace(regex, text, with, flags.is_global).map(Some)
@@ -66,7 +74,7 @@ impl Patterns {
             };
             if last.as_ref().is_none_or(|last| last.0 != source) {
                 let flags = Flags::parse(source.1)?;
-                if flags.is_global && self != Self::Replace {
+                if flags.is_global && !matches!(self, Self::Replace | Self::Matches) {
                     return Err(
                         SqlState::INVALID_ARGUMENT.error("this function does not support the \"global\" option")
                     );
@@ -82,6 +90,12 @@ impl Patterns {
 fn all(regex: &mut Regex, text: &str) -> impl Iterator<Item = Range<usize>> {
     let mut from = 0;
     std::iter::from_fn(move || regex.find(text, from).inspect(|found| from = found.1).map(|found| found.0))
+}
+
+fn groups(regex: &mut Regex, text: &str, found: Range<usize>) -> Result<String> {
+    let captures = regex.captures(text, found);
+    let groups = captures.iter().skip((captures.len() > 1).into());
+    array::join(groups.map(|group| group.clone().map(|group| &text[group])))
 }
 
 fn split(regex: &mut Regex, text: &str) -> Result<String> {

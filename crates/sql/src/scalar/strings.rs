@@ -44,6 +44,8 @@ pub enum Strings {
     Like,
     /// A pattern with this escape character, as one with a backslash.
     Escape,
+    /// A pattern of `SIMILAR TO` and its escape, as a regular expression.
+    Similar,
     /// `to_hex`.
     Hex,
     Overlay,
@@ -197,6 +199,7 @@ impl Strings {
             Self::Hex => rows.map(|number: i64| Ok(format!("{number:x}"))),
             Self::Like => like::like(rows),
             Self::Escape => rows.map2(like::with_backslashes),
+            Self::Similar => rows.map2(like::similar_as_regex),
         }
     }
 }

@@ -74,6 +74,8 @@ fn outline(rel: &Rel, tests: &[Scalar], depth: usize, parts: &mut Vec<(usize, Pa
         Rel::Scan(Source::System(view), _) => format!("scan seamline.{}", view.name()),
         Rel::Join { kind, .. } => format!("{kind:?} join").to_lowercase(),
         Rel::Union(..) => "union".into(),
+        Rel::Recursion(_) => "recursive union".into(),
+        Rel::Scan(Source::WorkTable(..), _) => "scan the work table".into(),
         Rel::Aggregate { .. } => "aggregate".into(),
         Rel::Window(..) => "window".into(),
         Rel::Sort { order, .. } => if order.is_empty() { "limit" } else { "sort" }.into(),

@@ -126,7 +126,7 @@ impl Target {
             // So that 0 and -0 are one key.
             let is_normalized = is_key && ty.can_be_key();
             let stored = if is_normalized { Scalar::from(Var { id: 0, ty }).key() } else { Var { id: 0, ty }.into() };
-            stored.evaluate(&[array], rows).map_err(|error| (0, error))
+            stored.rounded(Type::precision_of(column)).evaluate(&[array], rows).map_err(|error| (0, error))
         });
         let rows = batch_of(columns.collect::<Result<_, _>>()?, rows);
         Ok(Put { deletes, binding: self.binding.clone(), ..Put::new(self.table, rows) })
@@ -301,6 +301,29 @@ pub struct CopyStyle {
     pub quote: u8,
     /// What precedes a quote inside one.
     pub escape: u8,
+    /// Whether the header must have the names of the columns, in their order.
+    pub matches_header: bool,
+    /// That of the data that is read.
+    pub encoding: CopyEncoding,
+    /// The places of the columns in which even a quoted value may stand for NULL.
+    pub force_null: Vec<usize>,
+    /// Those in which no unquoted one does.
+    pub force_not_null: Vec<usize>,
+    /// Those whose values are always written in quotes.
+    pub force_quote: Vec<usize>,
+}
+
+/// The encodings that `COPY` reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyEncoding {
+    /// UTF-8.
+    Utf8,
+    /// ISO 8859-1.
+    Latin1,
+    /// ISO 8859-15.
+    Latin9,
+    /// Windows' code page 1252.
+    Win1252,
 }
 
 /// PostgreSQL's formats for `COPY`.

@@ -9,7 +9,7 @@ use seamline_core::{Error, Result, SqlState};
 
 use super::rows::Rows;
 use super::{Lists, Numeric, Type, time};
-use crate::error::TYPE_MISMATCH;
+use crate::error::{DATETIME_OVERFLOW, TYPE_MISMATCH};
 
 impl Type {
     /// A producer's column as this type, if it has the type's Arrow form or one that converts without loss.
@@ -21,7 +21,11 @@ impl Type {
                 return self.accept_decimals(array, scale as u8);
             }
             (Utf8 | LargeUtf8 | Utf8View, _)
-                if !self.is_ordered() || matches!(self, Self::Numeric | Self::Interval | Self::Uuid | Self::Char) =>
+                if !self.is_ordered()
+                    || matches!(
+                        self,
+                        Self::Numeric | Self::Interval | Self::Uuid | Self::Char | Self::Character(_) | Self::Time
+                    ) =>
             {
                 return self.parse(convert(array, &Utf8)?.as_string::<i32>()).map_err(|(_, error)| error);
             }
@@ -37,6 +41,10 @@ impl Type {
             {
                 array.clone()
             }
+            (Time32(_) | Time64(TimeUnit::Microsecond), _) if self == Self::Time => {
+                convert(&convert(array, &Time64(TimeUnit::Microsecond))?, &Int64)?
+            }
+            (given, _) if self == Self::Time => return Err(self.not_a_form(given)),
             (UInt32, Int64) => convert(array, &Int64)?,
             (Timestamp(unit, Some(_)), own) if self == Self::TimestampTz && *unit != TimeUnit::Nanosecond => {
                 convert(&convert(&convert(array, &Int64)?, &Timestamp(*unit, None))?, &own)?
@@ -63,6 +71,10 @@ impl Type {
             Self::Text | Self::Varchar(None) if array.as_string::<i32>().value_data().contains(&0) => {
                 rows.map(|text| self.fit(text))
             }
+            Self::Time => rows.map(|micros: i64| match micros {
+                0..=time::DAY => Ok(micros),
+                _ => Err(DATETIME_OVERFLOW.error("time out of range")),
+            }),
             Self::Date => {
                 let days = array.as_primitive::<Date32Type>();
                 min(days).into_iter().chain(max(days)).try_for_each(|day| time::checked_date(day.into()).map(drop))?;

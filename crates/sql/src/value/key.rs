@@ -20,6 +20,7 @@ pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
         Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
         Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
         Type::Char => rows.map(|text| Ok(vec![parse_char(text)])),
+        Type::Character(None) => rows.map(|text: &str| Ok(text.trim_end_matches(' '))),
         Type::Jsonb => rows.map(Jsonb::key),
         Type::Array(element) | Type::Vector(element) => {
             let mut lists = Lists::new(ty, array)?;

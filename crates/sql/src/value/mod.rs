@@ -43,7 +43,7 @@ pub const MAX_PRECISION: u8 = 38;
 pub const MAX_NAME_BYTES: usize = 63;
 
 /// PostgreSQL's types that we lack. A name that is neither ours nor one of these is a mistake.
-const MISSING_TYPES: &str = "aclitem bigserial bit box bpchar char character cid cidr circle datemultirange daterange inet \
+const MISSING_TYPES: &str = "aclitem bigserial bit box char character cid cidr circle datemultirange daterange inet \
     int4multirange int4range int8multirange int8range interval jsonpath line lseg macaddr macaddr8 \
     money nummultirange numrange path pg_lsn point polygon record refcursor regcollation regconfig \
     regdictionary regoper regoperator regprocedure regrole serial serial2 serial4 serial8 \
@@ -123,26 +123,15 @@ pub enum Type {
     Char,
     /// A followed table's type that Seamline lacks. Clients see it as `text`.
     Foreign(Foreign),
-}
-
-/// `character`, and an array of it. Their values are taken as `text`.
-pub const CHARACTER_OID: u32 = 1042;
-pub const CHARACTERS_OID: u32 = 1014;
-
-/// Whether a value that was sent with this OID has padding, which `text` would take for a part of it.
-pub fn is_padded(oid: u32, value: &dyn arrow::array::Array) -> seamline_core::Result<bool> {
-    Ok(match oid {
-        CHARACTER_OID => Type::Text.to_text(value, 0).is_some_and(|text| text.ends_with(' ')),
-        CHARACTERS_OID if let Some(text) = Type::TEXTS.to_text(value, 0) => {
-            array::split(&text)?.iter().flatten().any(|item| item.ends_with(' '))
-        }
-        _ => false,
-    })
+    /// `time`, in microseconds since midnight, stored as a `bigint` is.
+    Time,
+    /// `character`, whose trailing spaces don't count. With a length it is stored without them, and padded as it is printed.
+    Character(Option<u32>),
 }
 
 impl Type {
     /// Every type without bounds that is no array.
-    const SCALARS: [Self; 24] = {
+    const SCALARS: [Self; 26] = {
         use Type::*;
         [
             Boolean,
@@ -169,6 +158,8 @@ impl Type {
             Oid(Object::Function),
             Name,
             Char,
+            Time,
+            Character(None),
         ]
     };
     pub(crate) const OID: Self = Self::Oid(Object::Any);
@@ -178,19 +169,24 @@ impl Type {
 
     /// The type of a column that this crate defined.
     pub fn of(column: &Column) -> Self {
-        match (Self::named(&column.sql_type).expect("a type that we printed"), &column.data_type) {
+        let named = match Self::precision_of(column) {
+            Some(digits) => Self::named(&column.sql_type.replace(&format!("({digits})"), "")),
+            None => Self::named(&column.sql_type),
+        };
+        match (named.expect("a type that we printed"), &column.data_type) {
             (Self::Numeric, &DataType::Decimal128(precision, scale)) => Self::inferred(precision, scale as u8),
             (ty, _) => ty,
         }
     }
 
+    /// The digits of a second to which a table's column rounds the times that are written to it, if those are fewer than six.
+    pub(crate) fn precision_of(column: &Column) -> Option<u64> {
+        column.sql_type.strip_prefix("time")?.split(['(', ')']).nth(1)?.parse().ok()
+    }
+
     /// The type that takes a parameter declared with this OID.
     pub fn from_oid(oid: u32) -> Option<Self> {
-        match oid {
-            CHARACTER_OID => Some(Self::Text),
-            CHARACTERS_OID => Some(Self::TEXTS),
-            _ => Self::all().find(|ty| ty.oid() == oid),
-        }
+        Self::all().find(|ty| ty.oid() == oid)
     }
 
     /// Every type without bounds.
@@ -213,7 +209,7 @@ impl Type {
     pub fn modifier(self) -> i32 {
         match self {
             Self::Decimal { precision, scale, declared: true } => (i32::from(precision) << 16 | i32::from(scale)) + 4,
-            Self::Varchar(Some(length)) => length as i32 + 4,
+            Self::Varchar(Some(length)) | Self::Character(Some(length)) => length as i32 + 4,
             _ => -1,
         }
     }
@@ -224,13 +220,13 @@ impl Type {
             Self::Boolean => DataType::Boolean,
             Self::SmallInt => DataType::Int16,
             Self::Int => DataType::Int32,
-            Self::BigInt | Self::Oid(_) => DataType::Int64,
+            Self::BigInt | Self::Oid(_) | Self::Time => DataType::Int64,
             Self::Real => DataType::Float32,
             Self::Double => DataType::Float64,
             Self::Numeric | Self::Interval => DataType::LargeBinary,
             Self::Decimal { precision, scale, .. } => DataType::Decimal128(precision, scale as i8),
             Self::Text | Self::Varchar(_) | Self::Name | Self::Char | Self::Foreign(_) => DataType::Utf8,
-            Self::Json | Self::Array(_) | Self::Vector(_) => DataType::Utf8,
+            Self::Json | Self::Array(_) | Self::Vector(_) | Self::Character(_) => DataType::Utf8,
             Self::Bytea | Self::Uuid | Self::Jsonb => DataType::Binary,
             Self::Date => DataType::Date32,
             Self::Timestamp | Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, None),
@@ -249,6 +245,8 @@ impl Type {
             Self::Numeric | Self::Decimal { .. } => (1700, 1231, -1, "numeric", "numeric"),
             Self::Text | Self::Foreign(_) => (25, 1009, -1, "text", "text"),
             Self::Varchar(_) => (1043, 1015, -1, "varchar", "character varying"),
+            Self::Character(_) => (1042, 1014, -1, "bpchar", "character"),
+            Self::Time => (1083, 1183, 8, "time", "time without time zone"),
             Self::Name => (19, 1003, 64, "name", "name"),
             Self::Char => (18, 1002, 1, "char", "\"char\""),
             Self::Bytea => (17, 1001, -1, "bytea", "bytea"),
@@ -305,7 +303,12 @@ impl Type {
             ("numeric" | "decimal" | "dec", &[precision]) => decimal(precision, 0)?,
             ("numeric" | "decimal" | "dec", &[precision, scale]) => decimal(precision, scale)?,
             ("text", []) => Self::Text,
-            ("char", _) => return Err(unsupported(format!("type {written}"))),
+            ("char" | "character", []) => Self::Character(Some(1)),
+            ("char" | "character" | "bpchar", &[length @ 1..=10_485_760]) => Self::Character(Some(length)),
+            ("char" | "character" | "bpchar", [_]) => {
+                return Err(SqlState::INVALID_ARGUMENT.error("length for type char must be from 1 to 10485760"));
+            }
+            ("time" | "time without time zone", [] | [6]) => Self::Time,
             ("varchar" | "character varying" | "char varying", [] | [1..=10_485_760]) => {
                 Self::Varchar(modifiers.first().copied())
             }
@@ -347,6 +350,7 @@ impl Type {
         match self {
             Self::Decimal { .. } => Self::Numeric,
             Self::Varchar(_) => Self::Varchar(None),
+            Self::Character(_) => Self::Character(None),
             _ => self,
         }
     }
@@ -364,7 +368,7 @@ impl Type {
     }
 
     pub(crate) fn is_text(self) -> bool {
-        matches!(self, Self::Text | Self::Varchar(_) | Self::Name | Self::Char)
+        matches!(self, Self::Text | Self::Varchar(_) | Self::Name | Self::Char | Self::Character(_))
     }
 
     /// Whether `COLLATE` applies to it.
@@ -384,12 +388,20 @@ impl Type {
 
     /// A column of this type, without constraints.
     pub fn column_named(self, name: String) -> Column {
-        Column { name, data_type: self.data_type(), sql_type: self.to_string(), not_null: false, default: None }
+        // By itself, `character` would be read back with a length of 1.
+        let sql_type = match self.element().unwrap_or(self) {
+            Self::Character(None) => self.to_string().replace("character", "bpchar"),
+            _ => self.to_string(),
+        };
+        Column { name, data_type: self.data_type(), sql_type, not_null: false, default: None }
     }
 
     /// Whether stored values sort as SQL's do, and can be compared at all.
     pub(crate) fn is_ordered(self) -> bool {
-        !matches!(self, Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) | Self::Foreign(_))
+        !matches!(
+            self,
+            Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) | Self::Foreign(_) | Self::Character(None)
+        )
     }
 
     /// Some value of it, as text.
@@ -398,6 +410,7 @@ impl Type {
             Self::Date | Self::Timestamp | Self::TimestampTz => "epoch",
             Self::Uuid => "00000000000000000000000000000000",
             Self::Array(_) => "{}",
+            Self::Time => "00:00",
             _ => "0",
         }
     }
@@ -418,6 +431,7 @@ impl fmt::Display for Type {
         match self {
             Self::Decimal { precision, scale, declared: true } => write!(f, "numeric({precision},{scale})"),
             Self::Varchar(Some(length)) => write!(f, "character varying({length})"),
+            Self::Character(Some(length)) => write!(f, "character({length})"),
             Self::Array(element) => write!(f, "{}[]", element.ty()),
             Self::Foreign(foreign) => foreign.fmt(f),
             _ => f.write_str(self.entry().4),

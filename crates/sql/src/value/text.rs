@@ -13,7 +13,7 @@ use num_traits::Float;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Error, Result, SqlState};
 
-use super::datetime::{Qualifier, parse_interval, parse_timestamp};
+use super::datetime::{Qualifier, parse_interval, parse_time, parse_timestamp};
 use super::json::{Json, Jsonb, parse_jsonb};
 use super::rows::{Input, Output};
 use super::time::{self, Cursor, DAY};
@@ -38,6 +38,9 @@ impl Type {
             Self::Numeric => self.column(values, parse_numeric),
             Self::Decimal { .. } => self.column(values, |text| self.parse_decimal(text)),
             Self::Text | Self::Varchar(_) | Self::Name => self.column(values, |text| self.fit(text)),
+            Self::Character(None) => self.column(values, |text| self.fit(text)),
+            Self::Character(Some(_)) => self.column(values, |text| self.fit(text.trim_end_matches(' '))),
+            Self::Time => self.column(values, parse_time),
             Self::Char => self.column(values, |text| Ok(print_char(parse_char(text)))),
             Self::Foreign(foreign) => self.column(values, |text| Ok(foreign.stored(self.fit(text)?).into_owned())),
             Self::Bytea => self.column(values, parse_bytes),
@@ -78,6 +81,13 @@ impl Type {
             | Self::Json
             | Self::Array(_)
             | Self::Vector(_) => out.push_str(array.as_string::<i32>().value(row)),
+            Self::Character(length) => {
+                let text = array.as_string::<i32>().value(row);
+                let padding = (length.unwrap_or(0) as usize).saturating_sub(text.chars().count());
+                out.push_str(text);
+                out.extend(std::iter::repeat_n(' ', padding));
+            }
+            Self::Time => time::print_clock(array.as_primitive::<Int64Type>().value(row) as u64, out),
             Self::Jsonb => Jsonb(array.as_binary::<i32>().value(row)).print(out),
             Self::Uuid => {
                 let digits = hex::encode(array.as_binary::<i32>().value(row));
@@ -107,7 +117,7 @@ impl Type {
             return Err(INVALID_CHARACTER.error("invalid byte sequence for encoding \"UTF8\": 0x00"));
         }
         let length = match self {
-            Self::Varchar(Some(length)) => length,
+            Self::Varchar(Some(length)) | Self::Character(Some(length)) => length,
             Self::Name => return Ok(&text[..text.floor_char_boundary(MAX_NAME_BYTES)]),
             _ => return Ok(text),
         };

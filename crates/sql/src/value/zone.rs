@@ -98,6 +98,18 @@ impl Zone {
         zone.ok_or_else(|| SqlState::INVALID_ARGUMENT.error(format!("time zone \"{name}\" not recognized")))
     }
 
+    /// The name by which a session shows the zone that it is set to.
+    pub fn canonical_name(name: &str) -> Result<String> {
+        match Self::of_session(name) {
+            Ok(Self::Named(zone)) => Ok(zone.name().into()),
+            Ok(Self::Fixed(_)) => Ok(name.into()),
+            Err(_) if name.contains(|c: char| c.is_ascii_digit()) => {
+                Err(unsupported(format!("the offset \"{name}\" as a session's time zone (name one as Area/City)")))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// How many microseconds its clocks are ahead of UTC at this instant.
     pub(crate) fn offset(self, at: i128) -> i128 {
         let zone = match self {

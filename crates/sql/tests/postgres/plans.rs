@@ -243,11 +243,11 @@ async fn what_cannot_be_maintained_is_refused_by_name() {
         ("SELECT id FROM orders WHERE clock_timestamp() > 'epoch'", "clock_timestamp()"),
         ("SELECT id FROM orders WHERE random() < 0.5", "random()"),
         ("SELECT to_char(id, '9EEEE') FROM orders", "9EEEE"),
-        ("SELECT generate_series(1, id) FROM orders", "generate_series"),
+        ("SELECT generate_series(0, 1000000)", "generate_series"),
         ("SELECT id::regclass::text FROM orders", "catalog"),
         ("SELECT current_epoch()", "current_epoch()"),
         ("SELECT name FROM seamline.views", "seamline.views"),
-        ("WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r", "RECURSIVE"),
+        ("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r", "RECURSIVE"),
     ] {
         let error = execute(&mut memory, &format!("CREATE MATERIALIZED VIEW v AS {query}")).await.unwrap_err();
         assert!(error.state == SqlState::NOT_SUPPORTED && error.message.contains(construct), "{query}: {error}");

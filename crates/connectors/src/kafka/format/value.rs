@@ -68,6 +68,7 @@ impl Conversion<'_> {
             (_, Type::Timestamp | Type::TimestampTz) => {
                 Logical::Timestamp(declared.timestamp_unit.ok_or_else(no_unit)?)
             }
+            (_, Type::Time) => Logical::Time(declared.interval_unit.ok_or_else(no_unit)?),
             (_, Type::Interval) if self.is_debezium || declared.interval_unit.is_some() => {
                 Logical::Time(declared.interval_unit.unwrap_or(MICROSECOND_NANOS))
             }

@@ -68,7 +68,7 @@ pub fn find_misfit(sink: &Relation, types: &[Vec<String>]) -> Result<Option<Stri
 fn lossless(ours: Type, theirs: &str) -> Option<String> {
     let same_as = |wide: &str| format!("sent::{wide} = stored::{wide}");
     let if_spelt = |pattern: &str, test: &str| format!("CASE WHEN sent ~ '^\"?{pattern}\"?$' THEN {test} END");
-    let is_padded = matches!(ours, Type::Foreign(Foreign::Char(_) | Foreign::ByteChar(_)));
+    let is_padded = matches!(ours, Type::Foreign(Foreign::Char(_) | Foreign::ByteChar(_)) | Type::Character(_));
     Some(match theirs {
         // These refuse whatever they can't hold.
         "bool" | "bytea" | "inet" | "int2" | "int4" | "int8" | "macaddr" | "text" | "uuid" => "true".into(),

@@ -13,7 +13,7 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 use seamline_core::memory::{Reservation, metered};
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{Control, Description, Field, Parsed, Type, is_padded};
+use seamline_sql::{Control, Description, Field, Parsed, Type};
 
 use super::Connection;
 use super::retry::Call;
@@ -54,7 +54,7 @@ impl Statement {
     pub fn row_write(&self) -> Option<Parsed> {
         let Text::Parsed(parsed) = &self.text else { return None };
         (self.fields.is_none() && !self.parameters.is_empty() && ["INSERT", "UPDATE", "DELETE"].contains(&parsed.tag()))
-            .then(|| parsed.clone().with_declared(self.parameters.iter().map(|&(oid, _)| oid)))
+            .then(|| parsed.clone())
     }
 }
 
@@ -176,12 +176,6 @@ impl Connection<'_> {
                 value::read(ty, format, self.session.settings().zone(), &[message.parameters[i].as_deref()])
             })?
             .map_err(|(_, error)| error)?;
-            if Type::from_oid(oid) == Some(ty) && metered(|| is_padded(oid, &value))?? {
-                return Err(SqlState::NOT_SUPPORTED.error(format!(
-                    "parameter ${} is a character with trailing spaces, which is not supported; trim it, or send it as varchar",
-                    i + 1
-                )).into());
-            }
             parameters.push((ty, value));
         }
         let formats = match &statement.fields {
@@ -216,7 +210,7 @@ impl Connection<'_> {
             Text::Parsed(parsed) => Some(parsed.clone()),
             Text::Large(sql) => out_of_line(|| self.parse(sql.clone())).await?.0.pop(),
         };
-        Ok(parsed.map(|parsed| parsed.with_declared(statement.parameters.iter().map(|&(oid, _)| oid))))
+        Ok(parsed)
     }
 
     pub(super) fn describe(&mut self, message: Describe) -> Result<(), Failure> {

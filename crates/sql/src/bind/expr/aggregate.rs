@@ -77,7 +77,7 @@ impl Binder<'_> {
             name if is_regression(name) => Type::Double,
             _ => Type::Text,
         };
-        let values = self.exprs(call.arguments.iter().copied())?.into_iter().map(|value| match value {
+        let values = self.arguments_of(&call.name, &call.arguments)?.into_iter().map(|value| match value {
             Value::Typed(scalar) => Ok(scalar),
             untyped => self.convert(untyped, wanted),
         });
@@ -112,8 +112,8 @@ impl Binder<'_> {
         } else if let (Some(ty @ ("json" | "jsonb")), [value]) = (call.name.strip_suffix("_agg"), &mut values[..]) {
             list = Some(Type::named(ty)?);
             let document = self.as_json(value.clone(), Type::named(ty)?);
-            // PostgreSQL starts a new line for each array but the first.
-            breaks_lines = value.ty.element().is_some();
+            // PostgreSQL starts a new line for each array or row but the first.
+            breaks_lines = value.ty.element().is_some() || self.is_row(call.arguments[0]);
             let start = if breaks_lines { "\n " } else { "" };
             *value = append(Scalar::literal(Type::Text, start), document.cast(Type::Text))
                 .or_else(Scalar::literal(Type::Text, "null"));
@@ -179,6 +179,8 @@ pub fn expand(name: &str, operands: Operands, mut folds: Folds) -> Result<Scalar
         ("count", _) => folds.count(value),
         ("approx_count_distinct", _) => folds.approximate_distinct(value),
         ("sum", Type::SmallInt | Type::Int) => folds.sum(value).cast(Type::BigInt),
+        ("sum", Type::Time) => folds.sum(value.cast(Type::Interval)),
+        ("avg", Type::Time) => folds.average(value.cast(Type::Interval)),
         ("sum", Type::Real) => folds.sum(value).cast(ty),
         ("sum", _) if ty.is_number() || ty == Type::Interval => folds.sum(value),
         ("avg", _) if ty.is_number() || ty == Type::Interval => folds.average(value),
@@ -189,6 +191,10 @@ pub fn expand(name: &str, operands: Operands, mut folds: Folds) -> Result<Scalar
                 _ => ty,
             };
             Aggregate::extreme(if name == "min" { Fold::Min } else { Fold::Max }, value.cast(plain), folds.column)
+                .cast(if let Type::Character(_) = ty { ty.unbounded() } else { plain })
+        }
+        ("min" | "max", Type::Character(None)) => {
+            return Err(unsupported(format!("{name} of a character without a length")));
         }
         ("min" | "max", Type::Array(_)) => return Err(unsupported(format!("{name} of arrays"))),
         ("bool_and" | "every", Type::Boolean) => Aggregate::extreme(Fold::Min, value, folds.column),

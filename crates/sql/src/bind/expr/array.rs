@@ -182,7 +182,7 @@ impl Binder<'_> {
                 items.iter().map(|item| literal(item.as_deref()).into()).collect(),
             );
         }
-        let mut sides = self.aligned("=", self.guard_padding(value, array.into()).into(), [false, true])?;
+        let mut sides = self.aligned("=", [value, array.into()], [false, true])?;
         if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) {
             self.check_sortable(&sides)?;
             self.guard_key_orders(&mut sides);
@@ -247,6 +247,7 @@ impl Binder<'_> {
         let mut json = |value: &Value| self.as_json(value.clone().settle(), ty);
         let made = match (name.as_str(), arguments) {
             ("to_json", [value @ Value::Typed(_)]) => json(value),
+            ("array_to_json", [value]) if is_array(value) && ty == Type::Json => json(value),
             ("json_build_array", []) => Scalar::literal(Type::Json, "[]"),
             ("json_build_object", []) => Scalar::literal(Type::Json, "{}"),
             ("json_build_array", _) => documents(Documents::Array, arguments.iter().map(json).collect()),

@@ -17,7 +17,11 @@ use crate::scalar::{Arrays, Function, Scalar, Strings};
 use crate::value::{Object, Type, array};
 
 const FORMAT_TYPE: &str = "CASE WHEN b >= 4 AND a = 1700 THEN format('numeric(%s,%s)', (b - 4) / 65536, (b - 4) % 65536) \
-    WHEN b >= 4 AND a = 1043 THEN format('character varying(%s)', b - 4) ELSE a::regtype::text END";
+    WHEN b >= 4 AND a = 1043 THEN format('character varying(%s)', b - 4) \
+    WHEN b >= 4 AND a = 1042 THEN format('character(%s)', b - 4) WHEN b = -1 AND a = 1042 THEN 'bpchar' \
+    WHEN b = -1 AND a = 1014 THEN 'bpchar[]' \
+    WHEN b >= 0 AND a IN (1083, 1114, 1184) THEN regexp_replace(a::regtype::text, ' ', format('(%s) ', b)) \
+    ELSE a::regtype::text END";
 const SIZE_PRETTY: &str = "CASE WHEN abs(a) < 10240 THEN a || ' bytes' \
     WHEN abs(a) < 20479 * 2.0^9 THEN round(a / 1024) || ' kB' WHEN abs(a) < 20479 * 2.0^19 THEN round(a / 2.0^20) || ' MB' \
     WHEN abs(a) < 20479 * 2.0^29 THEN round(a / 2.0^30) || ' GB' WHEN abs(a) < 20479 * 2.0^39 THEN round(a / 2.0^40) || ' TB' \

@@ -36,6 +36,17 @@ impl Value {
         self.ty().map_or("unknown".into(), |ty| ty.unbounded().to_string())
     }
 
+    /// If it is a `character`, the text that it prints as. A cast to `text` would drop its trailing spaces.
+    pub fn with_padding(self) -> Self {
+        match self {
+            Self::Typed(value) if matches!(value.ty, Type::Character(_)) => {
+                let parts = vec![value.cast(Type::Character(None)), Scalar::literal(Type::Text, "")];
+                Scalar::call(Function::Strings(Strings::Append), parts, Type::Text).into()
+            }
+            other => other,
+        }
+    }
+
     /// As it is where nothing asks for a type.
     pub fn settle(self) -> Scalar {
         match self {
@@ -69,7 +80,7 @@ pub fn rank(ty: Type) -> (Family, u8) {
         Type::Real => (Family::Number, 4),
         Type::Double => (Family::Number, 5),
         Type::Char => (Family::Text, 0),
-        Type::Text | Type::Varchar(_) | Type::Name => (Family::Text, 1),
+        Type::Text | Type::Varchar(_) | Type::Name | Type::Character(_) => (Family::Text, 1),
         Type::Date => (Family::Time, 0),
         Type::Timestamp => (Family::Time, 1),
         Type::TimestampTz => (Family::Time, 2),
@@ -82,7 +93,8 @@ pub fn is_implicit(from: Type, to: Type) -> bool {
     match (from.element(), to) {
         (Some(from), Type::Array(to)) => is_implicit(from, to.ty()),
         (_, Type::Oid(_)) if from.is_integer() => true,
-        (_, Type::Name | Type::Varchar(_)) if from == Type::Char => false,
+        (_, Type::Name | Type::Varchar(_) | Type::Character(_)) if from == Type::Char => false,
+        (_, Type::Interval) if from == Type::Time => true,
         _ => rank(from).0 == rank(to).0 && rank(from).1 <= rank(to).1,
     }
 }
@@ -97,6 +109,7 @@ fn is_assignable(from: Type, to: Type) -> bool {
     match (from, to) {
         (Type::Array(from) | Type::Vector(from), Type::Array(to)) => is_assignable(from.ty(), to.ty()),
         (Type::Json | Type::Jsonb, Type::Json | Type::Jsonb) | (Type::Oid(_), Type::Int | Type::BigInt) => true,
+        (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time) => true,
         (Type::Name, Type::Char) => false,
         _ => rank(from).0 == rank(to).0 || is_string(to) || is_implicit(from, to),
     }
@@ -117,7 +130,7 @@ pub fn wider(a: Type, b: Type) -> Option<Type> {
         (Type::Oid(_), other) | (other, Type::Oid(_)) if a != b => {
             return is_implicit(other, Type::OID).then_some(Type::OID);
         }
-        (Type::Varchar(_), Type::Name) => return Some(b),
+        (Type::Varchar(_) | Type::Character(_), Type::Name) => return Some(b),
         _ if let Some((a, b)) = a.element().zip(b.element()) => return wider(a, b)?.array().ok(),
         _ => {}
     }
@@ -131,9 +144,16 @@ pub fn wider(a: Type, b: Type) -> Option<Type> {
 
 /// The type in which values of two types meet, if they do. It has room for both, but keeps the look of neither.
 pub fn meeting(a: Type, b: Type) -> Option<Type> {
+    match (a, b) {
+        (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => return Some(Type::Interval),
+        (Type::Character(_), Type::Character(_) | Type::Varchar(_)) | (Type::Varchar(_), Type::Character(_)) => {
+            return Some(Type::Character(None));
+        }
+        _ => {}
+    }
     Some(match (wider(a, b)?, a.digits(), b.digits()) {
         (Type::Real, ..) if a != b => Type::Double,
-        (Type::Varchar(_) | Type::Name, ..) => Type::Text,
+        (Type::Varchar(_) | Type::Name | Type::Character(_), ..) => Type::Text,
         (ty, Some(a), Some(b)) if !ty.is_integer() => {
             Type::inferred((a.0 - a.1).max(b.0 - b.1) + a.1.max(b.1), a.1.max(b.1))
         }
@@ -243,7 +263,7 @@ impl Binder<'_> {
         if let Some(Type::Foreign(foreign)) = value.ty().filter(|_| to.is_text()) {
             value = self.foreign_as_text(foreign, value.settle(), to)?.into();
         }
-        if let Type::Varchar(Some(length)) = to {
+        if let Type::Varchar(Some(length)) | Type::Character(Some(length)) = to {
             let text = self.convert(value, Type::Varchar(None))?.cast(Type::Text);
             return Ok(Scalar::call(
                 Function::Strings(Strings::Left),

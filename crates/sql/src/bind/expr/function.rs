@@ -1,6 +1,7 @@
 //! Function calls, and the functions that no fixed signature describes.
 
 use arrow::array::TimestampMicrosecondArray;
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
@@ -19,7 +20,7 @@ use super::window::is_window_function;
 use crate::bind::Binder;
 use crate::bind::names::search_path;
 use crate::effect::Effect;
-use crate::error::{refuse, unmaintainable, unsupported};
+use crate::error::{UNDEFINED_FUNCTION, refuse, unmaintainable, unsupported};
 use crate::introspect::pg_catalog::access::Inquiry;
 use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
 use crate::value::{Type, array, time};
@@ -35,7 +36,7 @@ const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d at
     factorial family get_bit get_byte has_* height host hostmask inet_* int4range int8range \
     is_normalized isclosed isempty isopen json* lastval lo_* localtime lower_inc lower_inf make_* \
     masklen min_scale netmask network nextval normalize npoints numrange pg_* phraseto_tsquery \
-    plainto_tsquery query_to_xml* radius range_* regexp_* row row_to_json schema_to_xml* set_bit \
+    plainto_tsquery point query_to_xml* radius range_* regexp_* row row_to_json schema_to_xml* set_bit \
     set_byte set_masklen setseed setval setweight sha* sind sinh slope table_to_xml* tand tanh \
     timeofday to_* trim_array ts_* tsrange tstzrange txid_* unistr upper_inc upper_inf \
     websearch_to_tsquery width xml* xpath*";
@@ -71,6 +72,14 @@ impl Binder<'_> {
             refuse([(name != "array", "a subquery without parentheses of its own")])?;
             return self.array_subquery(query);
         }
+        if let FunctionArguments::List(list) = &function.args
+            && function.over.is_none()
+            && function.filter.is_none()
+            && let Some(arguments) = self.by_position(&name, &list.args)?
+        {
+            return self.plain_function(&name, arguments);
+        }
+        let whole_row;
         let mut call = Call {
             name,
             arguments: Vec::new(),
@@ -81,7 +90,14 @@ impl Binder<'_> {
         };
         if let FunctionArguments::List(list) = &function.args {
             call.star = matches!(list.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
-            call.arguments = if call.star { Vec::new() } else { arguments(&list.args)? };
+            call.arguments = match &list.args[..] {
+                _ if call.star => Vec::new(),
+                [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(item))] => {
+                    whole_row = ast::Expr::QualifiedWildcard(item.clone(), AttachedToken::empty());
+                    vec![&whole_row]
+                }
+                list => arguments(list)?,
+            };
             call.distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
             call.order = match list.clauses.as_slice() {
                 [] => &[],
@@ -100,16 +116,35 @@ impl Binder<'_> {
                 Err(wrong_kind.error(format!("window function {name} requires an OVER clause")))
             }
             over => {
-                let arguments = self.exprs(call.arguments)?;
+                let is_of_row = name == "row_to_json" && matches!(call.arguments[..], [row] if self.is_row(row));
+                let name = if is_of_row { "to_json" } else { name };
+                let arguments = self.arguments_of(name, &call.arguments)?;
                 let value = match self.set_in_list(name, &arguments)? {
                     Some(column) => column,
-                    None => self.plain_function(name, arguments)?,
+                    None => self.any_function(&function.name, name, arguments)?,
                 };
                 if over.is_some() || call.star || call.distinct || call.filter.is_some() || !call.order.is_empty() {
                     return Err(wrong_kind.error(format!("{name} is not an aggregate function")));
                 }
                 Ok(value)
             }
+        }
+    }
+
+    /// Calls the built-in function with this `name`, or if none fits, a user's.
+    pub(in crate::bind) fn any_function(
+        &mut self,
+        written: &ast::ObjectName,
+        name: &str,
+        arguments: Vec<Value>,
+    ) -> Result<Scalar> {
+        match self.plain_function(name, arguments.clone()) {
+            Err(error)
+                if error.state == UNDEFINED_FUNCTION || error.state == SqlState::NOT_SUPPORTED && is_missing(name) =>
+            {
+                self.inline_function(written, arguments)?.ok_or(error)
+            }
+            built_in => built_in,
         }
     }
 
@@ -146,7 +181,10 @@ impl Binder<'_> {
                     (Some(Type::Char), Some(other)) if other != Type::Char => Type::Text,
                     (Some(own), Some(Type::Oid(_))) if own.is_integer() => Type::OID,
                     (Some(own), Some(other)) if own.is_integer() && !other.is_integer() => Type::Numeric,
-                    (Some(Type::Varchar(_)), _) => Type::Text,
+                    (Some(Type::Time), Some(Type::Interval)) => Type::Interval,
+                    (Some(Type::Varchar(_)), Some(Type::Character(_))) => Type::Character(None),
+                    (Some(Type::Character(_)), Some(Type::Text | Type::Name | Type::Char))
+                    | (Some(Type::Varchar(_)), _) => Type::Text,
                     (Some(own), _) => own,
                     (None, other) => {
                         other.filter(|ty| !matches!(ty, Type::Varchar(_))).map_or(Type::Text, Type::unbounded)
@@ -163,7 +201,7 @@ impl Binder<'_> {
                     part if part.ty == Type::Boolean => {
                         self.resolve("left", vec![part.cast(Type::Text).into(), Scalar::literal(Type::Int, 1).into()])
                     }
-                    part => self.convert(part.into(), Type::Text),
+                    part => self.convert(Value::from(part).with_padding(), Type::Text),
                 });
                 let parts = (name == "concat").then(|| Ok(text(""))).into_iter().chain(parts).collect::<Result<_>>()?;
                 let function = if name == "format" {
@@ -172,6 +210,16 @@ impl Binder<'_> {
                     Function::Strings(Strings::Join)
                 };
                 Ok(Scalar::call(function, self.guard_encoding(function, parts), Type::Text))
+            }
+            ("to_char", [time, template])
+                if time.ty() == Some(Type::Time)
+                    && template.clone().settle().is_template_of("HH24 HH12 HH MI SS MS US AM PM am pm") =>
+            {
+                let arguments = vec![time.clone().settle(), self.argument(name, template, Type::Text)?];
+                self.substitute(
+                    "to_char(date 'epoch' + a, replace(b, 'HH24', CASE a WHEN '24:00' THEN '24' ELSE 'HH24' END))",
+                    arguments,
+                )
             }
             ("width_bucket", [_, _]) => Err(unsupported("width_bucket with an array")),
             ("quote_literal" | "quote_nullable", [value]) => {
@@ -241,6 +289,10 @@ impl Binder<'_> {
         let setting = self.context.setting;
         Ok(match (name, arguments.as_slice()) {
             ("now" | "current_timestamp" | "transaction_timestamp", []) => now(self),
+            ("localtime", []) => {
+                let now = now(self).into();
+                self.convert(now, Type::Time)?
+            }
             ("localtimestamp" | "current_date", []) => {
                 let now = now(self).into();
                 self.convert(now, if name == "current_date" { Type::Date } else { Type::Timestamp })?

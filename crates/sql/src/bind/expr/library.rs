@@ -1,13 +1,20 @@
 //! The functions and operators that have fixed signatures.
 
 use super::catalog;
-use super::signature::Signature;
-use crate::scalar::{Arrays, Bytes, Calendar, Documents, Function, Math, Patterns, Strings, Templates};
+use super::signature::{Body, Signature};
+use crate::scalar::{Arrays, Bytes, Calendar, Documents, Function, JsonPath, Math, Patterns, Strings, Templates};
 use crate::value::{Foreign, Rounding, Type};
+
+const MAKE_TIME: &str = "CASE make_timestamp(2000, 1, 1, a, b, c) WHEN '2000-01-02' THEN '24:00' \
+                         ELSE make_timestamp(2000, 1, 1, a, b, c)::time END";
+/// Each period may be given from either end. One with a NULL is known only to begin at its other end.
+const OVERLAPS: &str = "CASE WHEN least(a, b) > least(c, d) AND least(a, b) < greatest(c, d) \
+                        OR least(c, d) > least(a, b) AND least(c, d) < greatest(a, b) THEN true \
+                        WHEN num_nulls(a, b, c, d) = 0 THEN least(a, b) = least(c, d) END";
 
 /// Operators go by their symbols. Arithmetic on numbers and comparisons are not here, as they take any types.
 pub fn signatures(name: &str) -> Vec<Signature> {
-    [scalars, documents, patterns, bytes, shorthands, missing, catalog::signatures]
+    [scalars, documents, json_paths, patterns, bytes, shorthands, missing, catalog::signatures]
         .iter()
         .flat_map(|family| family(name))
         .collect()
@@ -15,7 +22,9 @@ pub fn signatures(name: &str) -> Vec<Signature> {
 
 /// Those of numbers, text and time.
 fn scalars(name: &str) -> Vec<Signature> {
-    use Type::{BigInt, Boolean, Date, Double, Int, Interval, Numeric, Real, SmallInt, Text, Timestamp, TimestampTz};
+    use Type::{
+        BigInt, Boolean, Date, Double, Int, Interval, Numeric, Real, SmallInt, Text, Time, Timestamp, TimestampTz,
+    };
     let math = |takes: &[Type], function| Signature::new(takes, takes[0], Function::Math(function));
     let text = |takes: &[Type], gives, function| Signature::new(takes, gives, Function::Strings(function));
     let time = |takes: &[Type], gives, function| Signature::new(takes, gives, Function::Calendar(function));
@@ -32,14 +41,14 @@ fn scalars(name: &str) -> Vec<Signature> {
         vec![text(takes, Text, function).implying(Text, " "), text(&[takes, &[Text]].concat(), Text, function)]
     };
     let moved = |function| {
-        let by_interval = [Timestamp, TimestampTz, Interval].map(|ty| time(&[ty, Interval], ty, function));
+        let by_interval = [Timestamp, TimestampTz, Interval, Time].map(|ty| time(&[ty, Interval], ty, function));
         by_interval.into_iter().chain([time(&[Date, Int], Date, function)])
     };
     let stamps = [Timestamp, TimestampTz];
     match name {
         "+" => moved(Calendar::Add).collect(),
         "-" => moved(Calendar::Subtract)
-            .chain(stamps.map(|ty| time(&[ty, ty], Interval, Calendar::Difference)))
+            .chain([Timestamp, TimestampTz, Time].map(|ty| time(&[ty, ty], Interval, Calendar::Difference)))
             .chain([time(&[Date, Date], Int, Calendar::Difference), time(&[Interval], Interval, Calendar::Negate)])
             .chain(numbers(Math::Negate))
             .collect(),
@@ -79,7 +88,7 @@ fn scalars(name: &str) -> Vec<Signature> {
         "radians" => float(Math::Radians),
         "degrees" => float(Math::Degrees),
         "length" | "char_length" | "character_length" => vec![text(&[Text], Int, Strings::Length)],
-        "octet_length" => vec![text(&[Text], Int, Strings::OctetLength)],
+        "octet_length" => [Text, Type::Character(None)].map(|ty| text(&[ty], Int, Strings::OctetLength)).into(),
         "ascii" => vec![text(&[Text], Int, Strings::Ascii)],
         "chr" => vec![text(&[Int], Text, Strings::Chr)],
         "lower" => vec![text(&[Text], Text, Strings::Lower)],
@@ -106,11 +115,20 @@ fn scalars(name: &str) -> Vec<Signature> {
         "split_part" => vec![text(&[Text, Text, Int], Text, Strings::SplitPart)],
         "date_trunc" => [Timestamp, TimestampTz, Interval].map(|ty| time(&[Text, ty], ty, Calendar::Truncate)).into(),
         "date_bin" => stamps.map(|ty| time(&[Interval, ty, ty], ty, Calendar::Bin)).into(),
-        "extract" => {
-            [Date, Timestamp, TimestampTz, Interval].map(|ty| time(&[Text, ty], Numeric, Calendar::Extract)).into()
+        "extract" => [Date, Timestamp, TimestampTz, Interval, Time]
+            .map(|ty| time(&[Text, ty], Numeric, Calendar::Extract))
+            .into(),
+        "date_part" => {
+            [Timestamp, TimestampTz, Interval, Time].map(|ty| time(&[Text, ty], Double, Calendar::Extract)).into()
         }
-        "date_part" => [Timestamp, TimestampTz, Interval].map(|ty| time(&[Text, ty], Double, Calendar::Extract)).into(),
         "make_timestamp" => vec![time(&[Int, Int, Int, Int, Int, Double], Timestamp, Calendar::MakeTimestamp)],
+        "make_interval" => (1..=7)
+            .map(|count| time(&[Int, Int, Int, Int, Int, Int, Double][..count], Interval, Calendar::MakeInterval))
+            .collect(),
+        "similar_to_escape" => vec![
+            text(&[Text], Text, Strings::Similar).implying(Text, "\\"),
+            text(&[Text, Text], Text, Strings::Similar),
+        ],
         "make_date" => vec![time(&[Int, Int, Int], Date, Calendar::MakeDate)],
         "to_timestamp" => vec![
             time(&[Double], TimestampTz, Calendar::FromEpoch),
@@ -177,6 +195,29 @@ fn documents(name: &str) -> Vec<Signature> {
     }
 }
 
+/// Those of JSON paths, which are text here. The variables may be left out, and so may whether errors are silent.
+fn json_paths(name: &str) -> Vec<Signature> {
+    use Type::{Boolean, Jsonb, Text};
+    let (function, gives) = match name {
+        "@?" => return vec![Signature::sql(&[Jsonb, Text], "jsonb_path_exists(a, b, '{}', true)")],
+        "@@" => {
+            return vec![
+                Signature::sql(&[Jsonb, Text], "jsonb_path_match(a, b, '{}', true)"),
+                Signature::missing(&[Text, Text]),
+            ];
+        }
+        "jsonb_path_exists" => (JsonPath::Exists, Boolean),
+        "jsonb_path_match" => (JsonPath::Match, Boolean),
+        "jsonb_path_query" => (JsonPath::Query, Jsonb.array().expect("a scalar")),
+        "jsonb_path_query_array" => (JsonPath::Array, Jsonb),
+        "jsonb_path_query_first" => (JsonPath::First, Jsonb),
+        _ => return Vec::new(),
+    };
+    (2..=4)
+        .map(|count| Signature::new(&[Jsonb, Text, Jsonb, Boolean][..count], gives, Function::JsonPath(function)))
+        .collect()
+}
+
 /// Those of regular expressions. The flags may be left out.
 fn patterns(name: &str) -> Vec<Signature> {
     use Type::{Boolean, Int, Text};
@@ -188,6 +229,7 @@ fn patterns(name: &str) -> Vec<Signature> {
         "~*" => vec![new(2, Boolean, Patterns::IsMatch).implying(Text, "i")],
         "regexp_like" => flagged(2, Boolean, Patterns::IsMatch),
         "regexp_match" => flagged(2, Type::TEXTS, Patterns::Groups),
+        "regexp_matches" => flagged(2, Type::TEXTS, Patterns::Matches),
         "regexp_replace" => flagged(3, Text, Patterns::Replace),
         "regexp_split_to_array" => flagged(2, Type::TEXTS, Patterns::Split),
         "regexp_count" => vec![new(2, Int, Patterns::Count).implying(Text, "")],
@@ -215,7 +257,7 @@ fn bytes(name: &str) -> Vec<Signature> {
 
 /// Those that are only a short way to write something else.
 fn shorthands(name: &str) -> Vec<Signature> {
-    use Type::{BigInt, Date, Int, Interval, Numeric, Text, Timestamp, TimestampTz};
+    use Type::{BigInt, Date, Int, Interval, Numeric, Text, Time, Timestamp, TimestampTz};
     let of = |choices: &[&[Type]], body| choices.iter().map(|takes| Signature::sql(takes, body)).collect::<Vec<_>>();
     match name {
         "log" | "log10" => of(&[&[Numeric]], "log(10, a)"),
@@ -225,7 +267,25 @@ fn shorthands(name: &str) -> Vec<Signature> {
         }
         "bit_length" => of(&[&[Text], &[Type::Bytea]], "8 * octet_length(a)"),
         "to_hex" => of(&[&[Int]], "to_hex(a & 4294967295)"),
-        "substring" => of(&[&[Text, Text]], "(regexp_match(a, b))[1]"),
+        "substring" => vec![
+            Signature::sql(&[Text, Text], "(regexp_match(a, b))[1]"),
+            Signature::sql(&[Text, Text, Text], "CASE WHEN a = a THEN substring(a, similar_to_escape(b, c)) END"),
+        ],
+        "+" => of(&[&[Interval, Time]], "b + a"),
+        "make_interval" => of(&[&[]], "interval '0'"),
+        "make_time" => of(&[&[Int, Int, Type::Double]], MAKE_TIME),
+        "overlaps" => {
+            let forms = |ty| {
+                [
+                    ([ty, ty, ty, ty], OVERLAPS),
+                    ([ty, Interval, ty, ty], "(a, a + b) OVERLAPS (c, d)"),
+                    ([ty, ty, ty, Interval], "(a, b) OVERLAPS (c, c + d)"),
+                    ([ty, Interval, ty, Interval], "(a, a + b) OVERLAPS (c, c + d)"),
+                ]
+            };
+            let forms = [Timestamp, TimestampTz, Time].into_iter().flat_map(forms);
+            forms.map(|(takes, body)| Signature { body: Body::InZone(body), ..Signature::missing(&takes) }).collect()
+        }
         "overlay" => of(&[&[Text, Text, Int]], "overlay(a PLACING b FROM c FOR length(b))"),
         "quote_ident" => of(&[&[Text]], "CASE WHEN a IS NOT NULL THEN format('%I', a) END"),
         "quote_literal" => of(&[&[Text]], "CASE WHEN a IS NOT NULL THEN format('%L', a) END"),
@@ -255,7 +315,9 @@ fn missing(name: &str) -> Vec<Signature> {
         "to_char" => all(&[&[Real, Text], &[Interval, Text]]),
         "btrim" | "ltrim" | "rtrim" | "position" => all(&[&[Bytea, Bytea]]),
         "substr" => lengths(&[Bytea, Int, Int], 2),
-        "substring" => all(&[&[Bytea, Int], &[Bytea, Int, Int], &[Text, Text, Text]]),
+        "substring" => all(&[&[Bytea, Int], &[Bytea, Int, Int]]),
+        // These give a time with a zone.
+        "timezone" => all(&[&[Text, Type::Time], &[Interval, Type::Time]]),
         "overlay" => lengths(&[Bytea, Bytea, Int, Int], 3),
         "regexp_count" => lengths(&[Text, Text, Int, Text], 3),
         "regexp_replace" => lengths(&[Text, Text, Text, Int, Int, Text], 4),

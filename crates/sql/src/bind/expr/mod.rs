@@ -12,8 +12,10 @@ pub mod operator;
 pub mod ordered_set;
 mod partial_match;
 pub mod privileges;
+mod range;
 mod regression;
 pub mod resolve;
+mod row;
 pub mod signature;
 pub mod subquery;
 pub mod time;
@@ -135,6 +137,12 @@ impl Binder<'_> {
                 Value::Quoted(text.clone(), at)
             }
             DollarQuotedString(quoted) => Value::Quoted(quoted.value.clone(), at),
+            Placeholder(name)
+                if let Some((value, _)) =
+                    self.arguments.iter().zip(1..).find(|(_, number)| *name == format!("${number}")) =>
+            {
+                value.clone().into()
+            }
             Placeholder(_) if self.references.is_some() => return Err(unsupported("a parameter in a view")),
             Placeholder(name) => {
                 let number = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok()).map(usize::from);
@@ -166,10 +174,13 @@ impl Binder<'_> {
             Expr::Function(call) => self.function(call),
             _ if is_power(expr) => Ok(self.power(None, &[], expr)?.settle()),
             Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(expr, op),
+            Expr::BinaryOp { left, op, right } if let Some(value) = self.of_pairs(left, op, right)? => Ok(value),
             Expr::BinaryOp { left, op, right } => match as_comparison(op) {
                 Some(comparison) => self.compare_exprs(comparison, left, right),
                 None => {
-                    let (left, right) = (self.expr(left)?, self.expr(right)?);
+                    let takes_path = matches!(op, BinaryOperator::AtQuestion | BinaryOperator::AtAt);
+                    let (left, right) =
+                        (self.expr(left)?, self.expr(if takes_path { call::as_path(right) } else { right })?);
                     let symbol = match op {
                         BinaryOperator::PGCustomBinaryOperator(path) if path.len() == 1 || path[0] == "pg_catalog" => {
                             path[path.len() - 1].clone()
@@ -180,6 +191,9 @@ impl Binder<'_> {
                 }
             },
             Expr::UnaryOp { op, expr } => self.unary(op, expr),
+            Expr::IsNull(row) | Expr::IsNotNull(row) if self.is_row(row) => {
+                self.row_is_null(row, matches!(expr, Expr::IsNotNull(_)))
+            }
             Expr::IsNull(value) => Ok(null_test(self.scalar(value)?, false)),
             Expr::IsNotNull(value) => Ok(null_test(self.scalar(value)?, true)),
             Expr::IsTrue(test) | Expr::IsNotTrue(test) => {
@@ -221,6 +235,13 @@ impl Binder<'_> {
                 let (text, pattern, escape) =
                     (self.expr(text)?, self.expr(pattern)?, self.exprs(escape_char.as_deref())?.pop());
                 Ok(negate_if(*negated, self.like(text, pattern, escape, matches!(expr, Expr::ILike { .. }))?))
+            }
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                let (text, regex) = (
+                    self.expr(expr)?,
+                    self.named("similar_to_escape", [&**pattern].into_iter().chain(escape_char.as_deref()))?,
+                );
+                Ok(negate_if(*negated, self.operator("~", text, regex.into())?))
             }
             Expr::Case { operand, conditions, else_result, .. } => {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
@@ -361,7 +382,7 @@ impl Binder<'_> {
 
     /// Compares two values, or two rows of them from left to right.
     fn compare_exprs(&mut self, comparison: Comparison, left: &Expr, right: &Expr) -> Result<Scalar> {
-        let (Expr::Tuple(left), Expr::Tuple(right)) = (unnest(left), unnest(right)) else {
+        let Some((left, right)) = row::listed(left).zip(row::listed(right)).filter(|(left, _)| !left.is_empty()) else {
             return match (self.expr(left)?, self.expr(right)?) {
                 // This is a test for NULL, which a type without equality can take too.
                 (Value::Null, Value::Typed(other)) | (Value::Typed(other), Value::Null)
@@ -395,7 +416,7 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, expr: &Expr, list: &[Expr]) -> Result<Scalar> {
-        if let Expr::Tuple(_) = unnest(expr) {
+        if row::listed(expr).is_some() {
             let choices = list.iter().map(|item| self.compare_exprs(Comparison::Equal, expr, item));
             return Ok(Scalar::test(Function::Or, choices.collect::<Result<_>>()?));
         }
@@ -467,7 +488,6 @@ pub fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
 /// What to call an expression that we lack.
 fn construct(expr: &Expr) -> &'static str {
     match expr {
-        Expr::SimilarTo { .. } => "SIMILAR TO",
         Expr::Collate { .. } => "COLLATE other than \"C\"",
         Expr::Tuple(_) => "a row as a value",
         _ => "this kind of expression",

@@ -67,6 +67,34 @@ fn scaled(operation: Arithmetic, a: &Scalar, b: &Scalar) -> Option<Scalar> {
     (result != Type::Numeric).then(|| Scalar::call(Function::Arithmetic(operation), operands, result))
 }
 
+/// `extract(epoch FROM span) / 3600` compares with 48 as `span` does with 48 hours. Returns that span and that interval.
+fn as_interval_bound(number: &Value, limit: &Value) -> Option<(Value, Value)> {
+    let (Value::Typed(number), Value::Typed(limit)) = (number, limit) else { return None };
+    let exact = |value: &Scalar| {
+        (value.ty.is_number() && value.ty != Type::Real && value.as_literal().is_some())
+            .then(|| value.clone().cast(Type::Text).cast(Type::Numeric))
+    };
+    let Node::Call(function, arguments) = &number.node else { return None };
+    let (inner, limit) = match (function, &arguments[..]) {
+        (Function::Cast, [inner]) if number.ty == Type::Numeric && !inner.ty.is_float() => (inner, exact(limit)?),
+        (Function::Arithmetic(Arithmetic::Divide), [inner, divisor])
+            if divisor.as_literal()??.parse::<f64>().is_ok_and(|it| it >= 1.0 && it.fract() == 0.0) =>
+        {
+            (inner, compute(Arithmetic::Multiply, exact(limit)?, exact(divisor)?))
+        }
+        (Function::Calendar(Calendar::Extract), [field, span])
+            if field.as_literal()??.eq_ignore_ascii_case("epoch") =>
+        {
+            // Near such a limit, no rounding hides a microsecond.
+            let seconds =
+                exact(limit)?.as_literal()??.parse::<f64>().ok().filter(|it| it.fract() == 0.0 && it.abs() < 1e9)?;
+            return Some((span.clone().into(), Scalar::literal(Type::Interval, format!("{seconds} seconds")).into()));
+        }
+        _ => return None,
+    };
+    as_interval_bound(&inner.clone().into(), &limit.into())
+}
+
 /// Arithmetic on two numbers.
 pub fn compute(operation: Arithmetic, a: Scalar, b: Scalar) -> Scalar {
     let ty = meeting(a.ty, b.ty).expect("two numbers").unbounded();
@@ -106,6 +134,7 @@ impl Binder<'_> {
                 let sides = vec![self.convert(left, Type::Text)?, self.convert(right, Type::Text)?];
                 Ok(Scalar::call(Function::Strings(Strings::Append), sides, Type::Text))
             }
+            "~" | "~*" => self.resolve(symbol, vec![left.with_padding(), right]),
             "~~" | "~~*" => self.like(left, right, None, symbol == "~~*"),
             "!~" | "!~*" | "!~~" | "!~~*" => Ok(self.operator(&symbol[1..], left, right)?.not()),
             _ if signatures(symbol).is_empty() => Err(unsupported(format!("the operator {symbol}"))),
@@ -115,6 +144,8 @@ impl Binder<'_> {
 
     pub(in crate::bind) fn compare(&mut self, comparison: Comparison, left: Value, right: Value) -> Result<Scalar> {
         for (age, comparison, limit) in [(&left, comparison, &right), (&right, comparison.flip(), &left)] {
+            let in_seconds = (self.in_view || self.rebound.is_some()).then(|| as_interval_bound(age, limit)).flatten();
+            let (age, limit) = in_seconds.as_ref().map_or((age, limit), |(age, limit)| (age, limit));
             if let Some((later, earlier)) = self.age_as_times(age, limit)? {
                 return self.compare(comparison, later, earlier);
             }
@@ -156,7 +187,6 @@ impl Binder<'_> {
         left: Value,
         right: Value,
     ) -> Result<(Scalar, Scalar)> {
-        let (left, right) = self.guard_padding(left, right);
         let known = left.ty().or(right.ty()).filter(|ty| !matches!(ty, Type::Varchar(_)));
         let known = known.map_or(Type::Text, Type::unbounded);
         // Arrays are compared only with their own kind. The catalog's have text where PostgreSQL's have names.
@@ -199,7 +229,12 @@ impl Binder<'_> {
         {
             let untyped = value.ty().is_none().then_some(&mut value);
             let may_change = |own: Type| {
-                ty.is_float() || matches!(ty, Type::TimestampTz | Type::Name) || (own, ty) == (Type::BigInt, Type::OID)
+                ty.is_float()
+                    || matches!(
+                        (own, ty),
+                        (_, Type::TimestampTz | Type::Name | Type::Character(_)) | (Type::Character(_), _)
+                    )
+                    || (own, ty) == (Type::BigInt, Type::OID)
             };
             for item in constants.into_iter().chain(untyped).filter(|item| item.ty().is_none_or(may_change)) {
                 *item = self.convert(item.clone(), ty.unbounded())?.into();
@@ -262,7 +297,7 @@ impl Binder<'_> {
         let escape = escape.map_or(Ok(Scalar::literal(Type::Text, "\\")), |escape| {
             self.argument("like_escape", &escape, Type::Text)
         })?;
-        let (mut text, pattern) = (self.convert(text, Type::Text)?, self.convert(pattern, Type::Text)?);
+        let (mut text, pattern) = (self.convert(text.with_padding(), Type::Text)?, self.convert(pattern, Type::Text)?);
         if pattern.as_literal().flatten().is_none_or(|pattern| pattern.contains('_')) {
             text = self.guard_characters(text);
         }
@@ -273,7 +308,7 @@ impl Binder<'_> {
     }
 
     fn arithmetic(&mut self, symbol: &str, operation: Arithmetic, left: Value, right: Value) -> Result<Scalar> {
-        use Type::{Date, Interval, Timestamp, TimestampTz};
+        use Type::{Date, Interval, Time, Timestamp, TimestampTz};
         let types = (left.ty(), right.ty());
         let is_number = |ty: Type| ty.is_number() && !(ty.is_float() && operation == Arithmetic::Remainder);
         let known = types.0.or(types.1).map(Type::unbounded);
@@ -290,7 +325,7 @@ impl Binder<'_> {
                 let sides = vec![self.convert(left, known)?.into(), self.convert(right, known)?.into()];
                 self.resolve(symbol, sides)
             }
-            (Arithmetic::Add | Arithmetic::Subtract, _, (Some(Date), Some(Interval))) => {
+            (Arithmetic::Add | Arithmetic::Subtract, _, (Some(Date), Some(Interval | Time))) => {
                 self.resolve(symbol, vec![left.settle().cast(Timestamp).into(), right])
             }
             (Arithmetic::Add, _, (a, Some(Date | Timestamp | TimestampTz)))
@@ -299,7 +334,7 @@ impl Binder<'_> {
                 self.arithmetic(symbol, operation, right, left)
             }
             (Arithmetic::Add, Some(Interval), (None, _)) => self.arithmetic(symbol, operation, right, left),
-            (Arithmetic::Multiply, _, (_, Some(Interval))) => self.resolve(symbol, vec![right, left]),
+            (Arithmetic::Multiply, _, (_, Some(Interval | Time))) => self.resolve(symbol, vec![right, left]),
             _ => self.resolve(symbol, vec![left, right]),
         }
     }

@@ -52,7 +52,7 @@ impl Binder<'_> {
         let value = self.expr(&item.expr)?;
         let mut value = match value.ty() {
             _ if call.name != "percentile_cont" => value.settle(),
-            Some(Type::Interval) => value.settle(),
+            Some(Type::Interval | Type::Time) => value.settle().cast(Type::Interval),
             _ => self.argument(&call.name, &value, Type::Double)?,
         };
         if let Some(filter) = call.filter {

@@ -5,6 +5,7 @@ use seamline_core::{Result, SqlState};
 use super::coerce::{Family, Value, is_implicit, rank};
 use super::library::signatures;
 use super::signature::{Body, Signature, describe, undefined};
+use super::zone::Zones;
 use crate::bind::{Binder, Name};
 use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
 use crate::parse::reparse;
@@ -23,6 +24,7 @@ impl Signature {
                 ty,
                 match rank(ty).0 {
                     Family::Time => "epoch",
+                    Family::Alone(Type::Time) => "01:00",
                     Family::Number if scalar.ty.digits().is_none_or(|digits| digits.1 > 0) => "1.5",
                     Family::Text if function == Function::Calendar(Calendar::Zone) => "UTC",
                     _ => "1",
@@ -96,7 +98,8 @@ fn best(mut candidates: Vec<Signature>, given: &[Option<Type>], is_operator: boo
     // A literal is taken for text if any candidate allows it, and otherwise only if all agree on its family.
     let open = || (0..given.len()).filter(|&place| given[place].is_none());
     let is_settled = |place: usize| {
-        let family = |it: &Signature| rank(it.takes[place]).0;
+        let family =
+            |it: &Signature| if it.takes[place] == Type::Time { Family::Time } else { rank(it.takes[place]).0 };
         candidates.iter().any(|it| family(it) == Family::Text)
             || candidates.iter().all(|it| family(it) == family(&candidates[0]))
     };
@@ -132,6 +135,10 @@ impl Binder<'_> {
                     arguments[0] = self.guard_bytes(arguments[0].clone());
                 }
                 return self.substitute(text, arguments);
+            }
+            Body::InZone(text) => {
+                let arguments = self.converted(arguments, &signature)?;
+                return self.substitute_in(self.zones.clone(), text, arguments);
             }
             Body::Lookup(entries) => {
                 let arguments = self.converted(arguments, &signature)?;
@@ -180,9 +187,14 @@ impl Binder<'_> {
 
     /// The expression in `text`, of these arguments.
     pub(in crate::bind) fn substitute(&mut self, text: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
+        self.substitute_in(Zones::default(), text, arguments)
+    }
+
+    fn substitute_in(&mut self, zones: Zones, text: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
         let name = |(value, letter): (Scalar, char)| Name::new(None, letter.into(), value);
         let expr = reparse(text, |parser| parser.parse_expr())?;
         self.apart(text, |binder| {
+            binder.zones = zones;
             binder.scope().names = arguments.into_iter().zip('a'..).map(name).collect();
             binder.scalar(&expr)
         })

@@ -21,6 +21,8 @@ pub enum Body {
     Kernel(Function),
     /// An expression of other functions, whose arguments are `a`, `b` and so on.
     Sql(&'static str),
+    /// The same, for one that depends on the session's time zone.
+    InZone(&'static str),
     /// All its arguments and results, given the catalog and the search path.
     Lookup(fn(&Catalog, &[String]) -> Entries),
     /// One of PostgreSQL's that we lack, and that must not be mistaken for a neighbour.

@@ -1,6 +1,7 @@
 //! Casts and literals that limit the fields or the precision of a time: `timestamp(0)`, `interval '1:30' HOUR TO MINUTE`.
 
 use datafusion::sql::sqlparser::ast::{self, DataType};
+use seamline_core::catalog::Column;
 use seamline_core::{Result, SqlState};
 
 use super::coerce::{Value, sql_type};
@@ -25,16 +26,28 @@ fn qualifier(fields: &str) -> Result<Qualifier> {
 pub fn type_name(written: &DataType) -> Option<&'static str> {
     let ty = match *written {
         DataType::Interval { .. } => Ok(Type::Interval),
-        DataType::Timestamp(_, zone) => sql_type(&DataType::Timestamp(None, zone)),
-        _ => sql_type(written),
+        _ => sql_type(&without_precision(written).0),
     };
     ty.ok().map(Type::short_name)
 }
 
-fn rounded(value: Scalar, digits: Option<u64>) -> Scalar {
-    let Some(digits @ ..6) = digits else { return value };
-    let ty = value.ty;
-    Scalar::call(Function::Calendar(Calendar::Round), vec![value, Scalar::literal(Type::Int, digits)], ty)
+/// A type, and apart from it the digits of a second that it keeps, if it is a time or a timestamp that has them written.
+fn without_precision(written: &DataType) -> (DataType, Option<u64>) {
+    match *written {
+        DataType::Timestamp(digits, zone) => (DataType::Timestamp(None, zone), digits),
+        DataType::Time(digits, zone) => (DataType::Time(None, zone), digits),
+        _ => (written.clone(), None),
+    }
+}
+
+/// A table's column of this type, without constraints.
+pub fn declared_column(name: String, written: &DataType) -> Result<Column> {
+    let (plain, digits) = without_precision(written);
+    let mut column = sql_type(&plain)?.column_named(name);
+    if let Some(digits @ ..6) = digits {
+        column.sql_type = column.sql_type.replacen(' ', &format!("({digits}) "), 1);
+    }
+    Ok(column)
 }
 
 impl Binder<'_> {
@@ -44,10 +57,10 @@ impl Binder<'_> {
             DataType::Interval { ref fields, precision } => {
                 self.qualified_interval(value, fields.as_ref().map(ToString::to_string), precision)
             }
-            DataType::Timestamp(digits, zone) => {
-                Ok(rounded(self.cast(value, sql_type(&DataType::Timestamp(None, zone))?)?, digits))
+            _ => {
+                let (to, digits) = without_precision(to);
+                Ok(self.cast(value, sql_type(&to)?)?.rounded(digits))
             }
-            _ => self.cast(value, sql_type(to)?),
         }
     }
 
@@ -73,7 +86,7 @@ impl Binder<'_> {
             value => self.cast(value, Type::Interval)?,
         };
         if qualifier.last == Unit::Second {
-            return Ok(rounded(value, digits));
+            return Ok(value.rounded(digits));
         }
         let unit = Scalar::literal(Type::Text, format!("{:?}", qualifier.last));
         Ok(Scalar::call(Function::Calendar(Calendar::Truncate), vec![unit, value], Type::Interval))

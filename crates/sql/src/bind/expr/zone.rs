@@ -11,7 +11,7 @@ use seamline_core::{Result, SqlState};
 use super::{sql_type, unnest};
 use crate::bind::Binder;
 use crate::parse::{quote_string, reparse};
-use crate::scalar::{Calendar, Function, Local, Scalar, Templates};
+use crate::scalar::{Arrays, Calendar, Function, Local, Scalar, Templates};
 use crate::value::rows::reader;
 use crate::value::zone::Zone;
 use crate::value::{Interval, Type};
@@ -70,11 +70,16 @@ impl Binder<'_> {
         let is_text = |ty: Type| ty.element().unwrap_or(ty).is_text();
         match (value.ty, to) {
             _ if self.zones.operations.is_none() => value,
-            (Type::TimestampTz, Type::Date | Type::Timestamp) => self.local(Local::Clock, vec![value], Type::Timestamp),
+            (Type::TimestampTz, Type::Date | Type::Timestamp | Type::Time) => {
+                self.local(Local::Clock, vec![value], Type::Timestamp)
+            }
             (Type::Date | Type::Timestamp, Type::TimestampTz) => {
                 self.local(Local::Instant, vec![value.cast(Type::Timestamp)], to)
             }
             // Arrays go by their text.
+            (from, _) if from.has_zone() && to.element() == Some(Type::Time) => {
+                self.printed(value, false).cast(Type::Timestamp.array().expect("a scalar"))
+            }
             (from, _) if from.has_zone() && (is_local(to) || is_text(to)) => self.printed(value, false),
             (from, _) if to.has_zone() && (is_local(from) || is_text(from)) => {
                 self.local(Local::Parse, vec![value.cast(Type::Text)], to)
@@ -93,7 +98,12 @@ impl Binder<'_> {
     }
 
     /// A call of a kernel, or of what stands for it in this zone.
-    pub(super) fn call_in_zone(&self, function: Function, mut arguments: Vec<Scalar>, ty: Type) -> Result<Scalar> {
+    pub(in crate::bind) fn call_in_zone(
+        &self,
+        function: Function,
+        mut arguments: Vec<Scalar>,
+        ty: Type,
+    ) -> Result<Scalar> {
         let instant = arguments.iter().position(|argument| argument.ty == Type::TimestampTz);
         let local = match (function, instant) {
             _ if self.zones.operations.is_none() => None,
@@ -105,6 +115,7 @@ impl Binder<'_> {
             (Function::Calendar(Calendar::Truncate), Some(_)) => Some(Local::Truncate),
             (Function::Calendar(Calendar::Age), Some(_)) => Some(Local::Age),
             (Function::Calendar(Calendar::Extract), Some(_)) => Some(Local::Extract),
+            (Function::Arrays(Arrays::Times), Some(_)) if !has_fixed_length(&arguments[2]) => Some(Local::Series),
             // No template shows or reads an offset.
             (Function::Templates(Templates::Write), Some(at)) => {
                 arguments[at] = self.toward(arguments[at].clone(), Type::Timestamp);
@@ -119,15 +130,6 @@ impl Binder<'_> {
             Some(local) => self.local(local, arguments, ty),
             None => Scalar::call(function, arguments, ty),
         })
-    }
-
-    /// A series of instants as an array, if its steps may differ in length.
-    pub(in crate::bind) fn uneven_series(&self, ends: &[Scalar], step: Scalar) -> Result<Option<Scalar>> {
-        if self.zones.operations.is_none() || has_fixed_length(&step) {
-            return Ok(None);
-        }
-        let ends = ends.iter().map(|end| end.clone().cast(Type::TimestampTz));
-        Ok(Some(self.local(Local::Series, ends.chain([step]).collect(), Type::TimestampTz.array()?)))
     }
 
     /// The default of a column of type `ty`, as it is stored. If it is just a literal with times, they are given their offsets.

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use seamline_core::access::{Privileges, Role};
 use seamline_core::catalog::name::split;
-use seamline_core::catalog::{Kind, Relation};
+use seamline_core::catalog::{Kind, Noun, Relation};
 use seamline_core::rights::Need;
 use seamline_core::{Result, SqlState};
 
@@ -19,7 +19,7 @@ use crate::error::{AMBIGUOUS_COLUMN, refuse, unsupported};
 use crate::introspect::pg_catalog::{self, CatalogTable};
 use crate::introspect::system::SystemView;
 use crate::parse::fold;
-use crate::rel::{JoinKind, Rel, Source};
+use crate::rel::{JoinKind, Rel, Source, rejects_nulls};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::Type;
 
@@ -150,6 +150,15 @@ impl Binder<'_> {
         let (right, same) = self.decorrelate(right.rel, &left.rel)?;
         refuse([(!same.is_empty() && (swapped || kind == JoinKind::Full), "LATERAL with RIGHT or FULL JOIN")])?;
         let (left, right) = if swapped { (right, left.rel) } else { (left.rel, right) };
+        if kind != JoinKind::Inner {
+            self.scope()
+                .padded
+                .extend(right.ids().into_iter().chain(left.ids().into_iter().filter(|_| kind == JoinKind::Full)));
+        }
+        for test in tests.iter().filter(|_| kind == JoinKind::Left) {
+            let compared = &test.columns() & &right.ids();
+            self.scope().matched.extend(compared.into_iter().filter(|&id| rejects_nulls(test, &[id].into())));
+        }
         let rel = self.join_on([left, right], kind, [tests, same].concat())?;
         Ok(Joined { rel: bounded(rel)?, names })
     }
@@ -241,6 +250,9 @@ impl Binder<'_> {
         match (schema.as_deref(), found.and_then(|name| self.context.catalog.find(&name))) {
             (_, Some((_, relation))) if relation.index().is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
+            }
+            (_, Some((_, relation))) if relation.noun() == Noun::Function => {
+                Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a function"))))
             }
             (None, Some((_, relation))) if relation.sink.is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a sink"))))
@@ -363,7 +375,7 @@ impl Binder<'_> {
         let (function, name) = (self.function_name(written)?.0, self.qualified(written)?.1);
         let table = self.scoped(Clause::Row("functions in FROM"), |binder| {
             binder.scope().names = earlier.to_vec();
-            binder.table_function(&function, list, alias, is_numbered)
+            binder.table_function(written, &function, list, alias, is_numbered)
         })?;
         let kind = if table.columns.len() == 1 { ItemKind::Values } else { ItemKind::Other };
         Ok((table, FromItem { name, kind }))

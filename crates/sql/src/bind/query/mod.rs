@@ -3,6 +3,7 @@
 pub mod as_of;
 mod from;
 pub mod group;
+mod recursion;
 pub mod select;
 pub mod sets;
 mod time_windows;
@@ -49,7 +50,6 @@ impl<'a> Clauses<'a> {
         let (mut with, mut order, mut limit, mut offset) = (None, None, None, None);
         loop {
             refuse([
-                (query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE"),
                 (!query.locks.is_empty() || query.for_clause.is_some(), "FOR UPDATE or FOR SHARE"),
                 (query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent), "FETCH ... WITH TIES"),
             ])?;
@@ -83,12 +83,17 @@ impl Binder<'_> {
 
     fn query_with_ctes(&mut self, query: &ast::Query) -> Result<Table> {
         let (clauses, outer) = (Clauses::of(query)?, self.ctes.len());
-        for cte in clauses.with.iter().flat_map(|with| &with.cte_tables) {
+        for (place, cte) in clauses.with.iter().flat_map(|with| &with.cte_tables).enumerate() {
             let name = fold(&cte.alias.name);
             if self.ctes[outer..].iter().any(|other| other.name == name) {
                 return Err(DUPLICATE_ALIAS.error(format!("WITH query name \"{name}\" specified more than once")));
             }
-            let mut table = self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?;
+            let mut table = match clauses.with.filter(|with| with.recursive) {
+                Some(with) if recursion::names_itself(cte, &with.cte_tables[place + 1..])? => {
+                    self.deeper(|binder| binder.recursion(cte))?
+                }
+                _ => self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?,
+            };
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 table = self.behind_fence(table);
             }

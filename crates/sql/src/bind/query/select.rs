@@ -343,6 +343,7 @@ fn column_name(expr: &Expr) -> Option<(String, bool)> {
         Expr::Case { else_result, .. } => weak(else_result.as_deref(), "case"),
         Expr::Collate { expr, .. } => column_name(expr),
         Expr::Exists { negated: false, .. } => firm("exists"),
+        Expr::BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => firm("overlaps"),
         Expr::Extract { .. } => firm("extract"),
         Expr::Ceil { .. } => firm("ceil"),
         Expr::Floor { .. } => firm("floor"),

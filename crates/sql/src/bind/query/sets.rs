@@ -3,22 +3,32 @@
 //! Each column of a set is computed as an array, and one operator spreads all the arrays into rows side by side. Only a
 //! series with constant ends is a source of its own, as it may be too long for an array.
 
-use datafusion::sql::sqlparser::ast::{Expr, TableAlias};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, TableAlias, TableAliasColumnDef};
 use seamline_core::{Result, SqlState};
 
 use super::Table;
 use crate::bind::expr::array::{EXPANDED_FIELDS, array_of, is_array};
 use crate::bind::expr::coerce::{Value, common_type};
 use crate::bind::expr::signature::undefined;
+use crate::bind::expr::sql_type;
 use crate::bind::{Binder, Clause};
-use crate::error::{refuse, unmaintainable, unsupported};
+use crate::error::{refuse, unsupported};
 use crate::parse::{KEYWORDS, fold};
 use crate::rel::{Rel, Source};
 use crate::scalar::{Arrays, Documents, Function, Scalar, Var};
-use crate::value::{Type, array};
+use crate::value::rows::reader;
+use crate::value::{Interval, Type, array};
+
+/// In microseconds, about 300 years. After a longer step than this, the first value that is left out may be no timestamp, which is an error.
+const MAX_EVEN_STEP: i128 = 10i128.pow(16);
 
 /// The columns of a set: each one's name, if it has its own, and its values as an array.
 type Set = Vec<(Option<&'static str>, Scalar)>;
+
+/// The value that the function `name` returns for an element of one of its columns. No array has arrays, so those are in it as text.
+fn member(name: &str, element: Var) -> Scalar {
+    Scalar::from(element).cast(if name == "regexp_matches" { Type::TEXTS } else { element.ty })
+}
 
 impl Binder<'_> {
     /// The set that a function of this name returns, if it returns one.
@@ -44,8 +54,8 @@ impl Binder<'_> {
                     .map(|end| self.plain_function(end, arguments.to_vec()).map(Value::from));
                 vec![(None, self.series_array(ends.into_iter().collect::<Result<_>>()?)?)]
             }
-            // One small row could ask for any number of rows.
-            ("generate_series", _) if self.in_view => return Err(unmaintainable("generate_series")),
+            ("regexp_matches", _) => vec![(None, self.resolve(name, arguments.to_vec())?)],
+            ("json_path_query", _) => vec![(None, self.resolve(name, arguments.to_vec())?)],
             ("generate_series", _) => vec![(None, self.series_array(arguments.to_vec())?)],
             ("string_to_table" | "regexp_split_to_table", _) => {
                 vec![(None, self.resolve(&name.replace("table", "array"), arguments.to_vec())?)]
@@ -84,7 +94,10 @@ impl Binder<'_> {
 
     fn series_array(&mut self, ends: Vec<Value>) -> Result<Scalar> {
         let (ends, ty) = self.series_ends(ends)?;
-        refuse([(!ty.is_integer(), "generate_series of times that are not constants")])?;
+        if !ty.is_integer() {
+            return self.call_in_zone(Function::Arrays(Arrays::Times), ends, ty.array()?);
+        }
+        let ends = ends.into_iter().map(|end| end.cast(Type::BigInt)).collect();
         Ok(Scalar::call(Function::Arrays(Arrays::Series), ends, ty.array()?))
     }
 
@@ -101,7 +114,7 @@ impl Binder<'_> {
             (scope.sets.iter().any(|(var, _)| read.contains(&var.id)), "a set-returning function of another"),
         ])?;
         let columns = Vec::from_iter(set.into_iter().map(|(_, array)| self.unnest_column(array)));
-        let mut values = Vec::from_iter(columns.iter().map(|column| Scalar::from(column.0)));
+        let mut values = Vec::from_iter(columns.iter().map(|column| member(name, column.0)));
         self.scope().sets.extend(columns);
         match values.as_slice() {
             [_] => Ok(values.pop()),
@@ -115,13 +128,23 @@ impl Binder<'_> {
     /// A function in `FROM`. Its arguments may read the items before it, whose names are in scope.
     pub(in crate::bind) fn table_function(
         &mut self,
+        written: &ObjectName,
         name: &str,
         arguments: Vec<&Expr>,
         alias: &Option<TableAlias>,
         is_numbered: bool,
     ) -> Result<Table> {
-        let values = self.exprs(arguments)?;
-        refuse([(!self.scope().subqueries.is_empty(), "a subquery as the argument of a function in FROM")])?;
+        let values = self.arguments_of(name, &arguments)?;
+        if let Some((json @ ("json" | "jsonb"), rows @ ("" | "set"))) = name.split_once("_to_record") {
+            refuse([(is_numbered, "WITH ORDINALITY beside a column definition list")])?;
+            return self.records(
+                Type::named(json)?,
+                rows == "set",
+                values,
+                alias.as_ref().map_or(&[], |it| &it.columns),
+            );
+        }
+
         let called = alias.as_ref().map_or(name.into(), |alias| fold(&alias.name));
         if name == "generate_series"
             && !is_numbered
@@ -131,7 +154,7 @@ impl Binder<'_> {
         }
         let Some(mut set) = self.set(name, &values)? else {
             refuse([(is_numbered, "WITH ORDINALITY for a single value")])?;
-            let value = self.plain_function(name, values)?;
+            let value = self.any_function(written, name, values)?;
             return self.table(Rel::unit(), vec![(called, value.into())]);
         };
         let called = if set.len() == 1 { &called } else { name };
@@ -141,41 +164,95 @@ impl Binder<'_> {
         }
         let (names, columns): (Vec<_>, Vec<_>) =
             set.into_iter().map(|(own, array)| (own.unwrap_or(called), self.unnest_column(array))).unzip();
-        let values = names
-            .into_iter()
-            .zip(&columns)
-            .map(|(name, column)| (name.into(), Scalar::from(column.0).into()))
-            .collect();
-        self.table(Rel::unit().unnest(columns), values)
+        let values =
+            names.into_iter().zip(&columns).map(|(own, column)| (own.into(), member(name, column.0).into())).collect();
+        let rel = self.spread(columns)?;
+        self.table(rel, values)
     }
 
-    /// `generate_series`, if its ends are constants: its rows, and the value in each.
+    /// The elements of arrays that read no relation of their own query.
+    fn spread(&mut self, columns: Vec<(Var, Scalar)>) -> Result<Rel> {
+        Ok(self.attach(Rel::unit(), columns.iter().map(|column| &column.1))?.unnest(columns))
+    }
+
+    /// `json_to_record` and its kin: the `columns` of an object, or of each one in an array.
+    fn records(
+        &mut self,
+        json: Type,
+        is_set: bool,
+        values: Vec<Value>,
+        columns: &[TableAliasColumnDef],
+    ) -> Result<Table> {
+        let documents = |function, arguments, ty| Scalar::call(Function::Documents(function), arguments, ty);
+        let (mut rel, mut object) = match &values[..] {
+            [value] if value.ty().is_none_or(|own| own == json) => (Rel::unit(), self.convert(value.clone(), json)?),
+            _ => return Err(undefined(&format!("{json}_to_record"), &values)),
+        };
+        if is_set {
+            let column = self.unnest_column(documents(Documents::Elements, vec![object], json.array()?));
+            (object, rel) = (column.0.into(), self.spread(vec![column])?);
+        }
+        if columns.is_empty() || columns.iter().any(|column| column.data_type.is_none()) {
+            return Err(
+                SqlState::SYNTAX_ERROR.error("a column definition list is required for functions returning \"record\"")
+            );
+        }
+        let mut fields = Vec::new();
+        for TableAliasColumnDef { name, data_type } in columns {
+            let ty = sql_type(data_type.as_ref().expect("just checked"))?;
+            refuse([(
+                matches!(ty.element(), Some(Type::Json | Type::Jsonb)),
+                "a record's field that is an array of JSON",
+            )])?;
+            let field =
+                Documents::Field { is_json: matches!(ty, Type::Json | Type::Jsonb), is_array: ty.element().is_some() };
+            let text = documents(
+                field,
+                vec![self.guard_key_order(object.clone()), Scalar::literal(Type::Text, fold(name))],
+                Type::Text,
+            );
+            fields.push((fold(name), self.convert(text.into(), ty)?.into()));
+        }
+        self.table(rel, fields)
+    }
+
+    /// `generate_series`, if its ends are constants and its steps all alike: its rows, and the value in each.
     pub(in crate::bind) fn series(&mut self, values: Vec<Value>) -> Result<Option<(Rel, Scalar)>> {
-        let (step, (ends, ty)) = (values.get(2).cloned(), self.series_ends(values)?);
+        let (ends, ty) = self.series_ends(values)?;
+        let is_in_zone = ty == Type::TimestampTz && self.zones.operations.is_some();
         if ends.iter().any(|end| !end.columns().is_empty()) {
             return Ok(None);
         }
-        let counts = ends.iter().map(|end| self.count_of(end.clone().into(), Type::BigInt, "generate_series"));
-        let source = match counts.collect::<Result<Vec<_>>>()?[..] {
+        let mut counts = Vec::new();
+        for end in ends {
+            counts.push(match end.ty {
+                Type::Interval => match reader::<Interval>(&end.constant()?)(0) {
+                    Some(step)
+                        if step.months != 0 || step.days != 0 && is_in_zone || step.span().abs() > MAX_EVEN_STEP =>
+                    {
+                        return Ok(None);
+                    }
+                    step => step.map(|step| step.span() as i64),
+                },
+                _ => reader::<i64>(&end.cast(if ty.is_integer() { Type::BigInt } else { ty }).constant()?)(0),
+            });
+        }
+        let source = match counts[..] {
             [Some(_), Some(_), Some(0)] => return Err(SqlState::INVALID_ARGUMENT.error("step size cannot equal zero")),
             [Some(start), Some(stop), Some(step)] => Source::Series { start, stop, step },
             _ => Source::Series { start: 1, stop: 0, step: 1 },
         };
-        if let Some(step) = step.filter(|_| ty == Type::TimestampTz)
-            && let step = self.convert(step, Type::Interval)?
-            && let Some(array) = self.uneven_series(&ends[..2], step)?
-        {
-            let (var, array) = self.unnest_column(array);
-            return Ok(Some((Rel::unit().unnest(vec![(var, array)]), var.into())));
-        }
         let var = self.ids.var(Type::BigInt);
         Ok(Some((Rel::Scan(source, vec![(var, 0)]), Scalar::from(var).cast(ty))))
     }
 
-    /// The start, stop and step of a series of integers or of timestamps, as `bigint`s; and the type of its values.
+    /// The start, stop and step of a series of integers or of timestamps, and the type of its values.
     fn series_ends(&mut self, mut values: Vec<Value>) -> Result<(Vec<Scalar>, Type)> {
         const NAME: &str = "generate_series";
-        let ty = match (values.len(), common_type(values.iter().filter(|it| it.ty() != Some(Type::Interval)), NAME)) {
+        let ty = match (
+            values.len(),
+            common_type(values.iter().filter(|it| !matches!(it.ty(), Some(Type::Interval | Type::Time))), NAME),
+        ) {
             (2 | 3, Ok(ty)) if ty.is_number() => match common_type(&values, NAME)? {
                 Type::SmallInt | Type::Int => Type::Int,
                 Type::BigInt => Type::BigInt,
@@ -192,27 +269,8 @@ impl Binder<'_> {
         if values.len() == 2 {
             values.push(Scalar::literal(Type::Int, 1).into());
         }
-        let ends = values.into_iter().enumerate().map(|(index, value)| {
-            let end = match ty.is_integer() {
-                true => self.convert(value, ty)?,
-                false => self.microseconds(value, if index == 2 { Type::Interval } else { ty })?,
-            };
-            Ok(end.cast(Type::BigInt))
-        });
+        let types = [ty, ty, if ty.is_integer() { ty } else { Type::Interval }];
+        let ends = values.iter().zip(types).map(|(value, ty)| self.argument(NAME, value, ty));
         Ok((ends.collect::<Result<_>>()?, ty))
-    }
-
-    /// A timestamp, or an interval without months, as a number.
-    fn microseconds(&mut self, value: Value, ty: Type) -> Result<Scalar> {
-        let value =
-            self.assign(value, ty, |given| format!("generate_series takes type {ty} here, not type {given}"))?;
-        let printed = value.as_literal().flatten().unwrap_or_default();
-        refuse([(printed.contains("mon") || printed.contains("year"), "generate_series by months or years")])?;
-        let seconds = self.resolve("extract", vec![Scalar::literal(Type::Text, "epoch").into(), value.into()])?;
-        let micros = self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into())?;
-        // Over about 300 years, the step after the last value may leave the range of timestamps.
-        let is_long = |text: &str| ty == Type::Interval && text.parse::<f64>().is_ok_and(|micros| micros.abs() > 1e16);
-        let is_too_long = micros.as_literal().flatten().is_some_and(is_long);
-        refuse([(is_too_long, "generate_series by so long a step")]).map(|()| micros)
     }
 }

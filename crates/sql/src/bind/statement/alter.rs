@@ -8,7 +8,7 @@ use seamline_core::catalog::{Catalog, Column, ColumnChange, Constant, Kind, Rela
 use seamline_core::cluster::Command;
 use seamline_core::{RelationId, Result, SqlState};
 
-use crate::bind::expr::sql_type;
+use crate::bind::expr::time::declared_column;
 use crate::bind::{Binder, Table};
 use crate::error::{refuse, unsupported};
 use crate::parse::{Alteration, NewColumn, fold, reparse};
@@ -156,8 +156,10 @@ impl Binder<'_> {
         let missing = || format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
         let position = table.position(name).filter(|_| !is_dropped);
         let column = &table.columns[position.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?];
-        let (from, to) = (Type::of(column), sql_type(to)?);
+        let declared = declared_column(name.into(), to)?;
+        let (from, to) = (Type::of(column), Type::of(&declared));
         let is_wider = match (from, to) {
+            _ if Type::precision_of(&declared).unwrap_or(6) < Type::precision_of(column).unwrap_or(6) => false,
             (Type::SmallInt, Type::Int | Type::BigInt) | (Type::Int, Type::BigInt) => true,
             (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
             (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
@@ -173,14 +175,15 @@ impl Binder<'_> {
         )?;
         if !is_wider {
             return Err(unsupported(format!(
-                "changing a column from type {from} to {to}, which would rewrite its table,"
+                "changing a column from type {} to {}, which would rewrite its table,",
+                column.sql_type, declared.sql_type
             )));
         }
         // As a `timestamptz`, a string would have the offset that it has so far been without.
         let is_untyped = |text: &&String| reparse(text, |it| it.parse_expr()).is_ok_and(|it| is_literal(&it));
         let default = column.default.as_ref().filter(|_| (from, to) == (Type::Timestamp, Type::TimestampTz));
         let default = default.filter(is_untyped).map(|text| format!("{text}::timestamp"));
-        let to = Column { default, ..to.column_named(name.into()) };
+        let to = Column { default, ..declared };
         Ok(ColumnChange::Widen { from: column.sql_type.clone(), to })
     }
 }

@@ -2,30 +2,70 @@
 
 use seamline_core::{Result, SqlState};
 
-use crate::error::refuse;
-use crate::statement::write::{CopyFormat, CopyStyle};
-use crate::value::parse_boolean;
+use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
+use crate::read::Field;
+use crate::statement::write::{CopyEncoding, CopyFormat, CopyStyle, Target};
+use crate::value::{array, parse_boolean};
+
+/// What is copied.
+pub enum Copied<'a> {
+    Into(&'a Target),
+    Out(&'a [Field]),
+}
+
+impl Copied<'_> {
+    /// The places of the columns that an `option` lists.
+    fn places(&self, option: &str, list: &str) -> Result<Vec<usize>> {
+        let names: Vec<&str> = match self {
+            Self::Into(target) => target.columns.iter().map(|&index| &*target.relation.columns[index].name).collect(),
+            Self::Out(fields) => fields.iter().map(|field| &*field.name).collect(),
+        };
+        if list == "*" {
+            return Ok((0..names.len()).collect());
+        }
+        let missing = |name: &str| match self {
+            Self::Into(target) if target.relation.position(name).is_some() => {
+                INVALID_COLUMN_REFERENCE.error(format!("{option} column \"{name}\" not referenced by COPY"))
+            }
+            _ => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
+        };
+        array::split(list)?
+            .iter()
+            .flatten()
+            .map(|name| names.iter().position(|own| own == name).ok_or_else(|| missing(name)))
+            .collect()
+    }
+}
+
+fn encoding(name: &str) -> Result<CopyEncoding> {
+    Ok(match &*name.replace(|c: char| !c.is_ascii_alphanumeric(), "").to_ascii_lowercase() {
+        "utf8" | "unicode" => CopyEncoding::Utf8,
+        "latin1" | "iso88591" => CopyEncoding::Latin1,
+        "latin9" | "iso885915" => CopyEncoding::Latin9,
+        "win1252" | "windows1252" => CopyEncoding::Win1252,
+        _ => return Err(unsupported("an encoding other than UTF8, LATIN1, LATIN9 or WIN1252")),
+    })
+}
 
 /// None for Parquet.
-pub fn style_of_files(path: &str, options: &[(String, Option<String>)]) -> Result<Option<CopyStyle>> {
+pub fn style_of_files(path: &str, options: &[(String, Option<String>)], target: &Target) -> Result<Option<CopyStyle>> {
     let is_parquet = match options.iter().find(|(name, _)| name == "format") {
         Some((_, format)) => format.as_deref() == Some("parquet"),
         None => path.ends_with(".parquet"),
     };
     refuse([(is_parquet && options.iter().any(|(name, _)| name != "format"), "an option of COPY from Parquet")])?;
-    (!is_parquet).then(|| style(options)).transpose()
+    (!is_parquet).then(|| style(options, Copied::Into(target))).transpose()
 }
 
-pub fn style(options: &[(String, Option<String>)]) -> Result<CopyStyle> {
+pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<CopyStyle> {
     let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
-    for (place, (name, value)) in options.iter().enumerate() {
-        let is_utf8 = value.as_ref().is_some_and(|value| value.replace('-', "").eq_ignore_ascii_case("utf8"));
+    for (place, (name, _)) in options.iter().enumerate() {
         match name.as_str() {
             _ if options[..place].iter().any(|other| other.0 == *name) => {
                 return Err(SqlState::SYNTAX_ERROR.error("conflicting or redundant options"));
             }
             "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "freeze" => {}
-            "encoding" => refuse([(!is_utf8, "an encoding other than UTF8")])?,
+            "encoding" | "force_null" | "force_not_null" | "force_quote" => {}
             _ => return Err(SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" not recognized"))),
         }
     }
@@ -45,22 +85,49 @@ pub fn style(options: &[(String, Option<String>)]) -> Result<CopyStyle> {
         }
         other => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
     };
-    let is_csv = format == CopyFormat::Csv;
+    let (is_csv, is_out) = (format == CopyFormat::Csv, matches!(copied, Copied::Out(_)));
+    let encoding = encoding(option("encoding").unwrap_or("utf8"))?;
+    let matches_header = option("header").is_some_and(|value| value.eq_ignore_ascii_case("match"));
+    let forced = |name: &str| {
+        let (Some(list), shown) = (option(name), name.to_ascii_uppercase()) else { return Ok(Vec::new()) };
+        refuse([
+            (!is_csv, &format!("{shown} outside CSV")),
+            (is_out != (name == "force_quote"), &format!("{shown} in this direction")),
+        ])?;
+        copied.places(&shown, list)
+    };
     refuse([
         (!is_csv && option("quote").or(option("escape")).is_some(), "QUOTE or ESCAPE outside CSV"),
         (
             format == CopyFormat::Binary && option("delimiter").or(option("null")).or(option("header")).is_some(),
             "an option of binary COPY",
         ),
-        (option("header") == Some("match"), "HEADER MATCH"),
+        (matches_header && is_out, "HEADER MATCH in COPY TO"),
+        (
+            encoding != CopyEncoding::Utf8 && (is_out || format == CopyFormat::Binary),
+            "in COPY TO or binary COPY, an encoding other than UTF8",
+        ),
     ])?;
     let header = option("header")
-        .map_or(Ok(false), parse_boolean)
+        .filter(|_| !matches_header)
+        .map_or(Ok(matches_header), parse_boolean)
         .map_err(|error| SqlState::SYNTAX_ERROR.error(error.message))?;
     let (delimiter, quote) = (byte("delimiter", if is_csv { b',' } else { b'\t' })?, byte("quote", b'"')?);
     if if is_csv { delimiter == quote } else { b"\\.".contains(&delimiter) || delimiter.is_ascii_alphanumeric() } {
         return Err(invalid(format!("COPY delimiter cannot be \"{}\"", char::from(delimiter))));
     }
     let null = option("null").unwrap_or(if is_csv { "" } else { "\\N" }).into();
-    Ok(CopyStyle { format, delimiter, null, header, quote, escape: byte("escape", quote)? })
+    Ok(CopyStyle {
+        format,
+        delimiter,
+        null,
+        header,
+        quote,
+        escape: byte("escape", quote)?,
+        matches_header,
+        encoding,
+        force_null: forced("force_null")?,
+        force_not_null: forced("force_not_null")?,
+        force_quote: forced("force_quote")?,
+    })
 }

@@ -22,7 +22,7 @@ use seamline_core::{RelationId, Result, SqlState};
 use super::index_key;
 use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};
-use crate::bind::expr::sql_type;
+use crate::bind::expr::time::declared_column;
 use crate::bind::{Binder, MAX_COLUMNS, Output, Scope, Zones, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
@@ -36,14 +36,20 @@ use crate::value::Type;
 use crate::value::zone::Zone;
 
 fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> {
+    checked(fields.map(|(name, ty)| ty.column_named(name)))
+}
+
+/// The same columns, if a relation can have them.
+fn checked(given: impl IntoIterator<Item = Column>) -> Result<Vec<Column>> {
     let mut columns: Vec<Column> = Vec::new();
-    for (name, ty) in fields {
-        if columns.iter().any(|other| other.name == name) {
+    for column in given {
+        let name = &column.name;
+        if columns.iter().any(|other| other.name == *name) {
             return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")));
         } else if columns.len() == MAX_COLUMNS {
             return Err(TOO_MANY_COLUMNS.error(format!("tables can have at most {MAX_COLUMNS} columns")));
         }
-        columns.push(ty.column_named(name));
+        columns.push(column);
     }
     refuse([(columns.is_empty(), "a relation without columns")])?;
     Ok(columns)
@@ -98,12 +104,12 @@ fn scanned_columns(rel: &Rel, relation: RelationId) -> Vec<usize> {
 }
 
 /// Where a name is in the `text`.
-fn bytes_of(written: &ObjectName, text: &str) -> Range<usize> {
+pub(super) fn bytes_of(written: &ObjectName, text: &str) -> Range<usize> {
     offset(text, written.span().start)..offset(text, written.span().end)
 }
 
 /// A reference to a relation as it is now, which uses no column yet.
-fn reference(id: RelationId, relation: &Relation, at: Range<usize>, has_alias: bool) -> Reference {
+pub(super) fn reference(id: RelationId, relation: &Relation, at: Range<usize>, has_alias: bool) -> Reference {
     Reference {
         relation: id,
         name: split(&relation.name).1.into(),
@@ -124,10 +130,13 @@ impl<'a> Binder<'a> {
         constraints: &[TableConstraint],
     ) -> Result<Relation> {
         let name = self.new_name(name)?;
-        let ty = |column: &NewColumn| serial_type(&column.data_type).map_or_else(|| sql_type(&column.data_type), Ok);
-        let types = definitions.iter().map(ty).collect::<Result<Vec<_>>>()?;
-        let (mut columns, mut keys) =
-            (columns(definitions.iter().map(|column| fold(&column.name)).zip(types.clone()))?, Vec::new());
+        let declare = |NewColumn { name, data_type, .. }: &NewColumn| match serial_type(data_type) {
+            Some(ty) => Ok(ty.column_named(fold(name))),
+            None => declared_column(fold(name), data_type),
+        };
+        let declared = definitions.iter().map(declare).collect::<Result<Vec<_>>>()?;
+        let types = Vec::from_iter(declared.iter().map(Type::of));
+        let (mut columns, mut keys) = (checked(declared)?, Vec::new());
         for (index, definition) in definitions.iter().enumerate() {
             self.apply_options(&name, definition, &mut columns[index])?;
             for option in &definition.options {
@@ -448,10 +457,10 @@ impl<'a> Binder<'a> {
         self.find_exactly(&name).ok_or_else(missing)
     }
 
-    pub(in crate::bind) fn show_create(&mut self, name: &ObjectName) -> Result<Query> {
+    pub(in crate::bind) fn show_create(&mut self, relation: &Relation) -> Result<Query> {
         let statement = Scalar::literal(
             Type::Text,
-            definition::statement(self.existing(name)?.1, self.context.catalog, self.zones.literals.is_none()),
+            definition::statement(relation, self.context.catalog, self.zones.literals.is_none()),
         );
         let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
         Ok(self.finish(table))

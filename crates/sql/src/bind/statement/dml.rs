@@ -97,7 +97,7 @@ impl Binder<'_> {
         let mismatch = |given| {
             format!("column \"{}\" is of type {} but expression is of type {given}", column.name, ty.unbounded())
         };
-        let value = self.assign(value, ty, mismatch)?;
+        let value = self.assign(value, ty, mismatch)?.rounded(Type::precision_of(column));
         // In a serial column, NULL is reserved for `DEFAULT`.
         let message = format!("null value in column \"{}\" violates not-null constraint", column.name);
         let required = |value| Scalar::call(Function::Required, vec![value, Scalar::literal(Type::Text, message)], ty);

@@ -1,7 +1,7 @@
 //! What the catalog lists, each with an OID that lasts as long as it does.
 
 use seamline_core::access::Securable;
-use seamline_core::catalog::{Kind, Relation, name};
+use seamline_core::catalog::{Kind, Noun, Relation, name};
 use seamline_core::{Catalog, RelationId};
 
 use super::TABLES;
@@ -36,7 +36,7 @@ pub fn receiver(ty: Type) -> (u32, String) {
     use Type::*;
     match ty {
         Array(_) => (ARRAY_RECV, "array_recv".into()),
-        Numeric | Date | Timestamp | TimestampTz | Interval | Uuid | Json | Jsonb => {
+        Numeric | Date | Time | Timestamp | TimestampTz | Interval | Uuid | Json | Jsonb => {
             (FIRST_OF_RECEIVERS + ty.oid(), format!("{}_recv", ty.short_name()))
         }
         _ => (FIRST_OF_RECEIVERS + ty.oid(), format!("{}recv", ty.short_name())),
@@ -103,7 +103,7 @@ pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
 pub fn relations(catalog: &Catalog) -> impl Iterator<Item = (u32, &Relation)> {
     catalog
         .iter()
-        .filter(|(_, relation)| relation.index().is_none() && relation.sink.is_none())
+        .filter(|(_, relation)| !matches!(relation.noun(), Noun::Index | Noun::Sink | Noun::Function))
         .map(|(id, relation)| (oid(id), &**relation))
 }
 

@@ -200,7 +200,7 @@ fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
             attnum: index + 1,
             atttypid: ty.oid(),
             attlen: ty.size(),
-            atttypmod: ty.modifier(),
+            atttypmod: column.and_then(Type::precision_of).map_or(ty.modifier(), |digits| digits as i32),
             attndims: u8::from(ty.element().is_some()),
             attstorage: if ty.size() > 0 { 'p' } else if ty.is_number() { 'm' } else { 'x' },
             attnotnull: column.is_some_and(|column| column.not_null),
@@ -213,7 +213,7 @@ fn type_row(ty: Type) -> Row {
     let is_array = matches!(ty, Type::Array(_));
     let category = match ty {
         Type::Boolean => 'B',
-        Type::Date | Type::Timestamp | Type::TimestampTz => 'D',
+        Type::Date | Type::Timestamp | Type::TimestampTz | Type::Time => 'D',
         Type::Interval => 'T',
         Type::Array(_) | Type::Vector(_) => 'A',
         _ if ty.is_number() || matches!(ty, Type::Oid(_)) => 'N',

@@ -173,15 +173,16 @@ SELECT 'seamline' AS table_catalog, nspname AS table_schema, relname AS table_na
     attnum::int AS ordinal_position, adbin AS column_default,
     CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
     CASE WHEN attndims > 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
-    CASE typname WHEN 'varchar' THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
-    CASE typname WHEN 'varchar' THEN (nullif(atttypmod, -1) - 4) * 4 END AS character_octet_length,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN (nullif(atttypmod, -1) - 4) * 4 END AS character_octet_length,
     CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) / 65536 WHEN typname = 'float4' THEN 24
         WHEN typname = 'float8' THEN 53 WHEN typname LIKE 'int_' THEN typlen * 8 END AS numeric_precision,
     CASE WHEN typname = 'numeric' THEN 10 WHEN typname LIKE 'int_' OR typname LIKE 'float_' THEN 2 END
         AS numeric_precision_radix,
     CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 WHEN typname LIKE 'int_' THEN 0 END
         AS numeric_scale,
-    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END
+        AS datetime_precision,
     NULL AS collation_name, NULL AS domain_name, 'seamline' AS udt_catalog, 'pg_catalog' AS udt_schema,
     typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
 FROM pg_catalog.pg_attribute

@@ -9,6 +9,7 @@ mod run;
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Top;
@@ -27,6 +28,8 @@ pub struct LookupPlan {
 /// It may be *given* some columns of values, by a join above it. It may then leave out the rows that have other values.
 enum Operator {
     Get(Get),
+    /// The work table of a recursion.
+    Rows(RecordBatch),
     Filter(Box<Operator>, Scalar),
     Project(Box<Operator>, Vec<Scalar>),
     /// The rows of the top, without so many of the first.

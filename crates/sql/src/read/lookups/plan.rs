@@ -36,6 +36,13 @@ impl Query {
 /// If only the `top` rows are wanted, the order of that is by ids too.
 fn plan(catalog: &Catalog, rel: &Rel, given: &[Option<Id>], top: Option<&Top>) -> Option<(Operator, f64)> {
     match rel {
+        Rel::Scan(Source::WorkTable(_, batches), scanned) => {
+            let rows = batches.first().filter(|only| batches.len() == 1 && only.num_rows() <= MAX_TOP_ROWS)?;
+            Some((
+                Operator::Rows(rows.project(&Vec::from_iter(scanned.iter().map(|it| it.1))).ok()?),
+                rows.num_rows() as f64,
+            ))
+        }
         Rel::Scan(..) => get(catalog, rel, &[], given, top),
         Rel::Filter(input, tests) if matches!(**input, Rel::Scan(..)) => get(catalog, input, tests, given, top),
         Rel::Filter(input, tests) => {

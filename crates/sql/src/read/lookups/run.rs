@@ -57,6 +57,7 @@ impl Run<'_> {
         async move {
             match operator {
                 Operator::Get(get) => self.get(get, given).await,
+                Operator::Rows(rows) => Ok(Changes::of(rows, 1)),
                 Operator::Filter(input, test) => {
                     let rows = self.rows(input, given).await?;
                     Ok(rows.filter(self.evaluate(test, &rows)?.as_boolean()))

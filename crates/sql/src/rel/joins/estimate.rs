@@ -114,6 +114,9 @@ impl Estimate {
                 Self { samples, scan: Some(scan), ..Self::exactly(rows) }
             }
             Rel::Scan(Source::Clock, _) => Self::exactly(1.0),
+            // As PostgreSQL guesses.
+            Rel::Scan(Source::WorkTable(..), _) => Self::exactly(10.0),
+            Rel::Recursion(_) => Self::exactly(inputs[0].rows + 10.0 * inputs[1].rows),
             &Rel::Scan(Source::Series { start, stop, step }, _) => {
                 Self::exactly(((stop as f64 - start as f64) / step as f64).max(0.0) + 1.0)
             }

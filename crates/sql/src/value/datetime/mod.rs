@@ -9,7 +9,7 @@ mod timestamp;
 use seamline_core::Error;
 
 pub use self::interval::{Qualifier, parse_interval};
-pub use self::timestamp::{parse_timestamp, parse_timestamp_in};
+pub use self::timestamp::{parse_time, parse_timestamp, parse_timestamp_in};
 use super::Type;
 use super::time::{Cursor, SECOND};
 use crate::error::{DATETIME_OVERFLOW, INTERVAL_OVERFLOW, INVALID_DATETIME, INVALID_ZONE_OFFSET};
@@ -37,7 +37,7 @@ impl From<Error> for Problem {
 
 impl Problem {
     fn error(self, ty: Type, text: &str) -> Error {
-        let name = if ty == Type::Timestamp { "timestamp".into() } else { ty.to_string() };
+        let name = if matches!(ty, Type::Timestamp | Type::Time) { ty.short_name().into() } else { ty.to_string() };
         match self {
             Self::Syntax => INVALID_DATETIME.error(format!("invalid input syntax for type {name}: \"{text}\"")),
             Self::Overflow if ty == Type::Interval => {

@@ -76,6 +76,11 @@ pub fn parse_timestamp_in(zone: Zone, ty: Type, text: &str) -> Result<i64> {
     Fields::read(text, zone).and_then(|fields| fields.resolve(ty)).map_err(|problem| problem.error(ty, text))
 }
 
+/// Reads a time of day. A date before it and a zone after it are checked, and change nothing.
+pub fn parse_time(text: &str) -> Result<i64> {
+    Fields::read_time(text).map_err(|problem| problem.error(Type::Time, text))
+}
+
 /// A timestamp as written, not yet checked.
 #[derive(Default)]
 struct Fields {
@@ -131,6 +136,58 @@ impl Fields {
             }?;
         }
         Ok(fields)
+    }
+
+    fn read_time(text: &str) -> Parsed<i64> {
+        let (mut fields, tokens, mut time) = (Self::default(), tokenize(text, is_keyword)?, [0; 3]);
+        let unusual = || Problem::from(unsupported(format!("this form of a time, \"{text}\",")));
+        let has_date = matches!(tokens[..], [Token::Joined(_), Token::Clock(_), ..]);
+        if tokens[has_date.into()..].iter().any(|token| matches!(token, Token::Joined(_))) {
+            return Err(unusual());
+        }
+        let mut has_valid_seconds = true;
+        for &token in &tokens {
+            match token {
+                Token::Joined(date) => fields.date(date)?,
+                Token::Clock(text) => time = clock(text, false)?,
+                Token::Number(text) => {
+                    let (digits, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
+                    require(matches!(digits.len(), 4 | 6), Problem::Syntax)?;
+                    let part = |digits| integer::<i64>(&mut Cursor(digits));
+                    has_valid_seconds = part(&digits[4..])? <= 60;
+                    time = [
+                        part(&digits[..2])?,
+                        part(&digits[2..4])?,
+                        part(&digits[4..])? * SECOND + fraction_micros(&mut Cursor(fraction)),
+                    ];
+                }
+                Token::Signed(sign, text) => fields.set_zone(offset(sign, text)?)?,
+                Token::Word(word)
+                    if matches!(
+                        keyword(word),
+                        None | Some(Keyword::HalfDay(_) | Keyword::Noise | Keyword::Era { .. })
+                    ) =>
+                {
+                    fields.word(word)?
+                }
+                Token::Word(_) | Token::SignedWord(..) => return Err(unusual()),
+            }
+            if let Token::Clock(_) | Token::Number(_) = token {
+                fields.set(TIME)?;
+            }
+        }
+        let ([hours, minutes, micros], half_day, has_time, zone) =
+            (time, fields.half_day, fields.has(TIME), fields.zone);
+        if has_date {
+            fields.resolve(Type::Date)?;
+        }
+        require(
+            hours <= if half_day.is_some() { 12 } else { 24 } && minutes < 60 && has_valid_seconds,
+            Problem::Overflow,
+        )?;
+        let time = half_day.map_or(hours, |start| start + hours % 12) * HOUR + minutes * MINUTE + micros;
+        require(time <= DAY, Problem::Overflow).and(require(has_time, Problem::Syntax))?;
+        if matches!(zone, Zone::Named(_)) && !has_date { Err(unusual()) } else { Ok(time) }
     }
 
     fn has(&self, fields: u16) -> bool {

@@ -2,6 +2,8 @@
 //!
 //! Many reads are no more than that. They never reach DataFusion, whose planning would take longer than all the rest.
 
+mod recursion;
+
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
@@ -14,9 +16,9 @@ use seamline_core::expr::Selection;
 use seamline_core::ipc::batch_of;
 use seamline_core::memory::metered;
 
-use super::Batches;
 use super::evaluator::Evaluator;
-use crate::rel::{Rel, Source, keep};
+use super::{Batches, Effort};
+use crate::rel::{Recursion, Rel, Source, keep};
 use crate::scalar::{Id, Scalar, Var};
 use crate::value::Type;
 
@@ -26,6 +28,8 @@ const SERIES_BATCH_ROWS: i128 = 8192;
 pub struct Sources {
     pub cluster: Arc<dyn Cluster>,
     pub snapshot: Arc<dyn Snapshot>,
+    /// That of the whole read, which the steps of a recursion share.
+    pub effort: Effort,
 }
 
 fn once(batch: RecordBatch) -> Vec<Batches> {
@@ -161,6 +165,15 @@ impl Sources {
             }
             (Rel::Scan(Source::Catalog(table), scanned), []) => picked(&table.read(self.snapshot.catalog())?, scanned),
             (&Rel::Scan(Source::Series { start, stop, step }, _), []) => vec![series(start, stop, step)],
+            (Rel::Scan(Source::WorkTable(_, batches), scanned), _) => {
+                let indices = Vec::from_iter(scanned.iter().map(|column| column.1));
+                filter(
+                    vec![stream::iter(batches.clone()).map(move |batch| Ok(batch.project(&indices)?)).boxed()],
+                    &ids,
+                    tests,
+                )
+            }
+            (Rel::Recursion(own), _) => filter(vec![recursion::rows(Recursion::clone(own), self.clone())], &ids, tests),
             (Rel::Values(vars, rows), []) => {
                 let column = |(index, var): (usize, &Var)| Scalar::gather(var.ty, rows.iter().map(|row| &row[index]));
                 once(batch_of(metered(|| vars.iter().enumerate().map(column).collect::<Result<_>>())??, rows.len()))
