@@ -258,11 +258,11 @@ impl Cadence {
         if has_run { left } else { left.max(self.spacing()) }.min(self.settings.fixed_interval())
     }
 
-    /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so a busy
-    /// cluster pays it as seldom as the promise allows: if it has the time, so that the next may take twice as long.
+    /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so it is paid seldom.
+    /// But a cluster that has the time keeps a period and an epoch within one deadline, and so has another in reserve for a bad moment.
     fn spacing(&self) -> Duration {
         let took = self.data_epoch_took;
-        let with_reserve = (2 * EPOCH_DEADLINE).saturating_sub(2 * took).max(took * 4 / 3);
+        let with_reserve = EPOCH_DEADLINE.saturating_sub(took).max(took * 7 / 5);
         (took * DATA_EPOCH_SPACING).min(with_reserve).min(MAX_PERIOD)
     }
 
@@ -339,7 +339,7 @@ mod tests {
     #[test]
     fn costly_data_epochs_are_spaced_out_as_far_as_two_seconds() {
         assert_eq!(play(1000, 300, 100, false), (25, 25, 1600));
-        assert_eq!(play(1000, 900, 100, false), (15, 15, 3000));
+        assert_eq!(play(1000, 900, 100, false), (22, 22, 2350));
         assert_eq!(play(1000, 1500, 100, false), (15, 15, 3600));
     }
 

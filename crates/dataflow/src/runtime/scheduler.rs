@@ -191,7 +191,7 @@ impl Scheduler {
     ///
     /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
     ///
-    /// While any new or shed view has fallen behind, those follow, oldest first too. By equal turns among more of them than
+    /// While any new or shed view is losing ground, those follow, oldest first too. By equal turns among more of them than
     /// fit, none would ever catch up.
     fn urgent(
         &self,
@@ -201,7 +201,7 @@ impl Scheduler {
     ) -> impl Iterator<Item = (usize, RelationId)> {
         let is_urgent = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| self.is_urgent(build));
         let needs_room = move |id: &RelationId| matches!(views[id].overrun(), None | Some(Overrun::Overload));
-        let is_scarce = unfinished.iter().any(|id| needs_room(id) && !views[id].has_seen(state, self.lags.stale()));
+        let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
         let ranks = || self.running.iter().filter_map(|running| running.rank);
         // Steps of a lower rank keep none out, as the executor has them wait.
         let has_slot = move |&(rank, _): &(usize, _)| {
@@ -212,6 +212,13 @@ impl Scheduler {
         let urgent =
             unfinished.clone().filter(is_urgent).chain(unfinished.filter(move |id| is_scarce && needs_room(id)));
         urgent.enumerate().take_while(has_slot)
+    }
+
+    /// Whether a view is behind for the cost of its changes. One that only has long scans under way is better served by turns, in
+    /// which views share their scans.
+    fn is_losing_ground(&self, view: &View, state: &State) -> bool {
+        view.build.as_ref().is_some_and(|build| build.overrun.is_some() || build.scan_time_owed > ENOUGH_TIME)
+            && !view.has_seen(state, self.lags.stale())
     }
 
     fn max_urgent_steps(&self) -> usize {
@@ -289,11 +296,14 @@ impl Scheduler {
         (FLUSHES_PER_BULK_SHUFFLE * self.host.tuning.sizes.flush_bytes).min(self.host.tuning.output_bytes / 32)
     }
 
-    /// Twice as many as threads, as none is started during an epoch; but no more than half of the memory holds, as the rest
-    /// would only wait for it, and a catch-up behind them.
+    /// Twice as many as threads, as none is started during an epoch.
     fn max_own_steps(&self) -> usize {
-        let Host { threads, tuning, .. } = &self.host;
-        (2 * threads).min(tuning.output_bytes as usize / 2 / tuning.step_bytes()).max(2)
+        (2 * self.host.threads).min(self.steps_that_fit())
+    }
+
+    /// As many as half of the memory holds. The rest would only wait for it, and an urgent step behind them.
+    fn steps_that_fit(&self) -> usize {
+        (self.host.tuning.output_bytes as usize / 2 / self.host.tuning.step_bytes()).max(2)
     }
 
     /// Whether a step of this `view` may start on the worker's own threads. A step can't end within a page, which may take
@@ -301,6 +311,7 @@ impl Scheduler {
     fn has_slot_for(&self, view: RelationId) -> bool {
         let own = || self.slots().filter(|running| running.scanner.is_none());
         let is_left_out = self.slots().count() < MAX_CONCURRENT_STEPS
+            && own().count() <= self.steps_that_fit()
             && !self.running.iter().any(|running| running.view == view && running.scanner.is_none());
         let counted = || own().filter(|running| !is_left_out || self.lags.now() < running.began + ENOUGH_TIME);
         let urgent = counted().filter(|running| running.rank.is_some()).count();
