@@ -33,6 +33,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
 | [executor](executor.md) | one executor for each worker, in place of thread priorities |
 | [trials](trials.md) | admitting and shedding views by running them |
+| [margins](margins.md) | why shedding fed itself, and a deadline in reserve |
 | [commit-clock](commit-clock.md) | when commits come, the one controller, and larger epochs for a cluster that is behind |
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
 | [governor](governor.md) | how backfills were first slowed, and views refused |

@@ -56,7 +56,7 @@ The last four had `--workers 2 --threads 1 --rows 20000000 --standing 60`, a fif
 weights alone, and stopped no backfill on a full cluster. Uploads, fetches and caches are outside the executor, so that stop is back, for views that have had over half a second of each thread.
 
 **That stop did not cure it.** With the stop, and again on a crowded machine, `load-steps` reached **76 s,** and some fifty views trailed; `dc78ed2b` reached 23 s, with nine. Each is one run, and both were exact.
-An earlier build also had a run of `heavy-load` that reached 425 s and refused five views. Neither is traced.
+An earlier build also had a run of `heavy-load` that reached 425 s and refused five views. [Both were traced later](margins.md).
 
 [The day at the target's density](who-goes-first.md#a-day-at-the-targets-density) ran once, with seed 983108296 and fused flows. All 40 views became ready and were exact, and staleness was at most 2.91 s in its 150 s.
 **It reached 6.26 s afterwards,** while all views were read and checked; that was not traced. Views took 24 s at the median and 86 s at most, as their steps got about one core of the four.

@@ -363,6 +363,14 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_view_on_trial_that_runs_first_leaves_the_others_their_time_before_the_deadline() {
+        let mut budget = budget(10, 0);
+        budget.workload.trial = Trial { views: [RelationId(0)].into(), deadline: SECOND * 9 / 5 };
+        budget.reserve(SECOND * 3 / 2);
+        assert_eq!(endless(&budget, 1, 0, 1, Overrun::Overload).await, 300);
+    }
+
     /// A known issue. Stopping it by the wall clock also stopped the views of the test above.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "held for 6000 ms")]
