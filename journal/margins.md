@@ -59,3 +59,8 @@ Both were switches in the builds above.
 Views took 17 s at the median and 53 s at most. Of the four cores, epochs took 0.7, merges and flushes 0.35, and the benchmark's reads, mostly of `seamline.views`, 0.55. Steps got 1.5, and their scans need 172 s of a core in 150 s.
 
 After the burst, views counted as behind only because their long scans held partitions. That put them in strict order, in which no scan is shared. Now only a view that is behind for the cost of its changes does that.
+
+## What remains
+
+- A step that is starved keeps its partitions, and its claim to memory. Of forty costly views, the oldest has waited 35 s for scans that it shared with younger ones.
+- With a disk cache of half the state, lookups take from 0.5 to 2.7 s an epoch. On a crowded machine that test failed one run of three before these changes, and five of eleven with some or all of them.
