@@ -103,6 +103,8 @@ FUNCTIONS = """
     CREATE VIEW labels AS SELECT label(parent), label(id, NULL) AS none, label('3', '!') AS three FROM carriers
     SELECT * FROM labels, answer()
     SELECT km(1.5)
+    CREATE FUNCTION is_new(at timestamptz) RETURNS boolean RETURN at > '2025-01-01'
+    CREATE FUNCTION is_new_here(at timestamptz) RETURNS boolean LANGUAGE sql AS $$ SELECT at > '2025-01-01' $$
     DROP FUNCTION km
     DROP FUNCTION answer(int)
     DROP FUNCTION IF EXISTS answer()
@@ -167,6 +169,10 @@ def test_functions_in_sql(oracle):
         oracle.same(statement)
     oracle.same_as_read_and_view("SELECT label(sum(id)::int), bool_or(is_late(ended)) FROM loads GROUP BY km(carrier)")
     cluster = oracle.cluster
+    in_tokyo = "SELECT is_new('2025-01-01 03:00'), is_new_here('2025-01-01 03:00')"
+    assert cluster.sql("SET timezone = 'Asia/Tokyo'", in_tokyo) == [(False, True)]
+    cluster.sql("CREATE FUNCTION abs(int) RETURNS int RETURN 42; CREATE FUNCTION sum(int) RETURNS int RETURN 43")
+    assert cluster.sql("SELECT abs(1), public.sum(1), * FROM public.abs(1)") == [(1, 43, 42)]
     cluster.sql(
         "CREATE SCHEMA units; SET search_path = units, public; CREATE FUNCTION m(int) RETURNS int RETURN km($1) * 1000",
         "CREATE MATERIALIZED VIEW public.metres AS SELECT m(id) FROM carriers WHERE id = 1",

@@ -27,6 +27,8 @@ pub struct NewFunction {
     pub parameters: Vec<NewColumn>,
     /// The rest, as it is stored.
     pub definition: String,
+    /// Whether its body was a string, whose literals PostgreSQL reads anew in the time zone of each caller.
+    pub is_quoted: bool,
 }
 
 /// What follows a function's parameters.
@@ -37,6 +39,7 @@ pub struct FunctionBody {
     pub expr: Expr,
     /// That as it was written.
     text: String,
+    is_quoted: bool,
 }
 
 impl FunctionBody {
@@ -49,10 +52,10 @@ impl FunctionBody {
 impl Reader<'_> {
     pub(super) fn create_function(&mut self, replace: bool) -> Result<Syntax> {
         let (name, parameters) = (self.name()?, self.function_parameters()?.ok_or_else(|| self.unexpected())?);
-        let FunctionBody { returns, is_strict, text, .. } = self.function_body()?;
+        let FunctionBody { returns, is_strict, text, is_quoted, .. } = self.function_body()?;
         let definition =
             format!("RETURNS {returns} LANGUAGE sql{}\nRETURN {text}", if is_strict { " STRICT" } else { "" });
-        Ok(Syntax::CreateFunction(NewFunction { name, replace, parameters, definition }))
+        Ok(Syntax::CreateFunction(NewFunction { name, replace, parameters, definition, is_quoted }))
     }
 
     pub(super) fn drop_function(&mut self) -> Result<Syntax> {
@@ -101,7 +104,7 @@ impl Reader<'_> {
         while !self.at_end() {
             if self.eat("return") {
                 let (expr, text) = self.written_expr()?;
-                return Ok(FunctionBody { returns, is_strict, expr, text });
+                return Ok(FunctionBody { returns, is_strict, expr, text, is_quoted: false });
             } else if self.eat("language") {
                 refuse([(!self.value()?.eq_ignore_ascii_case("sql"), "a function in a language other than SQL")])?;
             } else if self.eat("strict") || self.eat("returns null on null input") {
@@ -132,6 +135,6 @@ impl Reader<'_> {
             refuse([(body.parser.peek_token_ref().token != Token::EOF, MORE)]).map(|()| written)
         };
         let (expr, text) = read().map_err(|error| seamline_core::Error { position: None, ..error })?;
-        Ok(FunctionBody { returns, is_strict, expr, text })
+        Ok(FunctionBody { returns, is_strict, expr, text, is_quoted: true })
     }
 }

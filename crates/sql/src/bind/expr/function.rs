@@ -51,12 +51,12 @@ impl Binder<'_> {
         })
     }
 
-    /// A function's name, with its schema unless that is `pg_catalog` or `public`; and where it is written.
+    /// A function's name, with its schema unless a built-in one may be meant; and where it is written.
     pub(in crate::bind) fn function_name(&self, written: &ast::ObjectName) -> Result<(String, Location)> {
-        let (schema, name, at) = self.qualified(written)?;
+        let ((schema, name, at), is_users) = (self.qualified(written)?, self.is_users_function(written)?);
         Ok((
             schema
-                .filter(|schema| schema != "pg_catalog" && schema != "public")
+                .filter(|schema| is_users || schema != "pg_catalog" && schema != "public")
                 .map_or(name.clone(), |schema| format!("{schema}.{name}")),
             at,
         ))

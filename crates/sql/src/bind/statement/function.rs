@@ -15,6 +15,7 @@ use crate::bind::expr::Value;
 use crate::bind::expr::coerce::is_implicit;
 use crate::bind::expr::signature::undefined;
 use crate::bind::expr::time::declared_column;
+use crate::bind::expr::zone::Zones;
 use crate::error::{
     DUPLICATE_FUNCTION, INVALID_FUNCTION_DEFINITION, TYPE_MISMATCH, UNDEFINED_FUNCTION, refuse, unsupported,
 };
@@ -53,7 +54,8 @@ impl<'a> Binder<'a> {
 
     pub(in crate::bind) fn create_function(&mut self, new: &NewFunction) -> Result<Command> {
         let (name, columns) = (self.new_name(&new.name)?, parameters(&new.parameters)?);
-        let sql = Sql { text: new.definition.clone(), ..Sql::default() };
+        let zone = (!new.is_quoted).then(|| self.zones.literals.clone().unwrap_or("UTC".into()));
+        let sql = Sql { text: new.definition.clone(), zone, ..Sql::default() };
         let (schema, name) = split(&name);
         let mut function = Relation::new(qualify(schema, &format!("{name}()")), columns, Kind::PlainView(sql.clone()));
         if let Some((_, old)) = self.find(&function.name) {
@@ -115,6 +117,17 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// Whether a name has the schema of a user's function, so that no built-in one can be meant.
+    pub(in crate::bind) fn is_users_function(&self, written: &ObjectName) -> Result<bool> {
+        let has_schema = self.qualified(written)?.0.is_some_and(|schema| self.context.catalog.has_schema(&schema));
+        Ok(has_schema && self.find_function(written)?.is_some_and(|(id, _)| self.may_call(id)))
+    }
+
+    /// Stored SQL calls only the functions that it is known to depend on.
+    fn may_call(&self, function: RelationId) -> bool {
+        !self.is_stored || self.stored_references.iter().any(|it| it.relation == function)
+    }
+
     /// A call of the user's function with this name, if there is one.
     pub(in crate::bind) fn inline_function(
         &mut self,
@@ -122,7 +135,7 @@ impl<'a> Binder<'a> {
         values: Vec<Value>,
     ) -> Result<Option<Scalar>> {
         let Some((id, function)) = self.find_function(written)? else { return Ok(None) };
-        if self.is_stored && self.stored_references.iter().all(|it| it.relation != id) {
+        if !self.may_call(id) {
             return Err(unsupported("a user's function in a DEFAULT"));
         }
         let fits = |(value, parameter): (&Value, _)| value.ty().is_none_or(|ty| is_implicit(ty, Type::of(parameter)));
@@ -144,7 +157,10 @@ impl<'a> Binder<'a> {
             references.push((Reference { is_literal: true, columns: Vec::new(), ..called }, Vec::new()));
         }
 
-        let (sql, zones) = (function.sql().expect("its definition"), self.zones.clone());
+        let (sql, mut zones) = (function.sql().expect("its definition"), self.zones.clone());
+        if sql.zone.is_some() {
+            zones.literals = Zones::all(sql.zone.clone()).literals;
+        }
         let (value, clocks) = self.apart(&definition::query(sql, self.context.catalog), |binder| {
             (binder.zones, binder.stored_references) = (zones, sql.references.clone());
             Ok((binder.function_body(function, arguments)?, std::mem::take(&mut binder.scope().subqueries)))
