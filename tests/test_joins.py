@@ -64,6 +64,20 @@ def test_a_view_with_a_broadcast_join_stops_failing_once_the_bad_row_is_gone(clu
         oracle.run("UPDATE facts SET x = 1 WHERE id = 1", "SELECT * FROM v")
 
 
+def test_a_group_join_takes_expressions_that_can_fail_and_fails_for_groups_without_a_match_too(cluster, oracle):
+    oracle.run("CREATE TABLE facts (id int PRIMARY KEY, d int, x int)", "CREATE TABLE dim (id int PRIMARY KEY)")
+    oracle.run("INSERT INTO facts SELECT i, i % 10, 1 FROM generate_series(1, 100) i", "INSERT INTO dim VALUES (1), (2), (20)")
+    query = "SELECT id, total, share FROM dim LEFT JOIN (SELECT d, sum(x) total, 100 / sum(x) AS share FROM facts GROUP BY d) g ON d = id"
+    assert "group join" in explain(cluster, query)
+    oracle.create_views({"v": query})
+    cluster.await_ready("v")
+    for group in [1, 7]:
+        oracle.run(f"UPDATE facts SET x = 0 WHERE d = {group}")
+        with refused("22012"):
+            cluster.sql("SELECT * FROM v")
+        oracle.run(f"UPDATE facts SET x = 2 WHERE d = {group}", "SELECT * FROM v")
+
+
 def test_an_error_in_the_work_of_one_view_does_not_restart_the_cluster_for_ever(launch):
     """The join's keys for one page of its large side are more than an array of values may hold. The view follows all the same."""
     cluster = launch(workers=1, memory="2GiB")

@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use seamline_core::expr::Expr;
 use seamline_core::plan::{JoinKind, Plan};
-use seamline_store::ArrangementId;
+use seamline_store::{ArrangementId, Layout};
 
 use super::join::Part;
 use super::lower::{Lowering, Stream};
@@ -36,13 +36,16 @@ impl Lowering<'_> {
         let (aggregate, right_inputs) = (aggregate.clone(), self.flows[*flow].inputs.clone());
         let pair_for = |key| on.iter().copied().find(|pair| origin(projections, pair.1) == Some(key));
         let on: Vec<_> = (0..on.len()).map(pair_for).collect::<Option<_>>()?;
-        // A filter on the groups would keep most of their changes from the left rows. An expression that can fail has to
-        // meet the groups without a match too.
+        // A filter on the groups would keep most of their changes from the left rows.
         if self.layout(right_inputs[0]).key().len() != on.len()
-            || !projections.iter().all(|it| matches!(it, Transform::Project(_)) && !it.can_fail())
+            || !projections.iter().all(|it| matches!(it, Transform::Project(_)))
             || self.in_stored_order(on.clone(), &left, |pair| pair.0) != on
         {
             return None;
+        }
+        // An expression that can fail has to meet the groups without a match too. Only their number is stored.
+        if projections.iter().any(Transform::can_fail) {
+            self.arrange_once(&right.clone().select(&[]), Layout::new(Vec::new(), &[], &[]));
         }
 
         let key = Vec::from_iter(on.iter().map(|pair| pair.0));
