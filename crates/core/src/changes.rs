@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::{concat, take};
+use arrow::compute::concat;
 use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ipc::{self, column_bytes};
+use crate::take::take;
 
 /// A batch of weighted rows.
 #[derive(Clone, Debug, PartialEq)]
@@ -72,7 +73,7 @@ impl Changes {
     /// The rows at `indices`, in that order.
     pub fn take(&self, indices: &UInt32Array) -> Self {
         Self {
-            columns: self.columns.iter().map(|column| take(column, indices, None).expect("rows in range")).collect(),
+            columns: self.columns.iter().map(|column| take(column, indices)).collect(),
             weights: indices.values().iter().map(|&row| self.weights[row as usize]).collect(),
         }
     }
@@ -99,7 +100,7 @@ impl Changes {
             let mut rows = self.take(&part.iter().map(|&(row, _)| row as u32).collect());
             rows.columns.extend(lists.iter().map(|list| {
                 let indices = UInt32Array::from_iter(part.iter().map(|&(row, place)| elements(list, row).nth(place)));
-                take(list.as_list::<i32>().values(), &indices, None).expect("elements in range")
+                take(list.as_list::<i32>().values(), &indices)
             }));
             (!part.is_empty()).then_some(rows)
         })

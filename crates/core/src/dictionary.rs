@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, UInt32Array};
-use arrow::compute::{nullif, take};
+use arrow::compute::nullif;
 use arrow::datatypes::{DataType, UInt32Type};
 
 use crate::Changes;
+use crate::take::take;
 
 /// A dictionary-encoded column.
 pub type Encoded = DictionaryArray<UInt32Type>;
@@ -35,18 +36,20 @@ pub fn gather(column: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
         DataType::Utf8 | DataType::Binary | DataType::LargeBinary if column.null_count() == 0 => {
             encode(rows.clone(), column.clone())
         }
-        _ => take(column, rows, None).expect("rows in range"),
+        _ => take(column, rows),
     }
 }
 
-/// A dictionary's values, with NULL in place of each that no row has.
+/// A dictionary's values, with NULL in place of each that no row has. No row may be NULL.
 pub fn used_entries(column: &Encoded) -> ArrayRef {
-    nullif(column.values(), &BooleanArray::new(!&column.occupancy(), None)).expect("a flag for each value")
+    let mut is_unused = vec![true; column.values().len()];
+    column.keys().values().iter().for_each(|&code| is_unused[code as usize] = false);
+    nullif(column.values(), &BooleanArray::from(is_unused)).expect("a flag for each value")
 }
 
 /// The plain column with the same values.
 pub fn decode(column: &ArrayRef) -> ArrayRef {
-    as_encoded(column).map_or(column.clone(), |it| take(it.values(), it.keys(), None).expect("codes in range"))
+    as_encoded(column).map_or(column.clone(), |it| take(it.values(), it.keys()))
 }
 
 impl Changes {

@@ -28,6 +28,7 @@ pub mod source_writer;
 pub mod statistics;
 pub mod stored_type;
 pub mod subscription;
+pub mod take;
 pub mod terms;
 pub mod user;
 pub mod write;

@@ -6,9 +6,10 @@ use arrow::array::{
     Array, ArrayRef, ArrowNativeTypeOp, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, UInt32Array,
 };
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{filter, take};
+use arrow::compute::filter;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use seamline_core::Changes;
+use seamline_core::take::take;
 use seamline_core::terms::{self, Term};
 
 use crate::Layout;
@@ -42,7 +43,7 @@ pub(crate) fn add_up<T: Copy>(
         firsts = filter(&firsts, &matters).expect("a mark for each").as_primitive().clone();
         totals = totals.filter(&matters);
     }
-    let ordered = ordered.iter().map(|column| take(column, &firsts, None).expect("rows in range"));
+    let ordered = ordered.iter().map(|column| take(column, &firsts));
     let lead = firsts.values().iter().map(|&row| lead[row as usize]).collect();
     (lead, Changes { columns: ordered.chain(totals.columns).collect(), weights: totals.weights })
 }

@@ -492,6 +492,11 @@ fn pack_strings(column: &Column, rows: Range<usize>, out: &mut Vec<u8>) -> Strin
     if repeats {
         StringPlanes::pack(dictionary.entries, Some(&codes), out)
     } else {
-        StringPlanes::pack(column.map_strings(rows, |string| string.bytes()), None, out)
+        match (column.values, column.nulls) {
+            (Values::Text(all), None) => StringPlanes::pack_adjacent(all.value_offsets(), all.value_data(), out),
+            (Values::Binary(all), None) => StringPlanes::pack_adjacent(all.value_offsets(), all.value_data(), out),
+            (Values::LargeBinary(all), None) => StringPlanes::pack_adjacent(all.value_offsets(), all.value_data(), out),
+            _ => StringPlanes::pack(column.map_strings(rows, |string| string.bytes()), None, out),
+        }
     }
 }

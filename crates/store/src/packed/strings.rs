@@ -27,6 +27,16 @@ impl StringPlanes {
         Self { offsets, entries, codes: codes.map(|codes| Plane::pack(codes, None, out)), longest }
     }
 
+    /// Appends a string for each row, from `bytes` that have them end to end between these `offsets`.
+    pub fn pack_adjacent(offsets: &[impl Copy + Into<i64>], bytes: &[u8], out: &mut Vec<u8>) -> Self {
+        let (first, entries) = (offsets[0].into(), offsets.len() - 1);
+        let shift = out.len() as i64 - first;
+        out.extend_from_slice(&bytes[first as usize..offsets[entries].into() as usize]);
+        let offsets = Vec::from_iter(offsets.iter().map(|&offset| offset.into() + shift));
+        let longest = offsets.windows(2).map(|ends| ends[1] - ends[0]).max().unwrap_or(0) as usize;
+        Self { offsets: Plane::pack(&offsets, None, out), entries, codes: None, longest }
+    }
+
     pub fn fits(self, rows: usize, len: usize) -> bool {
         self.entries <= rows
             && self.offsets.fits(self.entries + 1, len)
