@@ -76,6 +76,8 @@ fn by_vectors<T: ArrowNativeType>(values: &[T], words: &[u64], count: usize) -> 
     const VECTOR_BYTES: usize = 64;
     /// Under one value in so many is quicker to pick one by one.
     const SPARSE: usize = 32;
+    /// Each mask of four bits, with every bit twice.
+    const DOUBLED: [u8; 16] = [0, 3, 12, 15, 48, 51, 60, 63, 192, 195, 204, 207, 240, 243, 252, 255];
 
     #[target_feature(enable = "avx512f,popcnt")]
     fn compress<T: ArrowNativeType>(chunks: &[[T; 64]], words: &[u64], count: usize) -> Vec<T> {
@@ -89,6 +91,7 @@ fn by_vectors<T: ArrowNativeType>(values: &[T], words: &[u64], count: usize) -> 
                 unsafe {
                     let all = _mm512_loadu_si512(vector.as_ptr().cast());
                     let chosen = match lanes {
+                        4 => _mm512_mask_compress_epi64(all, DOUBLED[bits as usize], all),
                         8 => _mm512_mask_compress_epi64(all, bits as u8, all),
                         _ => _mm512_mask_compress_epi32(all, bits as u16, all),
                     };
@@ -103,7 +106,7 @@ fn by_vectors<T: ArrowNativeType>(values: &[T], words: &[u64], count: usize) -> 
     }
 
     let (chunks, _) = values.as_chunks();
-    let pays = matches!(size_of::<T>(), 4 | 8) && !chunks.is_empty() && count * SPARSE > values.len();
+    let pays = matches!(size_of::<T>(), 4 | 8 | 16) && !chunks.is_empty() && count * SPARSE > values.len();
     let is_supported = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt");
     // SAFETY: the processor has those instructions.
     (pays && is_supported).then(|| (unsafe { compress(chunks, words, count) }, chunks.len()))

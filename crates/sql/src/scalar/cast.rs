@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute;
-use arrow::datatypes::Decimal128Type;
+use arrow::datatypes::{ArrowNativeType, Decimal128Type};
 use num_traits::NumCast;
 use seamline_core::{Result, SqlState};
 
 use super::arithmetic::check_float;
 use crate::value::json::{Document, Jsonb, Kind};
-use crate::value::rows::{Input, Output, Rows, reader};
+use crate::value::rows::{Input, Output, Rows, decimals_fit, reader};
 use crate::value::time::DAY;
 use crate::value::{Interval, Lists, Numeric, Type, parse_char, print_char};
 
@@ -80,21 +80,25 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         (SmallInt, Oid(_)) => rows.map(|number: i16| Ok(number as u32 as i64)),
         (Int, Oid(_)) => rows.map(|number: i32| Ok(number as u32 as i64)),
         (Oid(_), Int) => rows.map(|oid: i64| Ok(oid as i32)),
-        (Date, _) => rows.map(|days: i32| Ok(days as i64 * DAY)),
-        (_, Date) => rows.map(|micros: i64| Ok(micros.div_euclid(DAY) as i32)),
+        (Date, _) => rows.map_all(|days: i32| (days as i64).wrapping_mul(DAY)),
+        (_, Date) => rows.map_all(|micros: i64| micros.div_euclid(DAY) as i32),
         (Boolean, _)
         | (_, Boolean)
         | (SmallInt, Int)
         | (SmallInt | Int, BigInt)
         | (BigInt, Timestamp | TimestampTz)
         | (SmallInt | Int | BigInt, Real | Double) => Ok(compute::cast(array, &to.data_type())?),
-        (SmallInt, _) => from_scaled::<i16>(0, rows),
-        (Int, _) => from_scaled::<i32>(0, rows),
-        (BigInt | Oid(_), _) => from_scaled::<i64>(0, rows),
+        (SmallInt, _) => from_scaled::<i16>(from, rows),
+        (Int, _) => from_scaled::<i32>(from, rows),
+        (BigInt | Oid(_), _) => from_scaled::<i64>(from, rows),
         (Decimal { scale, .. }, Decimal { scale: to_scale, .. }) if scale == to_scale && is_safe(from, to) => {
             Ok(Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(to.data_type())))
         }
-        (Decimal { scale, .. }, _) => from_scaled::<i128>(scale, rows),
+        (Decimal { scale: scale @ ..=22, .. }, Double) if decimals_fit(array, f64::MANTISSA_DIGITS) => {
+            let unit = 10i128.pow(scale.into()) as f64;
+            rows.map_all(|value: i128| value as i64 as f64 / unit)
+        }
+        (Decimal { .. }, _) => from_scaled::<i128>(from, rows),
         (Real, _) => from_float::<f32>(f32::DIGITS, rows),
         (Double, _) => from_float::<f64>(f64::DIGITS, rows),
         (Numeric, Real) => rows.map(|value: self::Numeric| to.parse_float::<f32>(&value.to_string())),
@@ -126,11 +130,15 @@ fn to_scaled<'a, A: Input<'a>>(rows: Rows<'a>, convert: impl Fn(A) -> Result<i12
     }
 }
 
-fn from_scaled<'a, A: Input<'a> + Into<i128>>(scale: u8, rows: Rows<'a>) -> Result<ArrayRef> {
-    let to = rows.1;
+fn from_scaled<'a, A: Input<'a> + ArrowNativeType + Into<i128>>(from: Type, rows: Rows<'a>) -> Result<ArrayRef> {
+    let (to, scale) = (rows.1, from.digits().map_or(0, |(_, scale)| scale));
     let number = |value: A| Numeric::new(value.into(), scale.into());
     match (to, to.digits()) {
         (Type::Oid(_), _) => to_scaled(rows, |value: A| Ok(value.into())),
+        (Type::Decimal { scale: to_scale, .. }, _) if is_safe(from, to) => {
+            let factor = 10i128.pow((to_scale - scale).into());
+            rows.map_all(|value: A| value.into().wrapping_mul(factor))
+        }
         (_, Some((_, to_scale))) if to_scale == scale => to_scaled(rows, |value: A| Ok(value.into())),
         (_, Some((_, to_scale))) if to_scale > scale => {
             let factor = 10i128.pow((to_scale - scale).into());

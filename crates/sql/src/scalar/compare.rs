@@ -9,7 +9,7 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 use seamline_core::Result;
 
 use super::Comparison;
-use crate::value::rows::{Operand, natives};
+use crate::value::rows::{Operand, decimals_fit, natives};
 
 pub(super) fn compare(comparison: Comparison, a: &ArrayRef, b: &ArrayRef) -> Result<BooleanArray> {
     if let Some(holds) = with_constant(comparison, a, b) {
@@ -54,6 +54,13 @@ fn with_constant(comparison: Comparison, values: &ArrayRef, constant: &ArrayRef)
         DataType::Int16 => by_rank::<i16>(comparison, both, i64::from)?,
         DataType::Int32 | DataType::Date32 => by_rank::<i32>(comparison, both, i64::from)?,
         DataType::Int64 | DataType::Timestamp(..) => by_rank::<i64>(comparison, both, i64::from)?,
+        // Saturating keeps each value on its side of a constant that is well within the range.
+        DataType::Decimal128(..) if decimals_fit(constant, i64::BITS - 1) => {
+            by_rank(comparison, both, |value: i128| {
+                let (high, low) = ((value >> 64) as i64, value as i64);
+                if high == low >> 63 { low } else { i64::MAX ^ high >> 63 }
+            })?
+        }
         DataType::Float64 => by_rank(comparison, both, |bits: i64| bits ^ (bits >> 63 & i64::MAX))?,
         DataType::Utf8 if matches!(comparison, Comparison::Equal | Comparison::NotEqual) => {
             are_equal(values.as_string(), constant.as_string::<i32>().value(0).as_bytes())
@@ -97,7 +104,7 @@ fn are_equal(texts: &StringArray, wanted: &[u8]) -> BooleanBuffer {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{Float64Array, Int32Array, Int64Array, UInt32Array};
+    use arrow::array::{Decimal128Array, Float64Array, Int32Array, Int64Array, UInt32Array};
     use arrow::compute::take;
 
     use super::Comparison::*;
@@ -105,7 +112,8 @@ mod tests {
 
     #[test]
     fn a_constant_compares_as_a_column_of_it_does() {
-        let edges: [ArrayRef; 3] = [
+        let edges: [ArrayRef; 4] = [
+            Arc::new(Decimal128Array::from(vec![-1 << 100, -1 << 63, -1 << 62, 0, 1, (1 << 62) - 1, 1 << 63, 1 << 64])),
             Arc::new(Int64Array::from(vec![Some(i64::MIN), Some(-1), None, Some(0), Some(i64::MAX)])),
             Arc::new(Int32Array::from(vec![i32::MIN, -1, 0, 1, i32::MAX])),
             Arc::new(Float64Array::from(vec![f64::NEG_INFINITY, -1.5, -0.5, 0.0, 2.0, f64::INFINITY, f64::NAN])),

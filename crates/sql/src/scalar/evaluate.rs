@@ -4,23 +4,24 @@
 //! or `COALESCE` that can fail is shown just the rows that reach it; one that can't is quicker to run on them all.
 
 use std::hash::Hash;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, UInt32Array, make_array, new_empty_array};
 use arrow::buffer::{BooleanBuffer, Buffer};
-use arrow::compute::kernels::zip::zip;
-use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene, take};
+use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::common::HashSet;
 use recursive::recursive;
 use seamline_core::cancel::checkpoint;
+use seamline_core::take::take;
 use seamline_core::{Result, SqlState};
 
 use super::compare::compare;
 use super::sums::{numerics_to_terms, small_numerics_to_terms};
 use super::{Calendar, Comparison, Function, Math, Node, Scalar, Sums, cast, position};
 use crate::error::DATA_EXCEPTION;
-use crate::value::rows::{self, Input, Operand, Output, Rows};
+use crate::value::rows::{self, Input, Output, Rows};
 use crate::value::{Type, key};
 
 /// A column of `rows` rows, from one or from a constant.
@@ -31,7 +32,7 @@ fn broadcast(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
     let bytes = rows::string_bytes(&array) * rows;
     rows::check_column(bytes)?;
     checkpoint(bytes);
-    Ok(take(&array, &UInt32Array::from_value(0, rows), None)?)
+    Ok(take(&array, &UInt32Array::from_value(0, rows)))
 }
 
 fn valid(array: &dyn Array) -> BooleanBuffer {
@@ -68,13 +69,6 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
         (DataType::Boolean, _) => {
             return Ok(Arc::new(BooleanArray::new(bits(&|side| side.as_boolean().values().clone()), nulls())));
         }
-        (DataType::Utf8, _) => {
-            let sides = [otherwise, then].map(rows::reader::<&str>);
-            return Output::collect(
-                Type::Text,
-                mask.iter().enumerate().map(|(row, is_set)| Ok(sides[usize::from(is_set)](row))),
-            );
-        }
         (_, Some(4)) => fixed::<i32>(&mask, then, otherwise),
         (_, Some(8)) => fixed::<i64>(&mask, then, otherwise),
         (_, Some(16)) => fixed::<i128>(&mask, then, otherwise),
@@ -85,7 +79,13 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
             let bytes = copies.map(|(side, rows)| rows::string_bytes(side) * rows).sum();
             rows::check_column(bytes)?;
             checkpoint(bytes);
-            return Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?);
+            let [last_then, last_otherwise] = [then, otherwise].map(|side| side.len() as u32 - 1);
+            let place = |(is_set, row): (bool, u32)| {
+                select_unpredictable(is_set, row.min(last_then), last_then + 1 + row.min(last_otherwise))
+            };
+            let places = UInt32Array::from(Vec::from_iter(mask.iter().zip(0..).map(place)));
+            let chosen = take(&concat(&[then, otherwise])?, &places);
+            return rows::check_column(rows::string_bytes(&chosen)).map(|()| chosen);
         }
     };
     let data = ArrayData::builder(then.data_type().clone()).len(mask.len()).add_buffer(values);
@@ -242,7 +242,7 @@ impl Scalar {
         }
         let mut places = vec![0; mask.len()];
         mask.set_indices().zip(0..).for_each(|(row, place)| places[row] = place);
-        Ok(take(&values, &UInt32Array::new(places.into(), Some(mask.clone().into())), None)?)
+        Ok(take(&values, &UInt32Array::new(places.into(), Some(mask.clone().into()))))
     }
 }
 

@@ -70,7 +70,7 @@ fn offset(text: &str, count: i64) -> usize {
 }
 
 fn length(text: &str) -> i64 {
-    text.chars().count() as i64
+    (if text.is_ascii() { text.len() } else { text.chars().count() }) as i64
 }
 
 /// The most bytes that a text takes in any of PostgreSQL's encodings.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::arithmetic::check_float;
 use super::sketch;
 use crate::error::LIMIT_EXCEEDED;
-use crate::value::rows::{Input, Rows, length, reader, write_bytes};
+use crate::value::rows::{Input, Rows, decimals_fit, length, reader, write_bytes};
 use crate::value::{Interval, Numeric, Rounding, SmallNumeric, Type, power_of_ten};
 
 /// The powers of two that share a bucket. With 53 bits of mantissa, an amount then has at most 64.
@@ -67,13 +67,16 @@ impl Sums {
     pub(super) fn apply(self, from: Type, rows: Rows) -> Result<ArrayRef> {
         let flip = |bits: i64| bits ^ ((bits >> 63) as u64 >> 1) as i64;
         match (self, from, rows.1) {
-            (Self::ToTerms, Type::Double, _) => to_terms(values(rows), |value, terms| terms.push(float_term(value))),
+            (Self::ToTerms, Type::Double, _) => write_bytes::<BinaryType, _>(values(rows).map(Ok), |value, out| {
+                terms::append(float_term(value), out);
+                Ok(())
+            }),
             (Self::ToTerms, Type::Numeric, _) => to_terms(values(rows), numeric_terms),
             (Self::ToTerms, ..) => to_terms(values(rows), |it: Interval, terms| terms.extend((0..).zip(it.parts()))),
             (Self::ProductToTerms, ..) => {
                 let [a, b] = [0, 1].map(|index| reader::<f64>(&rows.0[index]));
                 write_bytes::<BinaryType, _>((0..length(rows.0)).map(|row| Ok(a(row).zip(b(row)))), |(a, b), out| {
-                    terms::encode(&mut product_terms(a, b), out);
+                    product_terms(a, b).into_iter().for_each(|term| terms::append(term, out));
                     Ok(())
                 })
             }
@@ -89,6 +92,15 @@ impl Sums {
             (Self::FromTerms, _, Type::Double) => rows.map(float_sum),
             (Self::FromTerms, _, Type::Numeric) => rows.map(|sum| Ok(numeric_sum(sum))),
             (Self::FromTerms, ..) => rows.map(|sum| Interval::checked([0, 1, 2].map(|part| amount(sum, part)))),
+            (Self::Limb { index, is_top }, ..) if rows.0.iter().all(|factors| decimals_fit(factors, i64::BITS)) => {
+                let product = |a: i128, b: i128| i128::from(a as i64) * i128::from(b as i64);
+                let mask = if is_top { -1 } else { i128::from(u64::MAX) };
+                match index {
+                    0 => rows.zip(|a, b| product(a, b) & mask),
+                    1 => rows.zip(|a, b| product(a, b) >> 64 & mask),
+                    _ => rows.zip(|a, b| product(a, b) >> 127 & mask),
+                }
+            }
             (Self::Limb { index, is_top }, ..) => rows.zip(|a, b| {
                 let shift = 64 * index;
                 let limb = match (i64::try_from(a), i64::try_from(b)) {
@@ -142,6 +154,7 @@ fn amount(sum: &[u8], bucket: i32) -> i128 {
     terms::decode(sum).find(|term| term.0 == bucket).map_or(0, |term| term.1)
 }
 
+#[inline]
 fn float_term(value: f64) -> Term {
     match value {
         _ if value.is_nan() => (NAN, 1),
@@ -158,7 +171,7 @@ fn binary_term(mantissa: i128, exponent: i32) -> Term {
     (exponent.div_euclid(BUCKET_BITS), mantissa << exponent.rem_euclid(BUCKET_BITS))
 }
 
-/// The product of two mantissas is two mantissas long. A factor that is not finite shows in its own sum.
+/// The product of two mantissas is two mantissas long, in rising buckets. A factor that is not finite shows in its own sum.
 fn product_terms(a: f64, b: f64) -> [Term; 2] {
     const BITS: i32 = f64::MANTISSA_DIGITS as i32;
     let [a, b] = [a, b].map(f64::integer_decode);

@@ -8,10 +8,10 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, Datum, GenericByteArray, GenericByteBuilder, NullBufferBuilder,
-    OffsetBufferBuilder, OffsetSizeTrait, make_array,
+    Array, ArrayData, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, Datum, GenericByteArray,
+    GenericByteBuilder, OffsetSizeTrait, make_array,
 };
-use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
@@ -40,10 +40,25 @@ pub fn natives<T: ArrowNativeType>(array: &dyn Array) -> ScalarBuffer<T> {
     ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len())
 }
 
+/// Whether all of a column's decimals fit in so many `bits` with their sign, those that NULLs hide too.
+pub fn decimals_fit(array: &dyn Array, bits: u32) -> bool {
+    natives::<i128>(array).iter().fold(0, |all, value| all | value ^ value >> 127) >> (bits - 1) == 0
+}
+
 /// The reverse of [`natives`].
 pub fn from_natives<T: ArrowNativeType>(ty: Type, values: Vec<T>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
     let data = ArrayData::builder(ty.data_type()).len(values.len()).add_buffer(values.into()).nulls(nulls);
     Ok(make_array(data.build()?))
+}
+
+/// The NULLs of a column of `len` rows, given which rows they are. Listing those costs the other rows nothing.
+fn nulls_at(rows: Vec<usize>, len: usize) -> Option<NullBuffer> {
+    (!rows.is_empty()).then(|| {
+        let mut is_valid = BooleanBufferBuilder::new(len);
+        is_valid.append_n(len, true);
+        rows.into_iter().for_each(|row| is_valid.set_bit(row, false));
+        is_valid.finish().into()
+    })
 }
 
 macro_rules! native {
@@ -56,15 +71,18 @@ macro_rules! native {
         }
 
         impl Output for $native {
+            #[inline]
             fn collect(ty: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
-                let mut natives = Vec::with_capacity(values.size_hint().0);
-                let mut nulls = NullBufferBuilder::new(natives.capacity());
+                let (mut natives, mut nulls) = (Vec::with_capacity(values.size_hint().0), Vec::new());
                 for value in values {
                     let value = value?;
-                    nulls.append(value.is_some());
+                    if value.is_none() {
+                        nulls.push(natives.len());
+                    }
                     natives.push(value.map($canonical).unwrap_or_default());
                 }
-                from_natives::<Self>(ty, natives, nulls.finish())
+                let nulls = nulls_at(nulls, natives.len());
+                from_natives::<Self>(ty, natives, nulls)
             }
         }
     )*};
@@ -118,14 +136,18 @@ impl<'a> Input<'a> for Interval {
 
 impl Output for bool {
     fn collect(_: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
-        let rows = values.size_hint().0;
-        let (mut truths, mut nulls) = (Vec::with_capacity(rows), NullBufferBuilder::new(rows));
+        let (mut truths, mut nulls) = (Vec::with_capacity(values.size_hint().0), Vec::new());
         for value in values {
             let value = value?;
-            nulls.append(value.is_some());
+            if value.is_none() {
+                nulls.push(truths.len());
+            }
             truths.push(value.unwrap_or_default());
         }
-        Ok(Arc::new(BooleanArray::new(BooleanBuffer::collect_bool(truths.len(), |row| truths[row]), nulls.finish())))
+        Ok(Arc::new(BooleanArray::new(
+            BooleanBuffer::collect_bool(truths.len(), |row| truths[row]),
+            nulls_at(nulls, truths.len()),
+        )))
     }
 }
 
@@ -161,17 +183,20 @@ pub fn write_bytes<T: ByteArrayType, V>(
     values: impl Iterator<Item = Result<Option<V>>>,
     mut write: impl FnMut(V, &mut Vec<u8>) -> Result<()>,
 ) -> Result<ArrayRef> {
-    let rows = values.size_hint().0;
-    let (mut bytes, mut ends, mut nulls) = (Vec::new(), OffsetBufferBuilder::new(rows), NullBufferBuilder::new(rows));
+    let (mut bytes, mut ends, mut nulls) = (Vec::new(), vec![T::Offset::default()], Vec::new());
+    ends.reserve(values.size_hint().0);
     for value in values {
-        let (value, start) = (value?, bytes.len());
-        nulls.append(value.is_some());
-        value.map_or(Ok(()), |value| write(value, &mut bytes))?;
+        let start = bytes.len();
+        match value? {
+            Some(value) => write(value, &mut bytes)?,
+            None => nulls.push(ends.len() - 1),
+        }
         check_value(0, bytes.len() - start)?;
         check_column(bytes.len())?;
-        ends.push_length(bytes.len() - start);
+        ends.push(T::Offset::usize_as(bytes.len()));
     }
-    Ok(Arc::new(GenericByteArray::<T>::new(ends.finish(), bytes.into(), nulls.finish())))
+    let nulls = nulls_at(nulls, ends.len() - 1);
+    Ok(Arc::new(GenericByteArray::<T>::new(OffsetBuffer::new(ends.into()), bytes.into(), nulls)))
 }
 
 fn collect_bytes<T: ByteArrayType, V: AsRef<T::Native>>(
@@ -260,6 +285,11 @@ impl<'a> Rows<'a> {
     pub fn map2<A: Input<'a>, B: Input<'a>, R: Output>(self, mut f: impl FnMut(A, B) -> Result<R>) -> Result<ArrayRef> {
         let (a, b) = (reader(&self.0[0]), reader(&self.0[1]));
         self.each(|row| a(row).zip(b(row)).map(|(a, b)| f(a, b)).transpose())
+    }
+
+    /// Like `map`, for a function that is so quick and harmless that it is also given what NULLs hide.
+    pub fn map_all<A: ArrowNativeType, R: ArrowNativeType>(self, f: impl Fn(A) -> R) -> Result<ArrayRef> {
+        from_natives(self.1, natives(&self.0[0]).iter().map(|&a| f(a)).collect(), self.0[0].nulls().cloned())
     }
 
     /// Like `map2`, for a function of decimals that is so quick and harmless that it is also given what NULLs hide.
