@@ -10,6 +10,8 @@ use crate::Tuning;
 
 /// A hash table isn't worth setting up for fewer rows than a full sort's over this.
 const FEWEST_TO_COMBINE: usize = 256;
+/// Rows go to a partitioner once they are a full sort's over this, while they are still in the CPU's cache.
+const FEWEST_TO_DEAL: usize = 16;
 /// A hash table may hold this many batches' bytes.
 const COMBINED_BATCHES: usize = 8;
 /// Hashing stops if the groups seem to be more than this many sorts' rows, as the table would then miss the CPU's cache.
@@ -73,7 +75,12 @@ impl<'a> Buffer<'a> {
             if matches!(self.hashing, Hashing::Untried) && self.waiting_rows > sort_rows / FEWEST_TO_COMBINE {
                 self.start_hashing();
             }
-            let is_full = self.waiting_rows >= sort_rows || self.waiting_bytes >= batch_bytes;
+            let max_rows = if self.partitioner.is_some() && matches!(self.hashing, Hashing::Off) {
+                sort_rows / FEWEST_TO_DEAL
+            } else {
+                sort_rows
+            };
+            let is_full = self.waiting_rows >= max_rows || self.waiting_bytes >= batch_bytes;
             return if is_full { self.sort() } else { Vec::new() };
         };
         combiner.add(changes);
