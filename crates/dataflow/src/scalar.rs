@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_null_array};
-use arrow::compute::{concat, prep_null_mask_filter, take};
-use arrow::datatypes::DataType;
-use seamline_core::dictionary::{Encoded, as_encoded, used_entries};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Date32Array, UInt32Array, new_null_array};
+use arrow::compute::{concat, max, min, prep_null_mask_filter};
+use arrow::datatypes::{DataType, Date32Type};
+use seamline_core::dictionary::{as_encoded, used_entries};
 use seamline_core::expr::{Compiler, Expr, Function};
+use seamline_core::take::take;
 use seamline_core::{Changes, Error, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
@@ -51,13 +52,15 @@ impl Scalar {
             Expr::Call { code, arguments, returns, .. } => {
                 let function = self.function.get_or_init(|| compiler.compile(code)).as_ref().map_err(Error::clone)?;
                 let arguments = rows.project(arguments);
-                let values = match self.dictionary(&arguments) {
-                    Some(encoded) => {
-                        let entries = ipc::batch_of(vec![used_entries(encoded)], encoded.values().len());
-                        take(&function.call(&entries)?, encoded.keys(), None)?
-                    }
-                    None => function.call(&arguments.decoded().to_batch())?,
-                };
+                // An error may be that of an entry which no row has.
+                if let Some((entries, codes)) = self.distinct(&arguments).filter(|_| !function.is_volatile())
+                    && let count = entries.len()
+                    && let Ok(values) = function.call(&ipc::batch_of(vec![entries], count))
+                    && (values.data_type(), values.len()) == (returns, count)
+                {
+                    return Ok(take(&values, &codes));
+                }
+                let values = function.call(&arguments.decoded().to_batch())?;
                 if values.data_type() != returns || values.len() != rows.len() {
                     return Err(SqlState::INTERNAL.error(format!("{} where {returns} was planned", values.data_type())));
                 }
@@ -66,12 +69,21 @@ impl Scalar {
         }
     }
 
-    /// Its one argument, if that is a dictionary on whose entries it is better evaluated than on the rows. The entries that
-    /// belong to no row reach it as NULLs, so it must not be able to fail on those.
-    fn dictionary<'a>(&self, arguments: &'a Changes) -> Option<&'a Encoded> {
+    /// If it has one argument with few values, on which it is better evaluated than on the rows: those, and each row's place among
+    /// them. They are a dictionary's entries, of which the unused are NULL; or all days from the first to the last.
+    fn distinct(&self, arguments: &Changes) -> Option<(ArrayRef, UInt32Array)> {
         let [argument] = &arguments.columns[..] else { return None };
-        let is_smaller = |it: &&Encoded| it.null_count() == 0 && 2 * it.values().len() <= it.len();
-        as_encoded(argument).filter(is_smaller).filter(|_| !self.expr.can_fail() && !self.may_widen())
+        if argument.null_count() > 0 || self.may_widen() {
+            return None;
+        } else if let Some(encoded) = as_encoded(argument) {
+            return (2 * encoded.values().len() <= encoded.len())
+                .then(|| (used_entries(encoded), encoded.keys().clone()));
+        }
+        // A test of a date is nearly always a comparison, which is quicker than a lookup.
+        let days = argument.as_primitive_opt::<Date32Type>().filter(|_| self.data_type(&[]) != DataType::Boolean)?;
+        let (first, last) =
+            min(days).zip(max(days)).filter(|(first, last)| (first.abs_diff(*last) as usize) < days.len() / 2)?;
+        Some((Arc::new(Date32Array::from_iter_values(first..=last)), days.unary(|day| day.abs_diff(first))))
     }
 
     /// See [`Function::bounds`].

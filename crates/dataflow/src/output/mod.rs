@@ -351,13 +351,13 @@ impl<'a> Output<'a> {
         filled.iter().for_each(|rows| self.push(&self.sinks[sink].target, rows));
     }
 
-    /// The filters with which all sinks begin, over the operator's output. None can fail.
+    /// The conjuncts of the filters with which all sinks begin, over the operator's output. None can fail.
     pub fn common_filters(&mut self) -> Arc<[Scalar]> {
         let find = || {
             let mut lists = self.sinks.iter().map(Sink::first_filters);
             let mut common = lists.next().unwrap_or_default();
             lists.for_each(|other| common.retain(|test| other.contains(test)));
-            common.iter().map(Scalar::from).collect()
+            common.iter().flat_map(|test| self.host.compiler.conjuncts(test)).map(|it| Scalar::from(&it)).collect()
         };
         self.common_filters.get_or_insert_with(find).clone()
     }
