@@ -20,6 +20,9 @@ use tracing_subscriber::EnvFilter;
 const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
 const PURGE_DELAY: Duration = Duration::from_secs(1);
+/// The same while the process is far below its memory. A backfill's next stage then reuses what the last has freed, where the
+/// kernel would clear each page again.
+const AMPLE_PURGE_DELAY: Duration = Duration::from_secs(15);
 /// By then freed memory has gone back, as the allocator keeps whole pages four times as long as parts of them.
 const PURGED_WITHIN: Duration = Duration::from_secs(5);
 /// Memory that the cache leaves alone. A few batches under way take this much on a worker of any size, and sooner than
@@ -138,6 +141,7 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     memory::set_limit(memory_bytes as usize);
     let high_water = memory_bytes - BURST_BYTES.clamp(memory_bytes / 8, memory_bytes / 4);
     let (min_cache_bytes, low_water) = (memory_bytes / 32, high_water - memory_bytes / 8);
+    let ample_bytes = low_water.saturating_sub(MAX_GROWTH_BYTES / 2);
     let max_cache_bytes = (memory_bytes.saturating_sub(BURST_BYTES) / 2).max(min_cache_bytes);
     if memory_bytes < MIN_BYTES_FOR_HUGE_PAGES {
         forgo_huge_pages();
@@ -159,12 +163,21 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
         // The most that the cache has held since the last purge. What it has evicted is still resident, and if that counted
         // as other work's, the slightest excess would be taken from the cache again at each look, until it was empty.
         let (mut cache_bytes, mut last_purge) = (0, Instant::now());
+        let mut last_tight = None::<Instant>;
         while let Some(bytes) = held() {
+            last_tight.take_if(|at| at.elapsed() > AMPLE_PURGE_DELAY);
+            if bytes > ample_bytes && last_tight.replace(Instant::now()).is_none() {
+                // What was kept must go before the cache gives way to it.
+                SHORTAGES.fetch_add(1, Relaxed);
+                trim_heap();
+                continue;
+            }
             cache_bytes = watched.stats().memory_bytes.max(cache_bytes);
             let spare_bytes = (cache_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
             // Collecting doesn't reach what other threads' heaps have freed, so they must give that back themselves.
-            let purge_delay = if bytes > high_water { Duration::ZERO } else { PURGE_DELAY };
+            let usual_delay = if last_tight.is_some() { PURGE_DELAY } else { AMPLE_PURGE_DELAY };
+            let purge_delay = if bytes > high_water { Duration::ZERO } else { usual_delay };
             // SAFETY: it only sets a number, which the allocator reads whenever it frees a page.
             unsafe {
                 libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, purge_delay.as_millis() as _)
