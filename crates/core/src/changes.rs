@@ -12,6 +12,7 @@ use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ipc::{self, column_bytes};
+use crate::ones::{are_known_ones, ones};
 use crate::take::take;
 
 /// A batch of weighted rows.
@@ -46,6 +47,9 @@ impl Changes {
 
     /// The sum of the weights.
     pub fn net_rows(&self) -> i64 {
+        if are_known_ones(&self.weights) {
+            return self.len() as i64;
+        }
         self.weights.iter().fold(0, |sum, &weight| sum.wrapping_add(weight))
     }
 
@@ -74,7 +78,15 @@ impl Changes {
     pub fn take(&self, indices: &UInt32Array) -> Self {
         Self {
             columns: self.columns.iter().map(|column| take(column, indices)).collect(),
-            weights: indices.values().iter().map(|&row| self.weights[row as usize]).collect(),
+            weights: self.weights_at(indices),
+        }
+    }
+
+    /// The weights of the rows at `indices`.
+    pub fn weights_at(&self, indices: &UInt32Array) -> ScalarBuffer<i64> {
+        match are_known_ones(&self.weights) {
+            true => ones(indices.len()),
+            false => indices.values().iter().map(|&row| self.weights[row as usize]).collect(),
         }
     }
 
@@ -122,7 +134,11 @@ impl Changes {
             concat(&pieces).expect("parts of the same types")
         };
         let weights: Vec<&[i64]> = parts.iter().map(|part| &*part.weights).collect();
-        Self { columns: (0..parts[0].columns.len()).map(column).collect(), weights: weights.concat().into() }
+        let weights = match weights.iter().all(|weights| weights.is_empty() || are_known_ones(weights)) {
+            true => ones(weights.iter().map(|weights| weights.len()).sum()),
+            false => weights.concat().into(),
+        };
+        Self { columns: (0..parts[0].columns.len()).map(column).collect(), weights }
     }
 
     /// The rows without their weights.

@@ -55,7 +55,7 @@ pub fn decode(column: &ArrayRef) -> ArrayRef {
 impl Changes {
     /// The rows at `indices`, as [`gather`] gives them.
     pub fn gather(&self, indices: &UInt32Array) -> Self {
-        let weights = indices.values().iter().map(|&row| self.weights[row as usize]).collect();
+        let weights = self.weights_at(indices);
         Self { columns: self.columns.iter().map(|column| gather(column, indices)).collect(), weights }
     }
 

@@ -9,6 +9,7 @@ use arrow::compute::{FilterBuilder, FilterPredicate, prep_null_mask_filter};
 use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, DataType};
 use arrow::downcast_primitive_array;
 
+use crate::ones::{are_known_ones, ones};
 use crate::{Changes, dictionary};
 
 impl Changes {
@@ -18,7 +19,11 @@ impl Changes {
         let keep = if keep.nulls().is_some() { &prep_null_mask_filter(keep) } else { keep };
         let words = Vec::from_iter(keep.values().bit_chunks().iter_padded());
         let mask = Mask { words, general: LazyCell::new(|| FilterBuilder::new(keep).optimize().build()) };
-        let weights = compact(&self.weights, &mask.words);
+        let weights = if are_known_ones(&self.weights) {
+            ones(keep.true_count())
+        } else {
+            compact(&self.weights, &mask.words).into()
+        };
         let filter = |column: &ArrayRef| -> ArrayRef {
             let column = column.as_ref();
             downcast_primitive_array!(
@@ -30,7 +35,7 @@ impl Changes {
                 }
             )
         };
-        Self { columns: self.columns.iter().map(filter).collect(), weights: weights.into() }
+        Self { columns: self.columns.iter().map(filter).collect(), weights }
     }
 }
 

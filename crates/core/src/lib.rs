@@ -19,6 +19,7 @@ pub mod index;
 pub mod ipc;
 pub mod login;
 pub mod memory;
+pub mod ones;
 pub mod plan;
 pub mod rights;
 pub mod seed;

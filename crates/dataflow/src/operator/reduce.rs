@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{nullif, take};
+use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Int64Type};
+use seamline_core::ones::ones;
 use seamline_core::plan::Pick;
+use seamline_core::take::take;
 use seamline_core::{Changes, Result};
 use seamline_store::{Layout, Located, Page, Sorted};
 use serde::{Deserialize, Serialize};
@@ -88,13 +90,13 @@ impl Reduce {
         let weight = |(&first, end): (&u32, u32)| totals[end as usize].wrapping_sub(totals[first as usize]);
         let weights = Vec::from_iter(firsts.values().iter().zip(ends).map(weight));
 
-        let first = |column: usize| take(&rows.columns[column], &firsts, None).expect("rows in range");
+        let first = |column: usize| take(&rows.columns[column], &firsts);
         let read = |&(_, reading): &(usize, Reading)| match reading {
             Reading::Value(column) => first(column),
             _ => reading.of_totals(&weights, &[]),
         };
         let columns = layout.key_columns().into_iter().map(first).chain(self.readings.iter().map(read)).collect();
-        let groups = Changes { columns, weights: vec![1; firsts.len()].into() };
+        let groups = Changes { columns, weights: ones(firsts.len()) };
         let exists = BooleanBuffer::collect_bool(weights.len(), |group| weights[group] > 0);
         Some(if exists.count_set_bits() == groups.len() { groups } else { groups.filter(&exists.into()) })
     }
@@ -152,7 +154,7 @@ impl Reduce {
                 Reading::Value(column) => {
                     let first = &firsts[&input];
                     let rows = first.by_key(keys.len()).map(|mut rows| rows.next().map(|row| row as u32));
-                    take(&first.changes.columns[column], &rows.collect::<UInt32Array>(), None).expect("rows in range")
+                    take(&first.changes.columns[column], &rows.collect::<UInt32Array>())
                 }
             });
         }
@@ -160,6 +162,6 @@ impl Reduce {
             Reading::Weight => weights[&0].iter().map(|&weight| weight > 0).collect(),
             _ => firsts[&0].by_key(keys.len()).map(|rows| !rows.is_empty()).collect(),
         };
-        Ok((Changes { columns, weights: vec![1; keys.len()].into() }, exists))
+        Ok((Changes { columns, weights: ones(keys.len()) }, exists))
     }
 }

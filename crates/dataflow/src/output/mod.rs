@@ -28,6 +28,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, 
 use futures::future::BoxFuture;
 use seamline_core::dictionary::decode;
 use seamline_core::expr::Expr;
+use seamline_core::ones::are_known_ones;
 use seamline_core::{Changes, Error, Ownership, Partition, Result, SqlState, batches, memory, terms};
 use seamline_store::{ArrangementId, Layout, Sorted};
 use serde::{Deserialize, Serialize};
@@ -642,7 +643,7 @@ pub(crate) fn multiply(sums: &dyn Array, factors: &[i64]) -> ArrayRef {
 }
 
 fn are_ones(weights: &[i64]) -> bool {
-    weights.iter().fold(0, |others, weight| others | weight ^ 1) == 0
+    are_known_ones(weights) || weights.iter().fold(0, |others, weight| others | weight ^ 1) == 0
 }
 
 fn sum_type(addend: &DataType) -> DataType {
@@ -654,9 +655,12 @@ fn sum_type(addend: &DataType) -> DataType {
 }
 
 fn weigh<T: ArrowPrimitiveType<Native: Into<i128>>>(column: &dyn Array, weights: &[i64]) -> ArrayRef {
-    let values = column.as_primitive::<T>().values().iter().zip(weights);
-    let products = values.map(|(&value, &weight)| value.into().wrapping_mul(weight.into()));
-    Arc::new(Decimal128Array::from_iter_values(products).with_data_type(sum_type(column.data_type())))
+    let values = column.as_primitive::<T>().values().iter();
+    let products: Vec<i128> = match are_known_ones(weights) {
+        true => values.map(|&value| value.into()).collect(),
+        false => values.zip(weights).map(|(&value, &weight)| value.into().wrapping_mul(weight.into())).collect(),
+    };
+    Arc::new(Decimal128Array::from(products).with_data_type(sum_type(column.data_type())))
 }
 
 fn weigh_terms(column: &dyn Array, weights: &[i64]) -> ArrayRef {

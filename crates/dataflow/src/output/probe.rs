@@ -146,7 +146,7 @@ impl Probe {
             } else {
                 let left_rows = UInt32Array::from(Vec::from_iter(is_matched.set_indices_u32()));
                 let right_rows = Vec::from_iter(left_rows.values().iter().map(|&row| found[row as usize]));
-                let weights = left_rows.values().iter().map(|&row| left.weights[row as usize]).collect();
+                let weights = left.weights_at(&left_rows);
                 left = Changes { columns: pairs_of(&left, &left_rows, &right_rows.into()), weights };
             }
             return left;

@@ -1,5 +1,6 @@
 //! Adding up equal rows.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -9,6 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use seamline_core::Changes;
+use seamline_core::ones::are_known_ones;
 use seamline_core::take::take;
 use seamline_core::terms::{self, Term};
 
@@ -27,9 +29,12 @@ pub(crate) fn add_up<T: Copy>(
     let (ordered, sums) = changes.columns.split_at(layout.first_sum());
     let mut totals = Changes { columns: sums.to_vec(), weights: changes.weights.clone() };
     let mut firsts: UInt32Array = if sorting.groups().len() < changes.len() {
-        let (groups, count) = (sorting.numbers(), sorting.groups().len());
+        let (groups, count) = (LazyCell::new(|| sorting.numbers()), sorting.groups().len());
         totals.columns.iter_mut().for_each(|sums| *sums = add_sums(sums, &groups, count));
-        totals.weights = add_integers(&changes.weights, &groups, count).into();
+        totals.weights = match are_known_ones(&changes.weights) {
+            true => sorting.bounds.windows(2).map(|ends| i64::from(ends[1] - ends[0])).collect(),
+            false => add_integers(&changes.weights, &groups, count).into(),
+        };
         Vec::from_iter(sorting.bounds[..totals.len()].iter().map(|&start| sorting.rows[start as usize])).into()
     } else if sorting.rows.is_sorted() && (keep_all || !changes.weights.contains(&0)) {
         return (lead.to_vec(), changes.clone());
@@ -38,7 +43,7 @@ pub(crate) fn add_up<T: Copy>(
         totals = totals.take(&rows);
         rows
     };
-    if !keep_all && totals.weights.contains(&0) {
+    if !keep_all && !are_known_ones(&changes.weights) && totals.weights.contains(&0) {
         let matters = matters(&totals.columns, &totals.weights);
         firsts = filter(&firsts, &matters).expect("a mark for each").as_primitive().clone();
         totals = totals.filter(&matters);

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayData, ArrayRef, BooleanArray, BooleanBufferBuilder, GenericByteArray, NullArray, UInt32Array, make_array,
 };
-use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
+use seamline_core::ones::ones;
 use seamline_core::{Changes, Partition, dictionary};
 
 use super::Block;
@@ -54,7 +55,7 @@ pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option
         _ => picked.column(column, data_type),
     };
     let columns = layout.types().iter().enumerate().map(column).collect();
-    let weights = picked.integers(Block::weights, |weight| weight).into();
+    let weights = picked.weights();
     (leads, Changes { columns, weights })
 }
 
@@ -68,7 +69,7 @@ pub(crate) fn unpack_encoded<L>(layout: &Layout, picks: &[Pick<L>], wanted: &[us
         _ => None,
     };
     let columns = layout.types().iter().enumerate().map(|it| column(it).unwrap_or_else(|| picked.column(it.0, it.1)));
-    Changes { columns: columns.collect(), weights: picked.integers(Block::weights, |weight| weight).into() }
+    Changes { columns: columns.collect(), weights: picked.weights() }
 }
 
 /// The sum of the picked rows, as if they had no columns but those `wanted`.
@@ -131,6 +132,13 @@ impl<'a> Picked<'a> {
         };
         let data = ArrayData::builder(data_type.clone()).len(self.len).add_buffer(values).nulls(nulls);
         make_array(data.build().expect("a value for each row"))
+    }
+
+    fn weights(&self) -> ScalarBuffer<i64> {
+        match self.blocks.iter().all(|(block, _)| block.constant_weight() == Some(1)) {
+            true => ones(self.len),
+            false => self.integers(Block::weights, |weight| weight).into(),
+        }
     }
 
     fn nulls(&self, column: usize) -> Option<NullBuffer> {
