@@ -136,16 +136,10 @@ impl<'a> Column<'a> {
         mut rows: impl Iterator<Item = usize>,
         mut visit: impl FnMut(Prefix<'a>) -> bool,
     ) -> bool {
-        match (self.values, self.nulls) {
-            (Values::Text(values), None) => {
-                let (offsets, buffer) = (values.value_offsets(), values.value_data());
-                rows.all(|row| {
-                    let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
-                    visit(Prefix { buffer: &buffer[start..], len: end - start })
-                })
-            }
-            (values, _) => rows.all(|row| {
-                let buffer = if self.is_null(row) { &[] } else { values.bytes(row) };
+        match self.adjacent_strings() {
+            Some((offsets, buffer)) => rows.all(|row| visit(Prefix::between(buffer, offsets[row], offsets[row + 1]))),
+            None => rows.all(|row| {
+                let buffer = if self.is_null(row) { &[] } else { self.values.bytes(row) };
                 visit(Prefix { buffer, len: buffer.len() })
             }),
         }
@@ -180,12 +174,21 @@ impl<'a> Column<'a> {
         rows: impl ExactSizeIterator<Item = usize>,
         mut of: impl FnMut(Prefix<'a>) -> T,
     ) -> Vec<T> {
-        let mut all = Vec::with_capacity(rows.len());
-        self.try_strings(rows, |string| {
-            all.push(of(string));
-            true
-        });
-        all
+        if let Some((offsets, buffer)) = self.adjacent_strings() {
+            return rows.map(|row| of(Prefix::between(buffer, offsets[row], offsets[row + 1]))).collect();
+        }
+        let strings = rows.map(|row| if self.is_null(row) { &[] } else { self.values.bytes(row) });
+        strings.map(|buffer| of(Prefix { buffer, len: buffer.len() })).collect()
+    }
+
+    /// Its offsets and its bytes, if it is an ordinary array of strings without NULLs.
+    #[inline]
+    fn adjacent_strings(&self) -> Option<(&'a [i32], &'a [u8])> {
+        match (self.values, self.nulls) {
+            (Values::Text(values), None) => Some((values.value_offsets(), values.value_data())),
+            (Values::Binary(values), None) => Some((values.value_offsets(), values.value_data())),
+            _ => None,
+        }
     }
 
     /// The low 64 bits of its integers, of which there are `len`.
@@ -205,6 +208,7 @@ impl<'a> Column<'a> {
         match self.values {
             Values::I32(values) => rows.map(|row| values[row].into()).collect(),
             Values::I64(values) => rows.map(|row| values[row]).collect(),
+            Values::I128(values) => rows.map(|row| values[row] as i64).collect(),
             values => rows.map(|row| values.integer(row) as i64).collect(),
         }
     }
@@ -299,6 +303,9 @@ impl<'a> Column<'a> {
 
     #[inline]
     fn fold(&self, hashes: &mut [u64], with_value: impl Fn(u64, usize) -> u64) {
+        if self.nulls.is_none() {
+            return hashes.iter_mut().enumerate().for_each(|(row, hash)| *hash = with_value(*hash, row));
+        }
         for (row, hash) in hashes.iter_mut().enumerate() {
             *hash = if self.is_null(row) { mix(*hash, 0x6e75_6c6c) } else { with_value(*hash, row) };
         }

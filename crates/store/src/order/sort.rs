@@ -164,6 +164,10 @@ impl Sorter {
         let longest = lengths(rows).into_iter().max().unwrap_or(0) as usize;
         for start in (0..longest.min(FIRST_BYTES)).step_by(8) {
             self.add(|rows| Digits::of_bytes(column, rows, start));
+            // Strings that begin alike are mostly the same.
+            if !self.was_refined && self.keeps_all_ties(column) {
+                return;
+            }
         }
         if longest <= FIRST_BYTES {
             self.add(|rows| Digits::new(lengths(rows), column.descending));
@@ -174,23 +178,24 @@ impl Sorter {
     }
 
     fn add<'a>(&mut self, digits_of: impl Fn(&[u32]) -> Digits<'a>) {
-        let rows = self.tied_rows();
-        if rows.is_empty() {
-            return;
-        }
-        let digits = digits_of(rows);
-        // Words are quickest to sort with their rows' indices in them, and with the numbers of their ties.
-        let tie_bits = self.tied.as_ref().map_or(0, |(places, _)| width(places.len() / 2));
-        let room = (u64::BITS - tie_bits).saturating_sub(width(self.rows.len() - 1) + self.bits);
-        let bits = if self.bits == 0 { digits.grid.bits } else { digits.grid.bits.min(room) };
-        if bits > 0 {
-            self.words.resize(digits.values.len(), 0);
-            shift_in(&mut self.words, &digits, bits);
-            self.bits += bits;
-        }
-        if bits < digits.grid.bits {
+        // Once a digit's highest bits have had a word to themselves, the rest must be sorted by, however slowly.
+        let mut has_had_a_word = false;
+        while let rows @ [_, ..] = self.tied_rows() {
+            let digits = digits_of(rows);
+            // Words are quickest to sort with their rows' indices in them, and with the numbers of their ties.
+            let tie_bits = self.tied.as_ref().map_or(0, |(places, _)| width(places.len() / 2));
+            let room = (u64::BITS - tie_bits).saturating_sub(width(self.rows.len() - 1) + self.bits);
+            let bits = if has_had_a_word { digits.grid.bits } else { digits.grid.bits.min(room) };
+            has_had_a_word = self.bits == 0;
+            if bits > 0 {
+                self.words.resize(digits.values.len(), 0);
+                shift_in(&mut self.words, &digits, bits);
+                self.bits += bits;
+            }
+            if bits == digits.grid.bits {
+                return;
+            }
             self.refine();
-            self.add(digits_of);
         }
     }
 

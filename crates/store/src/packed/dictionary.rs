@@ -15,6 +15,13 @@ pub(crate) struct Prefix<'a> {
 }
 
 impl<'a> Prefix<'a> {
+    /// The string between two offsets into `buffer`.
+    #[inline(always)]
+    pub fn between(buffer: &'a [u8], start: i32, end: i32) -> Self {
+        Self { buffer: &buffer[start as usize..], len: (end - start) as usize }
+    }
+
+    #[inline]
     pub fn bytes(self) -> &'a [u8] {
         &self.buffer[..self.len]
     }
