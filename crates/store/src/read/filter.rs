@@ -13,8 +13,10 @@ use crate::block::Pick;
 use crate::order::{Column, Values};
 use crate::wide::wide;
 
-/// The most integers that an exact bitmap spans, unless it has over 64 bits for each member anyway. It takes 256 KiB.
+/// The most integers that an exact bitmap spans, unless a hashed one would be half as large. It takes 256 KiB.
 const MAX_EXACT_BITS: u64 = 1 << 21;
+/// The fewest bits of a hashed bitmap for each member. More would let fewer others pass, but miss the processor's cache sooner.
+const BITS_PER_VALUE: u64 = 10;
 /// How many values are unpacked at a time.
 const BATCH: usize = 1024;
 /// How many rows are tested before the share that passes is trusted.
@@ -23,13 +25,13 @@ const TELLING_ROWS: usize = 4096;
 /// A set of integers as a bitmap, which may have a few more: exact over a small range, and hashed over a large one.
 pub struct RuntimeFilter {
     range: RangeInclusive<i64>,
-    /// The multiplier and the shift that turn a value's distance from the start of the range into its bit. An exact
-    /// filter's are 1 and 0, which leave the distance as it is.
-    hash: (u64, u32),
+    /// Whether a value has three bits in a word that its hash picks, as in a blocked Bloom filter. Otherwise its distance from
+    /// the start of the range is its bit.
+    is_hashed: bool,
     /// For each of a value's [`digits`], a bit for each that some member has. These fit in registers, so a small set rules out
     /// nearly all other values without a load.
     digits: [u64; 3],
-    /// The last bit is never set.
+    /// If it is exact, the last bit is never set.
     bits: Vec<u64>,
 }
 
@@ -37,16 +39,14 @@ impl RuntimeFilter {
     /// The filter that passes `values`. One that is hashed also passes about 2% of the others.
     pub fn new(values: &[i64]) -> Self {
         let [least, most] = [values.iter().min(), values.iter().max()].map(|it| it.copied().unwrap_or(0));
-        let hashed_bits = (values.len() as u64 * 32).next_power_of_two().max(1 << 16);
-        let (hash, bits) = match most.abs_diff(least) {
-            span if span < MAX_EXACT_BITS.max(2 * hashed_bits) => ((1, 0), span + 1),
-            _ => ((0x9e37_79b9_7f4a_7c15, u64::BITS - hashed_bits.ilog2()), hashed_bits),
-        };
-        let mut filter = Self { range: least..=most, hash, digits: [0; 3], bits: vec![0; bits as usize / 64 + 1] };
+        let hashed_bits = (values.len() as u64 * BITS_PER_VALUE).next_power_of_two().max(1 << 16);
+        let is_hashed = most.abs_diff(least) >= MAX_EXACT_BITS.max(2 * hashed_bits);
+        let words = if is_hashed { hashed_bits / 64 } else { (most.abs_diff(least) + 1) / 64 + 1 };
+        let mut filter = Self { range: least..=most, is_hashed, digits: [0; 3], bits: vec![0; words as usize] };
         for &value in values {
             filter.digits.iter_mut().zip(digits(value)).for_each(|(seen, digit)| *seen |= 1 << digit);
-            let bit = filter.bit_of(value);
-            filter.bits[bit / 64] |= 1 << (bit % 64);
+            let (word, mask) = filter.bits_of(value);
+            filter.bits[word as usize] |= mask;
         }
         filter
     }
@@ -59,12 +59,18 @@ impl RuntimeFilter {
         })
     }
 
+    /// The index of a value's word, and its bits there.
     #[inline(always)]
-    fn bit_of(&self, value: i64) -> usize {
-        let product = (value.wrapping_sub(*self.range.start()) as u64).wrapping_mul(self.hash.0);
+    fn bits_of(&self, value: i64) -> (u64, u64) {
+        let (distance, words) = (value.wrapping_sub(*self.range.start()) as u64, self.bits.len() as u64);
+        if !self.is_hashed {
+            let bit = distance.min(words * 64 - 1);
+            return (bit / 64, 1 << (bit % 64));
+        }
         // A product alone is linear, so evenly spaced keys, such as times, would collide all together.
-        let hash = (product ^ product >> 32).wrapping_mul(self.hash.0) >> self.hash.1;
-        hash.min(self.bits.len() as u64 * 64 - 1) as usize
+        let product = distance.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let hash = (product ^ product >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (hash >> 20 & (words - 1), 1 << (hash >> 58) | 1 << (hash >> 52 & 63) | 1 << (hash >> 46 & 63))
     }
 }
 
@@ -90,7 +96,7 @@ wide! {
     fn test(filter: &RuntimeFilter, values: &[i64], passes: &mut [u64]) {
         let (least, span) = (*filter.range.start(), filter.range.end().abs_diff(*filter.range.start()));
         let (bits, Some(last)) = (&filter.bits[..], filter.bits.len().checked_sub(1)) else { return };
-        let is_set = |bit: usize| bits[last.min(bit / 64)] >> (bit % 64) & 1;
+        let is_set = |(word, mask): (u64, u64)| u64::from(bits[last.min(word as usize)] & mask == mask);
         for (values, passes) in values.chunks(64).zip(passes) {
             // A comparison is quicker than a load, and keys often lie close together, as dates do.
             let mut within = 0;
@@ -99,14 +105,20 @@ wide! {
                 within |= (u64::from(value.wrapping_sub(least) as u64 <= span) & a >> x & b >> y & c >> z) << place;
             }
             if within.count_ones() > 16 {
-                for (place, &value) in values.iter().enumerate() {
-                    *passes |= is_set(filter.bit_of(value)) << place;
+                // Hashing goes by vectors, and the loads then follow so closely that their cache misses overlap.
+                let (mut words, mut masks, mut found) = ([0; 64], [0; 64], 0);
+                for ((word, mask), &value) in words.iter_mut().zip(&mut masks).zip(values) {
+                    (*word, *mask) = filter.bits_of(value);
                 }
+                for (place, bits) in words.into_iter().zip(masks).enumerate() {
+                    found |= is_set(bits) << place;
+                }
+                *passes |= found & within;
                 continue;
             }
             while within != 0 {
                 let place = within.trailing_zeros();
-                *passes |= is_set(filter.bit_of(values[place as usize])) << place;
+                *passes |= is_set(filter.bits_of(values[place as usize])) << place;
                 within &= within - 1;
             }
         }
@@ -122,8 +134,12 @@ pub(super) fn narrow<L: Copy>(
     selective: usize,
 ) -> Option<Vec<Pick<L>>> {
     let (mut narrowed, mut tested, mut passed, mut values) = (Vec::new(), 0, 0, [0; BATCH]);
-    for Pick { block, ranges } in picks {
-        let (packed, mut kept) = (block.column(SortKey::ascending(column)).values, Vec::new());
+    let columns = Vec::from_iter(picks.iter().map(|pick| pick.block.column(SortKey::ascending(column)).values));
+    for (index, Pick { block, ranges }) in picks.iter().enumerate() {
+        if let Some(Values::Packed(next)) = columns.get(index + 1) {
+            picks[index + 1].rows().take(1).for_each(|rows| next.prefetch(rows));
+        }
+        let (packed, mut kept) = (columns[index], Vec::new());
         let (mut of_entries, mut bounds) = (None, (i128::MIN, i128::MAX));
         match packed {
             Values::Packed(integers) => bounds = integers.bounds(),
