@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
-use seamline_core::{Changes, dictionary, terms};
+use seamline_core::{Changes, dictionary};
 
 pub(crate) use self::keys::KeyNumbers;
 use self::term_totals::TermTotals;
@@ -122,12 +122,7 @@ impl Combiner {
                             *halves = [total as u64, (total >> 64) as u64];
                         }
                     }
-                    Sum::Terms(totals) => {
-                        let column = column.as_binary::<i32>();
-                        for (row, &group) in (start..).zip(groups) {
-                            terms::decode(column.value(row)).for_each(|term| totals.add(group, term));
-                        }
-                    }
+                    Sum::Terms(totals) => totals.add(groups, &column.as_binary().slice(start, groups.len())),
                 }
             }
         }

@@ -1,8 +1,10 @@
-//! The sums of [terms](seamline_core::terms) of many groups.
+//! The sums of [`terms`] of many groups.
 
-use arrow::array::ArrayRef;
+use std::ops::BitOr;
+
+use arrow::array::{ArrayRef, BinaryArray};
 use foldhash::HashMap;
-use seamline_core::terms::Term;
+use seamline_core::terms;
 
 use crate::batch::consolidate::add_terms;
 
@@ -13,7 +15,7 @@ const ENTRY_BYTES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct TermTotals {
-    /// The first buckets to be met; and for each, its amount in every group up to the last that has one.
+    /// The first buckets to be met; and for each, its amount in every group.
     buckets: [i32; DENSE_BUCKETS],
     dense: Vec<Vec<i128>>,
     /// The amounts in other buckets, by group and bucket.
@@ -21,27 +23,40 @@ pub(super) struct TermTotals {
 }
 
 impl TermTotals {
+    /// Adds each row of `addends` to its group.
+    pub fn add(&mut self, groups: &[u32], addends: &BinaryArray) {
+        let mut placed = Vec::with_capacity(groups.len());
+        for (row, &group) in groups.iter().enumerate() {
+            for (bucket, amount) in terms::decode(addends.value(row)) {
+                match self.place_of(bucket) {
+                    Some(place) => placed.push((place, group, amount)),
+                    None => {
+                        let total = self.sparse.entry((group, bucket)).or_default();
+                        *total = total.wrapping_add(amount);
+                    }
+                }
+            }
+        }
+        let count = groups.iter().max().map_or(0, |&last| last as usize + 1);
+        self.dense.iter_mut().for_each(|amounts| amounts.resize(count.max(amounts.len()), 0));
+        // A loop of its own, which is so short that its cache misses overlap.
+        for (place, group, amount) in placed {
+            let total = &mut self.dense[place][group as usize];
+            *total = total.wrapping_add(amount);
+        }
+    }
+
+    /// The place of a bucket among the dense ones, if it has one or can be given one.
     #[inline]
-    pub fn add(&mut self, group: u32, (bucket, amount): Term) {
+    fn place_of(&mut self, bucket: i32) -> Option<usize> {
         // Which bucket a value falls into can't be foreseen, so all are compared, without a branch.
-        let found =
-            (0..).zip(self.buckets).fold(0_u32, |found, (place, known)| found | u32::from(known == bucket) << place);
-        let mut place = found.trailing_zeros() as usize;
-        if place >= self.dense.len() && self.dense.len() < DENSE_BUCKETS {
-            place = self.dense.len();
-            self.buckets[place] = bucket;
+        let matches = (0..).zip(self.buckets).map(|(place, known)| u32::from(known == bucket) << place);
+        let place = (matches.fold(0, u32::bitor).trailing_zeros() as usize).min(self.dense.len());
+        if place == self.dense.len() {
+            *self.buckets.get_mut(place)? = bucket;
             self.dense.push(Vec::new());
         }
-        let total = match self.dense.get_mut(place) {
-            Some(amounts) => {
-                if amounts.len() <= group as usize {
-                    amounts.resize(group as usize + 1, 0);
-                }
-                &mut amounts[group as usize]
-            }
-            None => self.sparse.entry((group, bucket)).or_default(),
-        };
-        *total = total.wrapping_add(amount);
+        Some(place)
     }
 
     /// About how many bytes it holds.
