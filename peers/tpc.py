@@ -125,12 +125,12 @@ def generate(tables: str, scale: float, folder: Path) -> None:
 
 
 @contextlib.contextmanager
-def cluster(listing, cores):
+def cluster(listing, cores, memory="4GiB", parent=None):
     """The workers of the cluster that `listing` describes, or else of a new one on `cores`."""
     with contextlib.ExitStack() as stack:
         if listing is None:
-            folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="seamline-tpc-"))
-            flags = ["--workers", str(max(2, len(cores) // 2)), "--threads", "2", "--memory", "4GiB", "--port", "0", "--dir", folder]
+            folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="seamline-tpc-", dir=parent))
+            flags = ["--workers", str(max(2, len(cores) // 2)), "--threads", "2", "--memory", memory, "--port", "0", "--dir", folder]
             pinned = ["taskset", "--cpu-list", ",".join(map(str, cores)), os.environ["SEAMLINE"]]
             up = stack.enter_context(subprocess.Popen([*pinned, "up", *flags], stdout=sys.stderr))
             stack.callback(up.terminate)
