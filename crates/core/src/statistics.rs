@@ -1,8 +1,12 @@
 //! What a random sample of rows says of the relation that it was drawn from.
 
+use std::hash::BuildHasher;
+
 use arrow::array::{Array, ArrayRef};
-use arrow::row::{Row, RowConverter, Rows, SortField};
-use foldhash::HashMap;
+use arrow::buffer::NullBuffer;
+use arrow::row::{RowConverter, SortField};
+use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashMapExt};
 
 /// How many rows of each relation are sampled. Two such samples have several matches even on a key with 50M values.
 pub const SAMPLE_ROWS: usize = 1 << 14;
@@ -15,23 +19,27 @@ const FEWEST_MATCHES: f64 = 4.0;
 /// Keys count as skewed if two rows share one this many times as often as they would by even chance.
 const SKEWED_COLLISIONS: f64 = 4.0;
 
-/// The values that a sample has in some columns, row by row, in a form that can be hashed.
+/// The keys that a sample has in some columns, as hashes. Two that collide would only move an estimate by one row.
 pub struct SampledKeys {
-    rows: Rows,
-    has_null: Vec<bool>,
+    hashes: Vec<u64>,
+    /// Which keys have no NULL, unless all have none.
+    nulls: Option<NullBuffer>,
 }
 
 impl SampledKeys {
     /// `None` if there are no columns, or if their types can't be compared.
     pub fn of(columns: &[ArrayRef]) -> Option<Self> {
-        let has_null = (0..columns.first()?.len()).map(|row| columns.iter().any(|it| it.is_null(row))).collect();
+        let union = |all: Option<NullBuffer>, column: &ArrayRef| NullBuffer::union(all.as_ref(), column.nulls());
+        let nulls = columns.iter().fold(columns.first()?.nulls().cloned(), union);
         let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
-        Some(Self { rows: RowConverter::new(fields).ok()?.convert_columns(columns).ok()?, has_null })
+        let (rows, state) = (RowConverter::new(fields).ok()?.convert_columns(columns).ok()?, FixedState::default());
+        Some(Self { hashes: rows.iter().map(|row| state.hash_one(row.data())).collect(), nulls })
     }
 
-    /// Each row's key, or `None` where that has a NULL.
-    pub fn iter(&self) -> impl Iterator<Item = Option<Row<'_>>> {
-        self.rows.iter().zip(&self.has_null).map(|(row, has_null)| (!has_null).then_some(row))
+    /// The hash of each row's key, or `None` where that has a NULL.
+    pub fn iter(&self) -> impl Iterator<Item = Option<u64>> {
+        let has_no_null = |row| self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+        self.hashes.iter().enumerate().map(move |(row, &hash)| has_no_null(row).then_some(hash))
     }
 
     /// How many distinct keys the `population` has. The more keys occur just once in a sample, the more it has missed.
@@ -39,7 +47,7 @@ impl SampledKeys {
     /// If all keys are about as frequent, that is told by the estimator of Haas and Stokes. It misses the long tail of
     /// skewed keys, often by a factor of 20; their number is taken to go on growing as a power of the rows (Heaps' law).
     pub fn distinct_in(&self, population: f64) -> f64 {
-        let (counts, len) = (self.counts(), self.has_null.len() as f64);
+        let (counts, len) = (self.counts(), self.hashes.len() as f64);
         let (seen, growth) = (counts.len() as f64, population.max(len) / len);
         let singles = counts.values().filter(|&&count| count == 1).count() as f64;
         let if_even = len * seen / (len - singles + singles / growth);
@@ -51,8 +59,8 @@ impl SampledKeys {
 
     /// How many rows of the `population` have the key of a random row, on average. NULLs count as equal.
     pub fn rows_per_key_in(&self, population: f64) -> f64 {
-        let (mut counts, len) = (HashMap::<_, f64>::default(), self.has_null.len() as f64);
-        self.rows.iter().for_each(|row| *counts.entry(row).or_default() += 1.0);
+        let (mut counts, len) = (HashMap::<_, f64>::with_capacity(self.hashes.len()), self.hashes.len() as f64);
+        self.hashes.iter().for_each(|hash| *counts.entry(hash).or_default() += 1.0);
         let collisions: f64 = counts.values().map(|count| count * (count - 1.0)).sum();
         1.0 + population * collisions / (len * len)
     }
@@ -61,15 +69,15 @@ impl SampledKeys {
     /// to tell, that is an upper bound on `guess`. If the samples are not independent, `excess` of their matches are due to that.
     pub fn selectivity(&self, other: &Self, excess: f64, guess: impl Fn() -> f64) -> f64 {
         let (ours, theirs) = (self.counts(), other.counts());
-        let pairs = (self.has_null.len() * other.has_null.len()) as f64;
+        let pairs = (self.hashes.len() * other.hashes.len()) as f64;
         let matches = ours.iter().filter_map(|(key, &count)| Some(u64::from(count) * u64::from(*theirs.get(key)?)));
         let matches = matches.sum::<u64>() as f64 - excess;
         if matches >= FEWEST_MATCHES { matches / pairs } else { guess().min(FEWEST_MATCHES / pairs) }
     }
 
     /// How often each key without a NULL occurs.
-    fn counts(&self) -> HashMap<Row<'_>, u32> {
-        let mut counts = HashMap::default();
+    fn counts(&self) -> HashMap<u64, u32> {
+        let mut counts = HashMap::with_capacity(self.hashes.len());
         self.iter().flatten().for_each(|key| *counts.entry(key).or_default() += 1);
         counts
     }

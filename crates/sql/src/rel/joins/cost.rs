@@ -128,13 +128,16 @@ pub(super) struct CostModel<'a> {
     rows: RefCell<BTreeMap<Set, f64>>,
     /// The selectivity of each set of join keys so far, as comparing samples is what planning spends its time on.
     selectivities: RefCell<foldhash::HashMap<Vec<(Scalar, Scalar)>, f64>>,
+    /// Likewise, the distinct values of each set of columns.
+    distinct_counts: RefCell<BTreeMap<BTreeSet<Id>, f64>>,
 }
 
 impl<'a> CostModel<'a> {
     pub fn new(planner: &'a JoinPlanner<'a>, graph: &'a Graph, grouping: Option<Grouping>) -> Self {
         let estimates = graph.inputs.iter().map(|input| &input.estimate);
         let whole = Estimate::of_joins(estimates.clone().map(|it| it.rows).fold(1.0, f64::max), None, estimates);
-        Self { planner, graph, grouping, whole, rows: RefCell::default(), selectivities: RefCell::default() }
+        let (rows, selectivities, distinct_counts) = Default::default();
+        Self { planner, graph, grouping, whole, rows, selectivities, distinct_counts }
     }
 
     pub fn input(&self, index: usize) -> Candidate {
@@ -266,6 +269,11 @@ impl<'a> CostModel<'a> {
         by_inputs.into_iter().map(between).product()
     }
 
+    /// How many distinct combinations of these columns all inputs have together.
+    fn distinct(&self, ids: BTreeSet<Id>) -> f64 {
+        *self.distinct_counts.borrow_mut().entry(ids).or_insert_with_key(|ids| self.whole.distinct(ids))
+    }
+
     /// The cost of a partitioned join, and of the aggregate above it, given the rows that reach it from each side.
     fn partitioned(&self, pairing: &Pairing, [left_rows, right_rows]: [f64; 2]) -> f64 {
         let Pairing { sides, rows, is_to_one, grouping, .. } = *pairing;
@@ -284,8 +292,8 @@ impl<'a> CostModel<'a> {
         let left_cost = match (grouping, left_in_place) {
             (Some((grouping, true)), _) => {
                 let own = &grouping.keys & &self.graph.ids(sides[0].set);
-                let groups = self.whole.distinct(&pairing.key(0).flat_map(Scalar::columns).chain(own).collect());
-                let groups = groups.min(left_rows);
+                let groups =
+                    self.distinct(pairing.key(0).flat_map(Scalar::columns).chain(own).collect()).min(left_rows);
                 stage + left_row * (GROUPED_ROW * left_rows + groups) + joined * groups / left_rows
             }
             (_, Some(scanned)) => right_in_place.map_or(stage, |_| 0.0) + PROBED_ROW * scanned + joined,
