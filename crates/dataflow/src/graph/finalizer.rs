@@ -84,10 +84,7 @@ impl Finalizer {
 
     /// The view's rows for some totals, which have been added up.
     pub fn rows(&self, compiler: &dyn Compiler, key_len: usize, totals: &Changes) -> Result<Changes> {
-        let readings = self.readings.iter().map(|reading| reading.of_totals(&totals.weights, &totals.columns));
-        let columns = totals.columns[..key_len].iter().cloned().chain(readings).collect();
-        let exists = Vec::from_iter(totals.weights.iter().map(|&weight| weight > 0));
-        let groups = Changes { columns, weights: vec![1; totals.len()].into() }.filter(&exists.into());
+        let groups = Reading::groups_of_totals(&self.readings, &Vec::from_iter(0..key_len), totals);
         self.transforms.iter().try_fold(groups, |rows, transform| {
             let values = scalars(transform).iter().map(|scalar| scalar.evaluate(compiler, &rows));
             let columns: Vec<_> = values.collect::<Result<_>>()?;

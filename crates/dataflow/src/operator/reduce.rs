@@ -62,15 +62,35 @@ impl Reading {
             Self::Value(_) | Self::Percentile(..) => unreachable!("it is no total"),
         }
     }
+
+    /// The `key` and the `readings` of each group, from `totals` that have been added up to one row for each.
+    pub fn groups_of_totals(readings: &[Self], key: &[usize], totals: &Changes) -> Changes {
+        let mut columns = totals.project(key).columns;
+        columns.extend(readings.iter().map(|reading| reading.of_totals(&totals.weights, &totals.columns)));
+        let exists = BooleanBuffer::collect_bool(totals.len(), |group| totals.weights[group] > 0);
+        existing(Changes { columns, weights: ones(totals.len()) }, exists)
+    }
+}
+
+/// Those of some `groups` that `exist`, which is mostly all.
+fn existing(groups: Changes, exist: BooleanBuffer) -> Changes {
+    if exist.count_set_bits() == groups.len() { groups } else { groups.filter(&exist.into()) }
 }
 
 /// In groups of fewer rows than this, finding each one's first costs more than adding them all up.
 const SMALL_GROUP_ROWS: usize = 16;
 
 impl Reduce {
-    /// Its output for a page of its only input, if that has small groups and it reads only their weights and first rows.
+    /// Its output for a page of its only input, if that has small groups and it reads only their totals, or their weights and first rows.
     pub(super) fn scan_small(&self, layout: &Layout, page: &Page, output: &mut Output<'_>) -> Option<Changes> {
         let [FilterProject { filters, .. }] = &self.filter_projects[..] else { return None };
+        let is_total =
+            |(_, reading): &(usize, Reading)| !matches!(reading, Reading::Value(_) | Reading::Percentile(..));
+        if filters.is_empty() && layout.rest().is_empty() && self.readings.iter().all(is_total) {
+            let readings = Vec::from_iter(self.readings.iter().map(|(_, reading)| *reading));
+            let of_page = || Reading::groups_of_totals(&readings, &layout.key_columns(), page.sorted(None).changes());
+            return page.has_small_groups(SMALL_GROUP_ROWS).then(of_page);
+        }
         let depth_of = |(_, reading): &(usize, Reading)| match *reading {
             Reading::Weight => Some(0),
             Reading::Value(column) => layout.order().iter().position(|by| by.column == column).map(|place| place + 1),
@@ -98,7 +118,7 @@ impl Reduce {
         let columns = layout.key_columns().into_iter().map(first).chain(self.readings.iter().map(read)).collect();
         let groups = Changes { columns, weights: ones(firsts.len()) };
         let exists = BooleanBuffer::collect_bool(weights.len(), |group| weights[group] > 0);
-        Some(if exists.count_set_bits() == groups.len() { groups } else { groups.filter(&exists.into()) })
+        Some(existing(groups, exists))
     }
 
     pub(super) async fn of_groups(
@@ -108,7 +128,7 @@ impl Reduce {
         output: &mut Output<'_>,
     ) -> Result<Changes> {
         let (rows, exists) = self.of_keys(keys, inputs, output).await?;
-        Ok(rows.filter(&exists.into()))
+        Ok(existing(rows, exists))
     }
 
     /// A row for each key, and whether each key has a group.

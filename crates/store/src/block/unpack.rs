@@ -36,6 +36,19 @@ impl<L> Pick<L> {
     }
 }
 
+impl Pick<Partition> {
+    /// Whether both have rows, and its last comes before the first of `next`, as with the blocks of one run.
+    fn lies_before(&self, next: &Self, layout: &Layout) -> bool {
+        self.ranges.last().zip(next.ranges.first()).is_some_and(|((ours, last), (theirs, first))| {
+            let by_row = || {
+                let [ours, theirs] = [self, next].map(|pick| pick.block.columns(layout.order()));
+                ours.compare(last.end as usize - 1, &theirs, first.start as usize)
+            };
+            !last.is_empty() && !first.is_empty() && ours.cmp(theirs).then_with(by_row).is_lt()
+        })
+    }
+}
+
 /// The picked rows one after another, and the lead of each. If only some columns are `wanted`, the others keep their
 /// places as arrays of the type `Null`.
 pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option<&[usize]>) -> (Vec<L>, Changes) {
@@ -75,8 +88,8 @@ pub(crate) fn unpack_encoded<L>(layout: &Layout, picks: &[Pick<L>], wanted: &[us
 /// The sum of the picked rows, as if they had no columns but those `wanted`.
 pub(crate) fn unpack_sorted(layout: &Layout, picks: &[Pick<Partition>], wanted: Option<&[usize]>) -> Sorted {
     let (partitions, changes) = unpack(layout, picks, wanted);
-    match (picks, wanted) {
-        ([_], None) => Sorted::trusted(partitions, changes),
+    match wanted {
+        None if picks.is_sorted_by(|a, b| a.lies_before(b, layout)) => Sorted::trusted(partitions, changes),
         _ => Sorted::in_partitions(layout, &partitions, &changes),
     }
 }
