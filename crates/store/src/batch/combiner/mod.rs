@@ -18,8 +18,10 @@ pub(crate) use self::keys::KeyNumbers;
 use self::term_totals::TermTotals;
 use crate::Layout;
 
-/// The rows that are added at a time. Their groups' cache lines stay in the CPU's cache from one column to the next.
+/// The most rows that are added at a time.
 const CHUNK_ROWS: usize = 2048;
+/// About the bytes of their groups' totals, which thus stay in the CPU's first cache from one column to the next.
+const CHUNK_BYTES: usize = 16 << 10;
 /// About what the tables take for each group, in bytes, beside its key and its sums.
 const GROUP_BYTES: usize = 32;
 
@@ -97,7 +99,8 @@ impl Combiner {
             self.totals.resize(self.groups.len() * self.stride, 0);
         }
         let (totals, stride) = (&mut self.totals[..], self.stride);
-        for (start, groups) in (0..).step_by(CHUNK_ROWS).zip(groups.chunks(CHUNK_ROWS)) {
+        let chunk_rows = (CHUNK_BYTES / (stride * size_of::<u64>())).clamp(CHUNK_ROWS / 16, CHUNK_ROWS);
+        for (start, groups) in (0..).step_by(chunk_rows).zip(groups.chunks(chunk_rows)) {
             let (places, weights) = (|| groups.iter().map(|&group| group as usize * stride), &changes.weights[start..]);
             for (place, &weight) in places().zip(weights) {
                 totals[place] = totals[place].wrapping_add_signed(weight);
