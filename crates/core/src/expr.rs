@@ -10,7 +10,7 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
+use crate::{Changes, Result};
 
 /// A value computed from one row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +61,11 @@ impl Expr {
 pub trait Function: Send + Sync {
     /// One value for each row of `arguments`, or the error of any row that fails.
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef>;
+
+    /// The same, for arguments that may be [dictionary-encoded](crate::dictionary).
+    fn call_encoded(&self, arguments: Changes) -> Result<ArrayRef> {
+        self.call(&arguments.decoded().to_batch())
+    }
 
     /// Whether it breaks that rule, as `random()` does. Only reads and DML statements may, which evaluate each row once.
     fn is_volatile(&self) -> bool {

@@ -60,7 +60,7 @@ impl Scalar {
                 {
                     return Ok(take(&values, &codes));
                 }
-                let values = function.call(&arguments.decoded().to_batch())?;
+                let values = function.call_encoded(arguments)?;
                 if values.data_type() != returns || values.len() != rows.len() {
                     return Err(SqlState::INTERNAL.error(format!("{} where {returns} was planned", values.data_type())));
                 }

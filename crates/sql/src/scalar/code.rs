@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use seamline_core::expr::{self, Compiler, Expr, Pin, Selection};
 use seamline_core::ipc::batch_of;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Changes, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::{Calendar, Comparison, Function, Id, Node, Scalar, Var};
@@ -141,6 +141,10 @@ impl expr::Function for Code {
             true => Lists::new(self.scalar.ty, &values)?.into_arrow(),
             false => values,
         })
+    }
+
+    fn call_encoded(&self, arguments: Changes) -> Result<ArrayRef> {
+        self.call(&arguments.to_batch())
     }
 
     fn is_volatile(&self) -> bool {

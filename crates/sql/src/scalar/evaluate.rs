@@ -14,12 +14,13 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::common::HashSet;
 use recursive::recursive;
 use seamline_core::cancel::checkpoint;
+use seamline_core::dictionary::{as_encoded, decode, used_entries};
 use seamline_core::take::take;
 use seamline_core::{Result, SqlState};
 
 use super::compare::compare;
 use super::sums::{numerics_to_terms, small_numerics_to_terms};
-use super::{Calendar, Comparison, Function, Math, Node, Scalar, Sums, cast, position};
+use super::{Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, position};
 use crate::error::DATA_EXCEPTION;
 use crate::value::rows::{self, Input, Output, Rows};
 use crate::value::{Type, key};
@@ -93,7 +94,7 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
 }
 
 impl Scalar {
-    /// Its value for each row. Its columns' ids are indices into `columns`.
+    /// Its value for each row. Its columns' ids are indices into `columns`, which may be dictionary-encoded.
     pub fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
         if self.is_volatile() {
             let (stable, columns) = self.with_random_columns(columns, rows)?;
@@ -116,13 +117,25 @@ impl Scalar {
     #[recursive]
     pub(super) fn run(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
         let (function, arguments) = match &self.node {
-            Node::Column(id) => return Ok(columns[*id as usize].clone()),
+            Node::Column(id) => return Ok(decode(&columns[*id as usize])),
             Node::Literal(text) => return self.ty.parse([text.as_deref()]).map_err(|(_, error)| error),
             Node::Call(function, arguments) => (*function, arguments),
         };
         checkpoint(rows);
         let mut open = BooleanBuffer::new_set(rows);
         match function {
+            // A test of a dictionary against constants is made on its entries.
+            Function::Compare(_) | Function::In | Function::Strings(Strings::Like)
+                if let Node::Column(id) = arguments[0].node
+                    && let Some(encoded) = as_encoded(&columns[id as usize])
+                    && encoded.null_count() == 0
+                    && 2 * encoded.values().len() <= rows
+                    && arguments[1..].iter().all(|it| it.as_literal().is_some()) =>
+            {
+                let mut entries = columns.to_vec();
+                entries[id as usize] = used_entries(encoded);
+                Ok(take(&self.column(&entries, encoded.values().len())?, encoded.keys()))
+            }
             Function::And | Function::Or => {
                 let mut result = arguments[0].column(columns, rows)?.as_boolean().clone();
                 for argument in &arguments[1..] {
