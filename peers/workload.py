@@ -212,7 +212,10 @@ def main(workload: Workload) -> None:
         duckdb_s = {name: min(time_duckdb(db, workload.queries[name]) for _ in range(2)) for name in options.views}
         db.execute("RESET memory_limit")
         pin(cores[:-CORES] or cores)
-        creator, reader = (psycopg.connect(worker["sql"], autocommit=True) for worker in workers[:2])
+        # All views have one name, so no statement may be prepared.
+        creator, reader = (
+            psycopg.connect(worker["sql"], autocommit=True, prepare_threshold=None) for worker in workers[:2]
+        )
         producers = {table: load(db, random.choice(workers), creator, table) for table in workload.shares}
         if workload.evicts_files:
             os.sync()
