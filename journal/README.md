@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [vectors](vectors.md) | scans in cache-sized vectors, hash aggregation by packed keys, and a first trial of shared scans |
 | [shared-scans](shared-scans.md) | pages that span partitions, and are unpacked once for many views |
 | [kernels](kernels.md) | filters, small numerics, and wide rows with random keys |
+| [time-to-ready](time-to-ready.md) | where the suites' time went after that: page faults, strings, sums of floats, filters and planning |
 | [seeds](seeds.md) | starting a filter or a roll-up from another view's state |
 | [fingerprints](fingerprints.md) | why a view that is lowered again has the same flows, and what happens if it hasn't |
 | [hot-keys](hot-keys.md) | scanning one partition on many threads, and salting a hot key |

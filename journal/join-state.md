@@ -15,7 +15,7 @@ Figures are core-seconds at 40M rows, from one run each on a crowded machine. Th
 - **The guard.** The product of the two sides' row counts would be cheaper still, but passes 2^63 at three billion rows each. Buckets cost one more stage.
 - **The range join** gained no time as measured: a third went into an iterator that followed each row's chain of matches. The commit has a loop without such branches instead,
   which was not timed. The planner had also credited a range join with summing its left side first, which it can't.
-- **The group join** first evaluated the groups' expressions only for matched rows, which hid the errors of the others. Such joins are no longer fused.
+- **The group join** first evaluated the groups' expressions only for matched rows, which hid the errors of the others. Leaving such joins unfused cost every sum of integers its group join. Now the aggregate's own flow also evaluates them, and stores only a count.
   Where the aggregate is small beside its scan, as in TPC-H's q10 and q13, the whole view took a third more, and untouched queries up to a quarter more; we couldn't tell that from noise.
 
 ## Tried, and taken back
