@@ -3,6 +3,7 @@
 import base64
 import json
 import shutil
+import re
 import signal
 import ssl
 import subprocess
@@ -147,8 +148,8 @@ def test_a_source_that_is_down_shows_everywhere_until_it_is_dropped(cluster, pag
     assert metrics(cluster.workers[0])[("seamline_sources_down",)] == 0
 
 
-def status_lines(cluster):
-    return subprocess.check_output([BINARY, "status", "--dir", cluster.folder], text=True).splitlines()
+def status_lines(cluster, *flags):
+    return subprocess.check_output([BINARY, "status", "--dir", cluster.folder, *flags], text=True).splitlines()
 
 
 def test_rejected_messages_show_everywhere_until_they_are_deleted(cluster, page):
@@ -196,6 +197,44 @@ def test_the_console_stays_small_with_900_views(launch, page):
     page.fill("#filter", "v899")
     expect(page.locator("#graph text")).to_have_text(["t2", "v299", "v899"])
     expect(page.locator("#costs tbody tr")).to_have_count(1)
+
+    cluster.sql("INSERT INTO t0 VALUES (1)")
+    cluster.create_view("z_paused", "SELECT id * id FROM t0", rate=0)
+    until(lambda: "Views: 1 backfilling, 900 ready (6 of 901 shown; --all lists them)" in status_lines(cluster), "all are counted")
+    lines = until(lambda: "z_paused" in str(lines := status_lines(cluster)) and lines, "it is shown")
+    assert len(lines) <= 24 and max(map(len, lines)) <= 100
+    assert len(until(lambda: (lines := status_lines(cluster, "--all"))[900:] and lines, "all are listed")) < 924
+
+
+def test_a_views_page_has_its_sql_owner_plan_cost_and_staleness(launch, page, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", "secret")
+    cluster, name = launch(workers=1), '''team."it's <b>big</b> & v1.0"'''
+    cluster.sql(*ORDERS, f"""CREATE SCHEMA team; CREATE MATERIALIZED VIEW {name} AS SELECT max(customer) FROM totals;
+        CREATE USER seamline PASSWORD 'secret' ROLE admin; CREATE ROLE ana LOGIN PASSWORD 'secret'; GRANT USAGE ON SCHEMA team TO ana;
+        ALTER MATERIALIZED VIEW {name} OWNER TO ana; COMMENT ON MATERIALIZED VIEW {name} IS 'The <i>last</i> customer'""")
+    page.goto(cluster.workers[0].http)
+    page.fill("[name=user]", "ana")
+    page.fill("[name=password]", "secret")
+    page.click("#sign-in button")
+    page.locator("#costs button", has_text="team.").click()
+    facts = {"Owner": "ana", "Staleness": r"[\d.]+ s", "CPU": r"[\d.]+% of a core", "Stored": r"[\d.]+ \w*B", "Comment": "The <i>last</i> customer"}
+
+    def check():
+        expect(page.locator("#page-title")).to_contain_text("team.it's <b>big</b> & v1.0")
+        for title, value in facts.items():
+            expect(page.locator(f"#facts dt:text-is('{title}') + dd")).to_have_text(re.compile(f"^{value}$"))
+        expect(page.locator("#definition")).to_contain_text("SELECT max(customer) FROM totals")
+        expect(page.locator("#plan")).to_contain_text("totals")
+
+    check()
+    page.locator("#facts button", has_text="totals").click()
+    expect(page.locator("#plan")).to_have_text("permission denied for materialized view totals")
+    page.go_back()
+    check()
+    page.reload()
+    check()
+    page.click("#show-all")
+    expect(page.locator("#page")).to_be_hidden()
 
 
 def test_a_write_whose_rows_are_cut_short_counts_all_that_it_wrote(cluster):

@@ -42,7 +42,7 @@ const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_BODY_BYTES: usize = 1 << 20;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("console/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("console/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("console/icon.svg")),
@@ -52,6 +52,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/cluster.js", SCRIPT, include_str!("console/cluster.js")),
     ("/draw.js", SCRIPT, include_str!("console/draw.js")),
     ("/graph.js", SCRIPT, include_str!("console/graph.js")),
+    ("/page.js", SCRIPT, include_str!("console/page.js")),
     ("/query.js", SCRIPT, include_str!("console/query.js")),
 ];
 

@@ -67,8 +67,19 @@ export async function overview() {
   return { now: +now, commits, nodes, views, costs, relations, sources, backfills, scans };
 }
 
-export async function definition({ name, kind }) {
-  if (kind === "index" && / by \(.*\)$/.test(name)) return "-- An index that Seamline keeps for the views that read it.";
-  const [[row]] = await select(`SHOW CREATE ${kind} "${name.replaceAll('"', '""')}"`);
-  return Object.values(row).at(-1);
+/** A relation's definition, owner, comment and plan. Where one can't be had, the reason stands in its place. */
+export async function details({ name, kind }) {
+  if (kind === "index" && / by \(.*\)$/.test(name)) return { definition: "-- An index that Seamline keeps for the views that read it." };
+  // The first dot ends the name of a schema.
+  const [, schema = "public", own] = name.match(/^(?:([^.]*)\.)?(.*)$/s);
+  const quoted = [schema, own].map((part) => `"${part.replaceAll('"', '""')}"`).join(".");
+  const text = (sql) => select(sql).then(([rows]) => rows.map((row) => Object.values(row).at(-1)).join("\n"), (error) => error.message);
+  const about = `SELECT pg_get_userbyid(relowner) AS owner, obj_description(oid) AS comment FROM pg_class
+    WHERE oid = to_regclass('${quoted.replaceAll("'", "''")}')`;
+  const [definition, plan, [[row]]] = await Promise.all([
+    text(`SHOW CREATE ${kind} ${quoted}`),
+    kind === "materialized view" ? text(`EXPLAIN MATERIALIZED VIEW ${quoted}`) : null,
+    select(about).catch((error) => [[{ owner: error.message }]]),
+  ]);
+  return { definition, plan, ...row };
 }

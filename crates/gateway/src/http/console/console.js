@@ -2,9 +2,10 @@
 
 import { drawBackfills } from "./backfills.js";
 import { PROMISED_S, drawCharts, stalestView } from "./charts.js";
-import { Unauthenticated, account, definition, overview } from "./cluster.js";
+import { Unauthenticated, account, overview } from "./cluster.js";
 import { $, TONES, bar, bytes, duration, html, several, show, table } from "./draw.js";
 import { drawGraph } from "./graph.js";
+import { drawPage } from "./page.js";
 import { startQueryBox } from "./query.js";
 
 const REFRESH_MS = 1000;
@@ -95,6 +96,7 @@ function drawRelations() {
   all.toReversed().forEach(({ name, upstream }) => shown.has(name) && upstream.forEach((it) => shown.add(it)));
   drawGraph(state.relations, shown.union(matches), chosen, choose);
   drawCosts(state.costs.filter((view) => matches.has(view.name)), chosen);
+  drawPage(state, chosen, choose);
   $("show-all").hidden = !focus.names;
 }
 
@@ -122,12 +124,17 @@ function drawCosts(views, chosen) {
   $("shown").textContent = views.length > top.length ? `the top ${top.length} of ${views.length}` : "";
 }
 
-async function choose(names) {
-  [focus.names, $("filter").value, $("definition").hidden] = [names, "", true];
+/** One relation's page has an address of its own, which can be passed on. */
+function choose(names) {
+  [focus.names, $("filter").value] = [names, ""];
+  history.pushState(null, "", names?.length === 1 ? `#${new URLSearchParams({ view: names[0] })}` : location.pathname);
   drawRelations();
-  if (names?.length !== 1) return;
-  const text = await definition(state.relations.get(names[0])).catch((error) => error.message);
-  if (focus.names === names) Object.assign($("definition"), { hidden: false, textContent: text });
+}
+
+function followAddress() {
+  const name = new URLSearchParams(location.hash.slice(1)).get("view");
+  focus.names = name === null ? null : [name];
+  if (state) drawRelations();
 }
 
 $("sign-in").onsubmit = (event) => {
@@ -144,5 +151,7 @@ $("filter").oninput = drawRelations;
 for (const [event, value] of [["pointerdown", true], ["pointerup", false], ["pointercancel", false], ["contextmenu", false]]) {
   addEventListener(event, () => (isPressed = value));
 }
+addEventListener("popstate", followAddress);
+followAddress();
 startQueryBox();
 refresh();
