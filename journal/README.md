@@ -115,6 +115,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [schema-evolution](schema-evolution.md) | `ALTER TABLE`, `TRUNCATE` and replacing a view under its readers, without rewriting rows |
 | [bindings](bindings.md) | how a statement takes effect only on what it was bound to; every command and write, gone through; the size of the catalog |
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
+| [deployments](deployments.md) | views in a block, joined updates, temporary tables and dumps |
 | [rights](rights.md) | owners, roles and grants, and what older stores and scripts need |
 | [security](security.md) | who gets in, and where rights are checked |
 | [console](console.md) | the console, and what a view costs |

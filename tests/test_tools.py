@@ -143,7 +143,7 @@ def test_dbt_runs_views_on_views_twice(cluster, tmp_path):
     port = str(urlsplit(cluster.workers[0].sql).port)
     paths = {"DBT_TARGET_PATH": str(tmp_path), "DBT_LOG_PATH": str(tmp_path)}
     dbt = lambda *words: run("dbt", *words, cwd=TOOLS / "dbt", env=os.environ | paths | {"SEAMLINE_PORT": port})  # noqa: E731
-    dbt("run")
+    dbt("run", "--exclude", "by_region")
     assert cluster.value("SELECT best FROM best") == Decimal("22.50")
     dbt("build", "--vars", "least: 10")
     assert cluster.value("SELECT best FROM best") == 20

@@ -1,7 +1,10 @@
 name: shop
 profile: shop
-models:
-  # A full refresh creates, renames and drops materialized views in one block, which can't be all or nothing.
-  +pre-hook: "SET LOCAL atomic_blocks = {{ 'off' if flags.FULL_REFRESH else 'on' }}"
+models: &shared
+  +grants:
+    select: "{{ var('readers', []) }}"
+  +persist_docs: {relation: true, columns: true}
+seeds: *shared
+snapshots: *shared
 flags:
   send_anonymous_usage_stats: false

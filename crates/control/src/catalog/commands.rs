@@ -99,6 +99,17 @@ fn authorized(
 
 fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<Decision> {
     match command {
+        Command::Create { ref relation, if_not_exists }
+            if let (schema, _) = name::split(&relation.name)
+                && name::is_temporary(schema)
+                && !catalog.has_schema(schema) =>
+        {
+            let (mut definitions, mut after) = (schemas::temporary(schema, &rights.principal), catalog.clone());
+            definitions.iter().for_each(|definition| after.apply(definition));
+            let (created, outcome) = create(&after, relation.clone(), if_not_exists)?;
+            definitions.extend(created);
+            Ok((definitions, outcome))
+        }
         Command::Create { relation, if_not_exists } => create(catalog, relation, if_not_exists),
         Command::CreateSource { relation, slot, if_not_exists } => {
             create_source(catalog, relation, slot.map(|slot| *slot), if_not_exists)

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::access::{Principal, Role, RoleName, Securable};
 use seamline_core::catalog::Definition;
+use seamline_core::catalog::name::{is_temporary, split};
 use seamline_core::cluster::Outcome;
 use seamline_core::rights::Rights;
 use seamline_core::user::{User, UserChange};
@@ -60,8 +61,14 @@ fn drop_user(catalog: &Catalog, name: &str) -> Result<Decision> {
     let role = Rights::of(catalog, user.clone()).role;
     let (mut definitions, mut outcome) = Decision::default();
     for (object, acl) in catalog.acls().filter(|(_, acl)| acl.mentions(&user)) {
+        let relation = if let Securable::Relation(id) = object { catalog.get(*id) } else { None };
+        // These go with their session, which can do nothing more.
+        if relation.map(|it| split(&it.name).0).or(object.schema()).is_some_and(is_temporary) {
+            definitions.push(Definition::SetAcl(object.clone(), object.initial_acl()));
+            continue;
+        }
         let manager = match object {
-            Securable::Relation(id) => catalog.get(*id).map(|it| it.noun().role()),
+            Securable::Relation(_) => relation.map(|it| it.noun().role()),
             Securable::Schema(_) => Some(Role::Admin),
             _ => None,
         };

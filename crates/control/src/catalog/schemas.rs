@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::access::{Principal, Securable};
+use seamline_core::access::{Acl, Principal, Privileges, Securable};
 use seamline_core::catalog::{Definition, name};
 use seamline_core::cluster::Outcome;
 use seamline_core::{Catalog, Error, Result, SqlState};
@@ -21,6 +21,13 @@ pub(super) fn create(catalog: &Catalog, schema: String, owner: Principal, if_not
     let acl = catalog.acl(&Securable::FutureSchemas(owner)).into_owned();
     let granted = set_acl(catalog, Securable::Schema(schema.clone()), acl);
     Ok(([Definition::SetSchema(schema, true)].into_iter().chain(granted).collect(), Outcome::default()))
+}
+
+/// Adds a session's schema for temporary tables. No other session can name it, so it is open to whichever role this one sets.
+pub(super) fn temporary(schema: &str, creator: &Principal) -> Vec<Definition> {
+    let mut acl = Acl::new(creator.clone(), Privileges::OF_SCHEMA);
+    acl.grant(&Principal::Public, creator, Privileges::USAGE, Privileges::NONE);
+    vec![Definition::SetSchema(schema.into(), true), Definition::SetAcl(Securable::Schema(schema.into()), acl)]
 }
 
 /// Views know what they read by its id, so only names change.

@@ -30,6 +30,7 @@ impl Session {
                 self.settings_mut().set("role", None, false)?;
                 self.settings_mut().reset_all();
                 self.cursors.close(None)?;
+                interrupt.guard(self.temporary.discard()).await?;
                 self.commit();
             }
             Control::Fetch { ref cursor, count, ref timeout } => {

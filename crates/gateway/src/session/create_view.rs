@@ -90,6 +90,11 @@ impl Session {
         if self.settings.background_ddl() {
             return Ok(());
         }
+        self.await_ready(view, name).await
+    }
+
+    /// The same, whatever the session has.
+    pub(super) async fn await_ready(&self, view: RelationId, name: &str) -> Result<()> {
         self.notice(format!("{name} is defined; waiting for its backfill"));
         tokio::select! {
             result = self.until_ready(view, name) => result,

@@ -12,6 +12,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use seamline_core::binding::Binding;
 use seamline_core::catalog::Relation;
+use seamline_core::catalog::name::{is_temporary, split};
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches, memory};
@@ -34,11 +35,16 @@ pub struct Staging {
 impl Staging {
     /// One that is like `target`. If that `is_drafted` by a transaction, its schema may not be committed, so this goes in `public`.
     pub async fn create(cluster: &Arc<dyn Cluster>, target: &Relation, is_drafted: bool) -> Result<Self> {
-        let name = if is_drafted { "transaction" } else { &target.name };
-        let (cluster, relation) = (cluster.clone(), Box::new(Relation { name: name.into(), ..target.clone() }));
+        let name = if is_drafted || is_temporary(split(&target.name).0) { "transaction" } else { &target.name };
+        Self::of(cluster, Command::Stage(Box::new(Relation { name: name.into(), ..target.clone() }))).await
+    }
+
+    /// The table or the view that a `command` stages.
+    pub async fn of(cluster: &Arc<dyn Cluster>, command: Command) -> Result<Self> {
+        let cluster = cluster.clone();
         // In a task of its own, so that the table has an owner even if the statement is abandoned meanwhile.
         let creating = tokio::spawn(async move {
-            let outcome = cluster.command(Command::Stage(relation)).await.map_err(interrupted)?;
+            let outcome = cluster.command(command).await.map_err(interrupted)?;
             Ok(Self { cluster, id: outcome.relations[0] })
         });
         crate::guard::joined(creating.await)

@@ -20,6 +20,7 @@ mod rights;
 mod rows;
 mod settings;
 mod subscribe;
+mod temporary;
 mod trailing;
 mod transaction;
 
@@ -30,6 +31,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use seamline_connectors::Vault;
 use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
+use seamline_core::catalog::name::split;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Login;
 use seamline_core::memory::Account;
@@ -53,6 +55,7 @@ use self::lookups::PlanCache;
 pub use self::recount::{Place, Recounts};
 pub use self::rows::Rows;
 pub use self::settings::Settings;
+use self::temporary::TemporarySchema;
 pub use self::transaction::Restart;
 use self::transaction::{Pin, Transaction, unless_refused};
 use crate::counters::COUNTERS;
@@ -124,6 +127,7 @@ pub struct Session {
     transaction: Option<Transaction>,
     cursors: Cursors,
     plans: PlanCache,
+    temporary: TemporarySchema,
     /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
     recent: Option<Arc<dyn Snapshot>>,
     /// Whether the running statement is known to be the last before a `FLUSH` or the end of its request.
@@ -140,6 +144,7 @@ impl Session {
     ) -> Self {
         let (cluster, queries) = (gateway.cluster.clone(), gateway.queries.clone());
         Self {
+            temporary: TemporarySchema::new(cluster.clone(), registration.pid),
             cluster,
             queries,
             progress: gateway.progress.clone(),
@@ -226,6 +231,7 @@ impl Session {
         loop {
             let (snapshot, parsed, given) = (self.snapshot().await?, parsed.clone(), given.clone());
             let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
+            let catalog = self.transaction().held.with_sole_view(catalog);
             let is_short = parsed.is_short(&[]);
             let work = self.with_context(catalog, &*snapshot, move |context| parsed.describe(context, &given));
             let described = async { compute_nearby(is_short, work?).await }.await;
@@ -271,6 +277,7 @@ impl Session {
                     (self.transaction().held, replans) = (Default::default(), replans + 1);
                 }
                 Err(error) if self.spill_for(&error, interrupt).await? => {}
+                Err(error) if self.stage_view_for(&error, interrupt).await? => {}
                 Err(error) => self.commit_early(error, interrupt).await?,
                 Ok(Response::Rows(rows)) => {
                     return check_fields(described, &rows.fields).map(|()| Response::Rows(rows));
@@ -356,6 +363,7 @@ impl Session {
                 let rows = Rows::of_write(fields, rows, true)?;
                 return self.write(write, claim, interrupt).await.map(|_| Response::Rows(rows));
             }
+            Statement::Nothing => {}
             Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
             Statement::CopyFiles(copy) => {
                 return Ok(Response::Done(counted(tag, Box::pin(self.copy_files(copy, interrupt)).await?)));
@@ -403,7 +411,7 @@ impl Session {
                 self.refresh_table(table, &catalog, binding, interrupt).await?;
             }
             Statement::CreateView(command) if is_in_block => {
-                interrupt.guard(self.hold_change(Change::CreateView(command.bound(binding)))).await?;
+                interrupt.guard(Box::pin(self.hold_view(command.bound(binding)))).await?;
             }
             Statement::Command(Command::Refresh(view)) if !is_in_block => {
                 let name = format!("materialized view \"{}\"", snapshot.catalog().get(view).expect("bound here").name);
@@ -615,6 +623,7 @@ impl Session {
             Some(recent) => recent,
             None => self.cluster.unconfirmed_snapshot().await?,
         };
+        self.temporary.check(snapshot.catalog())?;
         if self.transaction().reads_one_epoch() {
             self.transaction().pin = Some(Pin::new(snapshot.clone(), self.settings.transaction_timeout()));
         } else {
@@ -641,6 +650,11 @@ impl Session {
         self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
         if !planned.statement.only_reads() {
             self.transaction().allow_write(tag, &planned.statement)?;
+            if let Statement::CreateTableAs(relation, _) | Statement::Command(Command::Create { relation, .. }) =
+                &planned.statement
+            {
+                self.temporary.note_creation(split(&relation.name).0);
+            }
             self.declare_zone(&planned.statement, snapshot.catalog()).await?;
         }
         Ok((planned, snapshot))

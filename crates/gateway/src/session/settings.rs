@@ -49,8 +49,8 @@ const UTC_NAMES: &[&str] = &["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00"
 const LACKING: &str = "array_nulls backslash_quote constraint_exclusion cpu_ cursor_tuple_fraction deadlock_timeout default_table \
     default_text_search_config default_transaction_deferrable effective_ enable_ escape_string_warning from_collapse_limit geqo \
     idle_session_timeout jit_ join_collapse_limit lc_ log_ maintenance_work_mem max_parallel_ plan_cache_mode \
-    quote_all_identifiers random_page_cost seq_page_cost session_replication_role synchronize_seqscans tcp_ temp_ \
-    transaction_ transform_null_equals work_mem xmlbinary xmloption";
+    quote_all_identifiers random_page_cost seq_page_cost session_replication_role tcp_ temp_ \
+    transaction_ transform_null_equals work_mem xmlbinary";
 
 const KNOWN: &[(&str, &str, Domain)] = &[
     // A query of a view that trails gets its last whole result at once, and doesn't wait; the gain was not measured.
@@ -114,6 +114,8 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("max_identifier_length", "63", Domain::Fixed),
     ("max_index_keys", "32", Domain::Fixed),
     ("default_table_access_method", "heap", Domain::Only(&["heap"])),
+    ("default_tablespace", "", Domain::Only(&[""])),
+    ("xmloption", "content", Domain::Only(&["content"])),
     ("password_encryption", "scram-sha-256", Domain::Only(&["scram-sha-256"])),
     ("role", "none", Domain::Any),
     ("row_security", "on", Domain::Boolean),
@@ -122,6 +124,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("server_version_num", "150000", Domain::Fixed),
     ("session_authorization", "seamline", Domain::Only(&[])),
     ("standard_conforming_strings", "on", Domain::Only(&["on", "true"])),
+    ("synchronize_seqscans", "on", Domain::Boolean),
     ("synchronous_commit", "on", Domain::OneOf(COMMIT_LEVELS)),
     ("TimeZone", "UTC", Domain::Zone),
 ];

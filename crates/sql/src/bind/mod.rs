@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::access::{Named, Privileges};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cancel::checkpoint;
-use seamline_core::catalog::name::{PUBLIC, qualify, split};
+use seamline_core::catalog::name::{PUBLIC, is_temporary, qualify, split};
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::{Command, Figures};
@@ -40,6 +40,7 @@ pub use self::statement::expiry::expired_rows;
 use self::statement::expiry::take_expiry;
 use crate::effect::Effect;
 use crate::error::{INVALID_COLUMN_REFERENCE, locate, too_complex, unsupported};
+use crate::introspect::pg_catalog::dump;
 use crate::parse::{Syntax, fold};
 use crate::read::{Field, Query};
 use crate::rel::{Aggregate, Broadcasts, JoinPlanner, PLANNING_STEP_WORK, Rel, Ties, Window};
@@ -166,6 +167,8 @@ pub struct Binder<'a> {
     references: Option<Vec<(Reference, Vec<Var>)>>,
     /// The columns that expressions have named so far.
     mentioned: BTreeSet<Id>,
+    /// Whether the statement is an `UPDATE` or a `DELETE` that is [joined](crate::statement::joined).
+    joins_rows: bool,
     /// The references of the stored query that is being bound again, which say what columns its relations showed it.
     stored_references: Vec<Reference>,
     /// The types of the followed tables that the statement reads, as far as it is bound.
@@ -235,7 +238,7 @@ impl<'a> Binder<'a> {
             rebound: None,
             now: context.now,
             zones: Zones::all((context.setting)("timezone")),
-            search_path: names::search_path(context),
+            search_path: names::lookup_path(context),
             binding: RefCell::default(),
             needs: RefCell::default(),
             ids,
@@ -248,6 +251,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             references: None,
             mentioned: BTreeSet::new(),
+            joins_rows: false,
             stored_references: Vec::new(),
             followed: Vec::new(),
             in_c: Default::default(),
@@ -320,6 +324,9 @@ impl<'a> Binder<'a> {
                     (if_not_exists, options) if options.is_empty() => {
                         Statement::Command(Command::Create { relation, if_not_exists })
                     }
+                    _ if is_temporary(split(&relation.name).0) => {
+                        return Err(unsupported("a temporary table with a connector"));
+                    }
                     (if_not_exists, options) => Statement::CreateSource { relation, options, if_not_exists },
                 }
             }
@@ -365,6 +372,7 @@ impl<'a> Binder<'a> {
                 Statement::Command(self.drop_function(name, parameters.as_deref(), *if_exists, *cascade)?)
             }
             Syntax::RefreshTable(name) => self.refresh_table(name)?,
+            Syntax::Lock(names) => self.lock(names)?,
             Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),
             &Syntax::Rename { ref name, noun, if_exists, ref column, ref to } => {
                 let (name, column) = (self.own_name(name)?, column.clone());
@@ -462,13 +470,17 @@ impl<'a> Binder<'a> {
         self.binding.borrow_mut().add(premise);
     }
 
+    fn is_dumping(&self) -> bool {
+        dump::is_dumping((self.context.setting)("application_name"))
+    }
+
     fn need(&self, need: Need) {
         self.needs.borrow_mut().push(need);
     }
 
     /// Notes that the statement names a value's columns.
     fn mention(&mut self, value: &Scalar) {
-        if self.references.is_some() {
+        if self.references.is_some() || self.joins_rows {
             self.mentioned.extend(value.columns());
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
-use seamline_core::catalog::name::{PUBLIC, qualify};
+use seamline_core::catalog::name::{PUBLIC, TEMPORARY, is_temporary, qualify};
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::rights::Need;
 use seamline_core::{RelationId, Result, SqlState};
@@ -25,7 +25,20 @@ pub fn search_path(context: &Context) -> Vec<String> {
     listed_schemas(context).into_iter().filter(|name| context.catalog.has_schema(name) && !is_barred(name)).collect()
 }
 
-/// The same with those that don't.
+/// The same after the session's temporary schema, if it has one: all in which relations are looked up.
+pub fn lookup_path(context: &Context) -> Vec<String> {
+    Some(temporary_schema(context))
+        .filter(|own| context.catalog.has_schema(own))
+        .into_iter()
+        .chain(search_path(context))
+        .collect()
+}
+
+pub fn temporary_schema(context: &Context) -> String {
+    format!("{TEMPORARY}{}", context.pid)
+}
+
+/// All schemas of the session's `search_path`.
 fn listed_schemas(context: &Context) -> Vec<String> {
     let setting = (context.setting)("search_path").unwrap_or(PUBLIC.into());
     let mut is_quoted = false;
@@ -49,13 +62,20 @@ impl<'a> Binder<'a> {
         let parts: Vec<&Ident> = name.0.iter().filter_map(|part| part.as_ident()).collect();
         let at = parts.first().map_or(Location::empty(), |part| part.span.start);
         let is_name = |part: &&Ident| !part.value.is_empty() && part.quote_style.is_none_or(|quote| quote == '"');
+        let schema_of = |written: &Ident| match (fold(written), temporary_schema(self.context)) {
+            (name, own) if name == "pg_temp" || name == own => Ok(Some(own)),
+            (name, _) if is_temporary(&name) => {
+                Err(self.at(at, unsupported("access to temporary tables of other sessions")))
+            }
+            (name, _) => Ok(Some(name)),
+        };
         match parts[..] {
             _ if !parts.iter().all(is_name) || parts.first().is_some_and(|first| is_reserved(first)) => {
                 Err(self.at(at, SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{name}\""))))
             }
             [name] => Ok((None, fold(name), at)),
-            [schema, name] => Ok((Some(fold(schema)), fold(name), at)),
-            [database, schema, name] if fold(database) == "seamline" => Ok((Some(fold(schema)), fold(name), at)),
+            [schema, name] => Ok((schema_of(schema)?, fold(name), at)),
+            [database, schema, name] if fold(database) == "seamline" => Ok((schema_of(schema)?, fold(name), at)),
             _ => Err(self.at(at, unsupported(format!("the cross-database reference {name}")))),
         }
     }
@@ -110,19 +130,27 @@ impl<'a> Binder<'a> {
             Some((_, it)) if it.noun() == Noun::Function => {
                 Err(SqlState::WRONG_KIND.error(format!("\"{name}\" is a function")))
             }
-            _ => found.map_or_else(|| self.new_name(written), Ok),
+            _ => found.map_or_else(|| self.new_table_name(written), Ok),
         }
     }
 
-    /// The catalog's name for a relation that is being created.
+    /// The catalog's name for a table that is being created, which may be a temporary one.
+    pub(super) fn new_table_name(&self, written: &ObjectName) -> Result<String> {
+        match self.qualified(written)? {
+            (Some(schema), name, _) if is_temporary(&schema) => Ok(qualify(&schema, &name)),
+            _ => self.new_name(written),
+        }
+    }
+
+    /// The catalog's name for any other relation that is being created.
     pub(super) fn new_name(&self, written: &ObjectName) -> Result<String> {
         let (schema, name, at) = self.qualified(written)?;
         if schema.is_none() {
             self.note_search_path();
         }
-        let error = match schema.as_ref().or(self.search_path.first()) {
-            Some(schema) if self.context.catalog.has_schema(schema) => return Ok(qualify(schema, &name)),
+        let error = match schema.as_ref().or(self.search_path.iter().find(|schema| !is_temporary(schema))) {
             Some(schema) if is_system_schema(schema) => unsupported(format!("changing the schema \"{schema}\"")),
+            Some(schema) if self.context.catalog.has_schema(schema) => return Ok(qualify(schema, &name)),
             Some(schema) => UNDEFINED_SCHEMA.error(format!("schema \"{schema}\" does not exist")),
             None => UNDEFINED_SCHEMA.error(format!("search_path names no schema that exists, for \"{name}\" to be in")),
         };

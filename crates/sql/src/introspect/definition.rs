@@ -6,7 +6,8 @@ use std::ops::Range;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
-use seamline_core::catalog::{Expiry, Kind, Noun, Reference, Relation, Sql};
+use seamline_core::catalog::{Column, Expiry, Kind, Noun, Reference, Relation, Sql};
+use seamline_core::index::Index;
 use seamline_core::{Catalog, RelationId};
 
 use crate::parse::{fold, offset, quote, quote_qualified, quote_relation, quote_string, tokenize};
@@ -19,12 +20,12 @@ pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) ->
 
 /// A view's query, with the names that its relations have now. A name without a schema is in `public`.
 pub fn query(sql: &Sql, catalog: &Catalog) -> String {
-    with_names(sql, catalog, &BTreeMap::new())
+    with_names(sql, catalog, &BTreeMap::new(), false)
 }
 
 /// The same as users are shown it, so that it still has its meaning when it is run. Where a change of a relation's columns
-/// would alter that, a `WITH` query stands in for the relation, with the columns that it had.
-pub fn standalone_query(sql: &Sql, catalog: &Catalog) -> String {
+/// would alter that, a `WITH` query stands in for the relation, with the columns that it had. If it `names_public`, it needs no search path.
+pub fn standalone_query(sql: &Sql, catalog: &Catalog, names_public: bool) -> String {
     let (mut stand_ins, mut definitions) = (BTreeMap::new(), Vec::new());
     for reference in sql.references.iter().filter(|it| !it.is_literal) {
         let relation = catalog.get(reference.relation).filter(|_| !stand_ins.contains_key(&reference.relation));
@@ -40,7 +41,7 @@ pub fn standalone_query(sql: &Sql, catalog: &Catalog) -> String {
         definitions.push(format!("{name} AS (SELECT {} FROM {})", columns.join(", "), quote_qualified(&relation.name)));
         stand_ins.insert(reference.relation, name);
     }
-    let (text, definitions) = (with_names(sql, catalog, &stand_ins), definitions.join(", "));
+    let (text, definitions) = (with_names(sql, catalog, &stand_ins, names_public), definitions.join(", "));
     match text.split_at_checked("WITH".len()) {
         _ if stand_ins.is_empty() => text,
         Some((first, rest)) if first.eq_ignore_ascii_case("WITH") => {
@@ -82,8 +83,14 @@ fn spelling(token: &Token) -> Option<String> {
     if let Token::Word(word) = token { Some(fold(&word.clone().into_ident(Span::empty()))) } else { None }
 }
 
+/// The schema in a relation's name, if that has one.
+fn written_schema(name: &str) -> Option<String> {
+    let tokens = name.contains('.').then(|| tokenize(name).ok())??;
+    tokens.iter().filter_map(|it| spelling(&it.token)).nth_back(1)
+}
+
 /// A view's query, with the names of its relations' `stand_ins`, or else their own.
-fn with_names(sql: &Sql, catalog: &Catalog, stand_ins: &BTreeMap<RelationId, String>) -> String {
+fn with_names(sql: &Sql, catalog: &Catalog, stand_ins: &BTreeMap<RelationId, String>, names_public: bool) -> String {
     let mut edits = BTreeMap::new();
     let mut edit = |at: &Range<usize>, text: String| edits.insert(at.start, (at.end, text));
     for reference in &sql.references {
@@ -102,8 +109,13 @@ fn with_names(sql: &Sql, catalog: &Catalog, stand_ins: &BTreeMap<RelationId, Str
             edit(&reference.at, qualified);
             edit(&(at..at), format!(" AS {alias}"));
             reference.qualifiers.iter().for_each(|at| _ = edit(at, alias.clone()));
-        } else if is_renamed || split(now).0 != PUBLIC {
-            edit(&reference.at, qualified);
+        } else {
+            let schema = split(now).0;
+            let has_moved = |at: &Range<usize>| written_schema(&sql.text[at.clone()]).is_some_and(|it| it != schema);
+            reference.qualifiers.iter().filter(|at| has_moved(at)).for_each(|at| _ = edit(at, qualified.clone()));
+            if is_renamed || names_public || schema != PUBLIC || has_moved(&reference.at) {
+                edit(&reference.at, qualified);
+            }
         }
     }
     let mut text = sql.text.clone();
@@ -138,6 +150,17 @@ fn unused_name(sql: &Sql, own: &Reference) -> String {
     with_suffix(&own.name, &suffix.expect("endless numbers"))
 }
 
+/// The `INCLUDE` clause of an index `on` a relation, if it needs one.
+pub fn included(index: &Index, on: &Relation) -> String {
+    let rest = Vec::from_iter(
+        index.columns().split_off(index.listed().len()).into_iter().filter(|it| on.visible().contains(it)),
+    );
+    let has_all = on.visible().into_iter().all(|column| index.place(column).is_some());
+    // An index of its key alone says so by including that.
+    let included = columns(on, if rest.is_empty() { index.listed() } else { rest });
+    if has_all { String::new() } else { format!(" INCLUDE ({included})") }
+}
+
 /// The statement that would create it again, but for any secrets. It names the time zones of a view or a retention, unless both
 /// that and the session that asks are in UTC.
 pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> String {
@@ -156,13 +179,7 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
     let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());
     if let Some((index, on)) = relation.index().and_then(|index| Some((index, catalog.get(index.on)?))) {
-        let rest = Vec::from_iter(
-            index.columns().split_off(index.listed().len()).into_iter().filter(|it| on.visible().contains(it)),
-        );
-        let has_all = on.visible().into_iter().all(|column| index.place(column).is_some());
-        // An index of its key alone says so by including that.
-        let included = columns(on, if rest.is_empty() { index.listed() } else { rest });
-        let include = if has_all { String::new() } else { format!(" INCLUDE ({included})") };
+        let include = included(index, on);
         return format!(
             "{start} ON {} USING btree ({}){include}",
             quote_qualified(&on.name),
@@ -179,7 +196,7 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
         return format!(
             "{start} ({}){with} AS\n{}",
             columns(relation, relation.visible()),
-            standalone_query(sql, catalog)
+            standalone_query(sql, catalog, false)
         );
     };
     let lines = relation.visible().into_iter().map(|index| {
@@ -205,4 +222,13 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     let options = Vec::from_iter(relation.source.iter().map(|source| source.to_string()).chain(expiry)).join(", ");
     let source = if options.is_empty() { options } else { format!(" WITH ({options})") };
     format!("{start} (\n    {}\n){source}", Vec::from_iter(lines.chain(key)).join(",\n    "))
+}
+
+/// The `DEFAULT` that marks a column as serial. It is what PostgreSQL shows, by which tools recognize one.
+pub fn serial_default(table: &str, column: &str) -> String {
+    format!("nextval('{}'::regclass)", quote_relation(&format!("{table}_{column}_seq")).replace('\'', "''"))
+}
+
+pub fn is_serial(column: &Column) -> bool {
+    column.default.as_ref().is_some_and(|default| default.starts_with("nextval("))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use datafusion::sql::sqlparser::ast::{
-    ColumnOption, Expr, ObjectName, OrderByExpr, PrimaryKeyConstraint, TableConstraint,
+    ColumnOption, Expr, ObjectName, ObjectNamePart, OrderByExpr, PrimaryKeyConstraint, TableConstraint,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -13,7 +13,7 @@ use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
 
 use super::{Alteration, Destination, NewColumn, NewIndex, NewView, Reader, Syntax, fold, offset};
-use crate::error::unsupported;
+use crate::error::{INVALID_TABLE_DEFINITION, unsupported};
 
 /// The first words of a column's options.
 const COLUMN_OPTIONS: &[&str] =
@@ -27,8 +27,22 @@ impl NewColumn {
 }
 
 impl Reader<'_> {
-    pub(super) fn create_table(&mut self) -> Result<Syntax> {
-        let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
+    /// Takes `CREATE [TEMPORARY] TABLE`, and says which it was.
+    pub(super) fn eat_create_table(&mut self) -> Option<bool> {
+        let spellings = ["temporary", "temp", "local temporary", "local temp"];
+        let is_temporary = spellings.iter().any(|words| self.eat(&format!("create {words} table")));
+        (is_temporary || self.eat("create table")).then_some(is_temporary)
+    }
+
+    pub(super) fn create_table(&mut self, is_temporary: bool) -> Result<Syntax> {
+        let (if_not_exists, mut name) = (self.eat("if not exists"), self.name()?);
+        match name.0.iter().rev().nth(1).and_then(|schema| schema.as_ident()).map(fold) {
+            None if is_temporary => name.0.insert(0, ObjectNamePart::Identifier("pg_temp".into())),
+            Some(schema) if is_temporary && schema != "pg_temp" => {
+                return Err(INVALID_TABLE_DEFINITION.error("cannot create temporary relation in non-temporary schema"));
+            }
+            _ => {}
+        }
         let has_bare_names = matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen);
         if self.word(0).as_deref() == Some("as")
             || self.parser.peek_token_ref().token == Token::LParen && has_bare_names
@@ -155,7 +169,10 @@ impl Reader<'_> {
         let start = offset(self.text, self.parser.peek_token_ref().span.start);
         let query = self.with(Parser::parse_query)?;
         let at = start..offset(self.text, self.parser.get_current_token().span.end);
-        self.with_data()?;
+        // `pg_dump` writes this, and leaves the rows to a `REFRESH`. Here a view needs none.
+        if !(noun == Noun::MaterializedView && self.eat("with no data")) {
+            self.with_data()?;
+        }
         Ok(Syntax::CreateView(NewView { name, noun, if_not_exists, replace, columns, zone, query, at }))
     }
 

@@ -38,7 +38,7 @@ pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_st
 pub use self::schema::is_system_schema;
 pub use self::spelling::Spelling;
 pub use self::tokens::tokenize;
-use crate::error::{locate, too_complex, unsupported};
+use crate::error::{locate, refuse, too_complex, unsupported};
 use crate::value::{MAX_NAME_BYTES, array, parse_boolean};
 
 /// The first words of PostgreSQL's statements. One of these that we can't read is unsupported, not misspelt.
@@ -157,6 +157,7 @@ pub enum Syntax {
         names: Vec<ObjectName>,
         restart_identity: bool,
     },
+    Lock(Vec<ObjectName>),
     Refresh(ObjectName),
     RefreshTable(ObjectName),
     ShowCreate(ObjectName),
@@ -316,7 +317,7 @@ impl<'a> Reader<'a> {
             _ if self.eat("close") => ("CLOSE CURSOR", Syntax::Control(Control::Close(Some(self.identifier()?)))),
             _ if self.eat("verify materialized view") => ("VERIFY", Syntax::Verify(self.name()?)),
             _ if self.eat("flush") => ("FLUSH", Syntax::Command(Box::new(Command::Flush))),
-            _ if self.eat("create table") => match self.create_table()? {
+            _ if let Some(is_temporary) = self.eat_create_table() => match self.create_table(is_temporary)? {
                 syntax @ Syntax::CreateTableAs { .. } => ("CREATE TABLE AS", syntax),
                 syntax => ("CREATE TABLE", syntax),
             },
@@ -371,6 +372,13 @@ impl<'a> Reader<'a> {
             _ if self.eat("alter default privileges") => ("ALTER DEFAULT PRIVILEGES", self.alter_default_privileges()?),
             _ if self.eat("reassign owned by") => ("REASSIGN OWNED", self.reassign_owned()?),
             _ if self.eat("drop owned by") => ("DROP OWNED", self.drop_owned()?),
+            _ if self.eat("lock") => {
+                self.eat("table");
+                let names = self.list(Self::name)?;
+                refuse([(!self.eat("in access share mode"), "LOCK, other than IN ACCESS SHARE MODE,")])?;
+                self.eat("nowait");
+                ("LOCK TABLE", Syntax::Lock(names))
+            }
             _ if self.eat("comment on") => ("COMMENT", self.comment()?),
             _ if self.eat("alter system adopt sources") => {
                 ("ALTER SYSTEM", Syntax::Command(Box::new(Command::AdoptSources)))

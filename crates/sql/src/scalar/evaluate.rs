@@ -20,7 +20,7 @@ use seamline_core::{Result, SqlState};
 
 use super::compare::compare;
 use super::sums::{numerics_to_terms, small_numerics_to_terms};
-use super::{Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, position};
+use super::{Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, packed, position};
 use crate::error::DATA_EXCEPTION;
 use crate::value::rows::{self, Input, Output, Rows};
 use crate::value::{Type, key};
@@ -194,6 +194,11 @@ impl Scalar {
             {
                 Ok(Arc::new(compare(comparison, &value[0].run(columns, rows)?, &arguments[1].run(columns, rows)?)?))
             }
+            Function::Packed => {
+                let (keys, map) = (arguments[0].run(columns, rows)?, arguments[1].as_literal().flatten());
+                let values = keys.as_string::<i32>().iter().map(|key| packed::get(map?, key?));
+                Output::collect(Type::Text, values.map(Ok))
+            }
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
             Function::UnsupportedOnError => arguments[0].run(columns, rows).map_err(|error| {
                 let reason = arguments[1].as_literal().flatten().filter(|_| error.state.as_str().starts_with('2'));
@@ -321,6 +326,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         | Function::Random(_)
         | Function::Parameter(_)
         | Function::UnsupportedOnError
+        | Function::Packed
         | Function::OrNull => {
             unreachable!("{function:?} evaluates its own arguments")
         }

@@ -18,6 +18,7 @@ mod like;
 mod local;
 mod math;
 mod numerics;
+pub mod packed;
 mod parameters;
 mod parts;
 mod patterns;
@@ -136,6 +137,8 @@ pub enum Function {
     Local(Local),
     /// True if its argument is; otherwise it fails with `CONFLICT`. For a row that a write meets, and its read didn't.
     Foreseen,
+    /// The value for its first argument in its second, a [`packed`] map; or NULL.
+    Packed,
     /// Its first argument. An error that a row causes in that becomes `NOT_SUPPORTED`, with the second argument as the reason.
     UnsupportedOnError,
     /// The parameter with this index, in a generic plan: see [`parameters`].

@@ -37,6 +37,7 @@ impl RowWrites {
     ) -> Result<Option<Self>> {
         match mutation.0 {
             Change::Dml(dml) => Self::of_dml(dml, catalog, parameters, count),
+            Change::Joined(_) => Ok(None),
             Change::Insert(target, query, on_conflict) => {
                 let Rel::Values(_, rows) = query.rel else { return Ok(None) };
                 let Ok([row]) = <[_; 1]>::try_from(rows) else { return Ok(None) };

@@ -3,6 +3,7 @@
 pub mod batch;
 pub mod claim;
 pub mod explain;
+pub mod joined;
 pub mod returning;
 mod sampling;
 pub mod serial;
@@ -43,6 +44,8 @@ pub struct Subscription {
 
 /// What a session is to do.
 pub enum Statement {
+    /// Answer that it is done.
+    Nothing,
     /// Read.
     Query(Query),
     /// `INSERT`, `UPDATE` or `DELETE`.
@@ -113,6 +116,7 @@ impl Statement {
     pub fn changed_table(&self) -> Option<RelationId> {
         match self {
             Self::Mutation(Mutation(Change::Dml(dml))) => Some(dml.table),
+            Self::Mutation(Mutation(Change::Joined(joined))) => Some(joined.dml.table),
             Self::Returning(returning) if let Change::Dml(dml) = &returning.mutation.0 => Some(dml.table),
             _ => self.written_table(),
         }
@@ -124,6 +128,7 @@ impl Statement {
             Change::Insert(target, ..) => Some(target.table),
             Change::Dml(Dml { action: Action::Delete(_), .. }) => None,
             Change::Dml(dml) => Some(dml.table),
+            Change::Joined(joined) => (!joined.assigned.is_empty()).then_some(joined.dml.table),
         };
         match self {
             Self::Mutation(mutation) => written(mutation),
@@ -158,6 +163,7 @@ impl Statement {
             | Self::CreateTableAs(_, query)
             | Self::Mutation(Mutation(Change::Insert(_, query, _))) => query,
             Self::Returning(returning) if let Change::Insert(_, query, _) = &returning.mutation.0 => query,
+            Self::Mutation(Mutation(Change::Joined(joined))) => &joined.query,
             Self::Verify(verification) => &verification.differences,
             Self::CopyOut(rows, _) | Self::Declare { rows, .. } => return rows.scanned(),
             _ => return Vec::new(),
@@ -175,7 +181,7 @@ impl Statement {
     /// Whether it may run in a read-only transaction.
     pub fn only_reads(&self) -> bool {
         match self {
-            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => true,
+            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) | Self::Nothing => true,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => true,
             statement => matches!(statement, Self::Command(Command::Flush)),
         }
@@ -185,7 +191,7 @@ impl Statement {
     /// so that no new statement goes unguarded.
     pub(crate) fn need(&self) -> Option<Need> {
         match self {
-            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => None,
+            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) | Self::Nothing => None,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => None,
             Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CreateView(_) | Self::Command(_) => None,
             Self::CopyFiles(_) => Some(Need::Role(Role::Writer)),

@@ -19,13 +19,12 @@ use arrow::datatypes::{DataType, Int64Type};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
-use seamline_core::catalog::Column;
 use seamline_core::cluster::{Cluster, Command, Read, Snapshot};
 use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
-use crate::parse::quote_relation;
+pub use crate::introspect::definition::{is_serial, serial_default};
 use crate::scalar::{Comparison, Id, Scalar, Var};
 use crate::value::Type;
 
@@ -35,15 +34,6 @@ const BLOCK: i64 = 1000;
 const MAX_WINDOW: usize = 1 << 24;
 /// The most runs of keys that a transaction remembers for a column, in about 2 MiB. Other keys are left to its commit to find.
 const MAX_RUNS: usize = 1 << 16;
-
-/// The `DEFAULT` that marks a column as serial. It is what PostgreSQL shows, by which tools recognize one.
-pub fn serial_default(table: &str, column: &str) -> String {
-    format!("nextval('{}'::regclass)", quote_relation(&format!("{table}_{column}_seq")).replace('\'', "''"))
-}
-
-pub fn is_serial(column: &Column) -> bool {
-    column.default.as_ref().is_some_and(|default| default.starts_with("nextval("))
-}
 
 /// What hands out numbers on one worker.
 #[derive(Default)]

@@ -15,6 +15,7 @@ use seamline_core::write::{Action, ConflictUpdate, Dml, Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
 use serde::{Deserialize, Serialize};
 
+use super::joined::Joined;
 use super::serial::{Serials, is_serial};
 use crate::Claim;
 use crate::read::Query;
@@ -158,6 +159,7 @@ pub struct Mutation(pub(crate) Change);
 
 pub enum Change {
     Dml(Dml),
+    Joined(Box<Joined>),
     Insert(Target, Query, OnConflict),
 }
 
@@ -178,6 +180,9 @@ impl Mutation {
     ) -> Result<(Write, Claim)> {
         let (target, query, on_conflict) = match self.0 {
             Change::Dml(dml) => return Ok((Write::Dml(dml), claim)),
+            Change::Joined(joined) => {
+                return Ok((Write::Dml(joined.into_dml(cluster, snapshot, &mut claim).await?), claim));
+            }
             Change::Insert(target, query, on_conflict) => (target, query, on_conflict),
         };
         let mut insertion = Insertion::new(target, query.run(cluster.clone(), snapshot.clone()).await?);

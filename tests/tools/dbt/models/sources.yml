@@ -8,3 +8,9 @@ models:
     columns:
       - name: shop
         data_tests: [unique, not_null]
+    description: What each shop's dear items cost
+  - name: prices
+    description: Each item's latest price
+    columns:
+      - name: price
+        description: In pounds

@@ -1,3 +1,3 @@
-{{ config(materialized='materialized_view') }}
+{{ config(materialized='materialized_view', indexes=[{'columns': ['count']}]) }}
 
 select count(*) from {{ source('public', 'items') }}

@@ -68,7 +68,7 @@ export async function overview() {
 }
 
 /** A relation's definition, owner, comment and plan. Where one can't be had, the reason stands in its place. */
-export async function details({ name, kind }) {
+export async function details({ name, kind, state }) {
   if (kind === "index" && / by \(.*\)$/.test(name)) return { definition: "-- An index that Seamline keeps for the views that read it." };
   // The first dot ends the name of a schema.
   const [, schema = "public", own] = name.match(/^(?:([^.]*)\.)?(.*)$/s);
@@ -78,7 +78,7 @@ export async function details({ name, kind }) {
     WHERE oid = to_regclass('${quoted.replaceAll("'", "''")}')`;
   const [definition, plan, [[row]]] = await Promise.all([
     text(`SHOW CREATE ${kind} ${quoted}`),
-    kind === "materialized view" ? text(`EXPLAIN MATERIALIZED VIEW ${quoted}`) : null,
+    kind === "materialized view" ? text(`EXPLAIN ${state === "ready" ? "ANALYZE" : ""} MATERIALIZED VIEW ${quoted}`) : null,
     select(about).catch((error) => [[{ owner: error.message }]]),
   ]);
   return { definition, plan, ...row };

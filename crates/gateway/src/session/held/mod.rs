@@ -13,6 +13,7 @@ mod overlay;
 mod spill;
 mod statement;
 mod table;
+mod views;
 mod write_set;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -13,6 +13,7 @@ use seamline_sql::{Explain, Serials, Statement};
 use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
 use super::dml::DmlExecutor;
 use super::table::Table;
+use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
 use super::{Change, Held, refusal};
 use crate::session::{Block, Session};
@@ -35,10 +36,11 @@ impl Held {
             Statement::Command(Command::Flush) if self.is_implicit && tag == "FLUSH" => ("wait for a commit", true),
             Statement::Command(Command::Refresh(_)) if self.is_implicit => ("build a materialized view anew", true),
             Statement::Command(Command::HoldCommits(true)) if self.is_implicit => ("hold commits", false),
+            Statement::CreateView(Command::Create { .. }) if !self.is_implicit && has_view => (AFTER_A_VIEW, true),
+            Statement::CreateView(Command::Create { .. }) if !self.is_implicit => return Ok(()),
+            Statement::CreateView(Command::Replace(_)) => ("replace a materialized view after another change", true),
             Statement::CreateView(_) => ("create a materialized view or an index after another change", true),
-            _ if has_view && !(statement.only_reads() && statement.relations().is_empty()) => {
-                ("read or change anything after it has created a materialized view or an index", true)
-            }
+            _ if has_view && !(statement.only_reads() && statement.relations().is_empty()) => (AFTER_A_VIEW, true),
             Statement::Subscribe(it) => ("subscribe to a relation after it has made a change", is_view(it.relation)),
             Statement::Verify(_) => ("verify a view after it has made a change", true),
             _ if self.commands > 0 && statement.reads_system_views() => {
@@ -155,6 +157,15 @@ impl Session {
 
     /// Holds a write whose rows are not shown to the client, and returns their count.
     pub(super) async fn hold_unseen(&mut self, write: &Write) -> Result<u64> {
+        match (self.hold_counted(write).await?, write) {
+            (rows, Write::Dml(Dml { promised: Some(promised), .. })) if rows != *promised => {
+                Err(SqlState::CONFLICT.error("another write has just changed the statement's rows; try again"))
+            }
+            (rows, _) => Ok(rows),
+        }
+    }
+
+    async fn hold_counted(&mut self, write: &Write) -> Result<u64> {
         if let Write::Dml(dml) = write
             && self.prefers_bulk(dml)
         {

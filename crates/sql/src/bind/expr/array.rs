@@ -110,6 +110,11 @@ impl Binder<'_> {
                 let path = array_of(vec![self.convert(step, Type::Text)?], Type::Text)?;
                 self.resolve("#>", vec![value.into(), path.into()])
             }
+            // It asks for the first letter of `typname`.
+            (None, Subscript::Index { index }) if ty.is_text() && self.is_dumping() => {
+                let place = self.scalar(index)?;
+                self.substitute("substr(a, b + 1, 1)", vec![value, place])
+            }
             _ if ty == Type::Name => Err(unsupported("a subscript of a name")),
             _ => Err(TYPE_MISMATCH.error(format!("cannot subscript type {} in this way", ty.unbounded()))),
         }

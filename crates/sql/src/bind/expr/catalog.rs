@@ -7,7 +7,7 @@ use super::coerce::sql_type;
 use super::signature::Signature;
 use crate::bind::Binder;
 use crate::bind::Table;
-use crate::bind::names::search_path;
+use crate::bind::names::lookup_path;
 use crate::error::{UNDEFINED_SCHEMA, unmaintainable};
 use crate::introspect::pg_catalog::access::Inquiry;
 use crate::introspect::pg_catalog::names::{self, Entries};
@@ -74,8 +74,13 @@ pub fn signatures(name: &str) -> Vec<Signature> {
             vec![Signature::sql(&[BigInt], "pg_size_pretty(a::numeric)"), Signature::sql(&[Type::Numeric], SIZE_PRETTY)]
         }
         "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
-        "pg_my_temp_schema" => sql(&[&[]], "0::oid"),
-        "pg_is_other_temp_schema" => sql(&[&[OID]], "false"),
+        "pg_my_temp_schema" => sql(&[&[]], "coalesce(to_regnamespace('pg_temp_' || pg_backend_pid())::oid, 0::oid)"),
+        "pg_is_other_temp_schema" => {
+            sql(&[&[OID]], "starts_with(a::regnamespace::text, 'pg_temp_') AND a <> pg_my_temp_schema()")
+        }
+        "acldefault" => {
+            [Text, Type::Char].map(|kind| Signature::lookup(&[kind, OID], Type::TEXTS, names::initial_grants)).into()
+        }
         // There are no advisory locks to release. Connection pools call it all the same.
         "pg_advisory_unlock_all" => sql(&[&[]], "''::text"),
         "pg_is_in_recovery" => sql(&[&[]], "false"),
@@ -106,7 +111,7 @@ impl Binder<'_> {
         let words = [text(" ")].into_iter().chain(arguments.into_iter().map(|argument| argument.cast(Type::Text)));
         let key = Scalar::call(Function::Strings(Strings::Join), words.collect(), Type::Text);
         let pairs = array::join(
-            entries(self.context.catalog, &search_path(self.context))
+            entries(self.context.catalog, &lookup_path(self.context))
                 .into_iter()
                 .flat_map(|(key, value)| [Some(key), Some(value)]),
         )?;
@@ -143,6 +148,13 @@ impl Binder<'_> {
             Some(Some(name)) if oid.constant().is_err() => Err(undefined(kind, name)),
             _ => Ok(oid),
         }
+    }
+
+    /// The query of the view with this constant OID, for `pg_dump`.
+    pub(in crate::bind) fn dumped_view(&mut self, oid: Scalar) -> Option<String> {
+        let value = oid.columns().is_empty().then(|| oid.constant().ok())??;
+        let view = names::relation(self.context.catalog, oid.ty.to_text(&value, 0)?.parse().ok()?)?;
+        Some(self.dumped_query(view, view.sql()?))
     }
 
     /// A query's result with names in place of such OIDs. Only the binder knows the catalog, so they leave as text.

@@ -283,6 +283,7 @@ impl Binder<'_> {
                 Ok(Table { columns: columns.collect(), rel: table.rel })
             }
             (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
+                let table = if self.is_dumping() { table.dumped() } else { table };
                 Ok(self.scan(Source::Catalog(table), table.columns.iter().copied()))
             }
             _ if let Some(view) = pg_catalog::view(schema.as_deref().unwrap_or("pg_catalog"), &name) => {

@@ -152,6 +152,16 @@ impl Binder<'_> {
         {
             return self.table(rel, vec![(called, value.into())]);
         }
+        if let ("pg_options_to_table", [options]) = (name, &values[..]) {
+            let options = self.argument(name, options, Type::TEXTS)?;
+            let (column, mut parts) = (self.unnest_column(options), Vec::new());
+            for (name, part) in
+                [("option_name", "split_part(a, '=', 1)"), ("option_value", "substring(a FROM '=(.*)')")]
+            {
+                parts.push((name.into(), self.substitute(part, vec![column.0.into()])?.into()));
+            }
+            return self.table(Rel::unit().unnest(vec![column]), parts);
+        }
         let Some(mut set) = self.set(name, &values)? else {
             refuse([(is_numbered, "WITH ORDINALITY for a single value")])?;
             let value = self.any_function(written, name, values)?;

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
-use seamline_core::catalog::name::{qualify, split, with_suffix};
+use seamline_core::catalog::name::{is_temporary, qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
 use seamline_core::index::Index;
@@ -129,7 +129,7 @@ impl<'a> Binder<'a> {
         definitions: &[NewColumn],
         constraints: &[TableConstraint],
     ) -> Result<Relation> {
-        let name = self.new_name(name)?;
+        let name = self.new_table_name(name)?;
         let declare = |NewColumn { name, data_type, .. }: &NewColumn| match serial_type(data_type) {
             Some(ty) => Ok(ty.column_named(fold(name))),
             None => declared_column(fold(name), data_type),
@@ -247,7 +247,7 @@ impl<'a> Binder<'a> {
         self.binding.take();
         let table = self.table(table.rel, values)?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
-        let mut relation = Relation::new(self.new_name(name)?, columns, Kind::Table { key: Vec::new() });
+        let mut relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
         relation.writer_zones.extend(self.zones.operations.clone());
         Ok((relation, self.finish(table)))
     }
@@ -290,6 +290,7 @@ impl<'a> Binder<'a> {
             Some(evolved) => Relation { kind, ..evolved },
             None => Relation::new(name, columns, kind),
         };
+        self.refuse_temporary(relation.needs())?;
         // These include what it reads through plain views.
         let upstream = relation.upstream().into_iter().filter_map(|id| Some((id, self.context.catalog.get(id)?)));
         upstream.for_each(|(id, upstream)| self.assume(Premise::columns(id, upstream)));
@@ -297,6 +298,11 @@ impl<'a> Binder<'a> {
         let command =
             if view.replace { Command::Replace(relation) } else { Command::Create { relation, if_not_exists } };
         Ok(if self.in_view { Statement::CreateView(command) } else { Statement::Command(command) })
+    }
+
+    fn refuse_temporary(&self, upstream: impl Iterator<Item = RelationId>) -> Result<()> {
+        let mut relations = upstream.filter_map(|id| self.context.catalog.get(id));
+        refuse([(relations.any(|it| is_temporary(split(&it.name).0)), "a view or a sink on a temporary table")])
     }
 
     /// The materialized view with this name, if it has readers or subscribers that its replacement must take over.
@@ -387,6 +393,18 @@ impl<'a> Binder<'a> {
         self.table(table.rel, values)
     }
 
+    /// A view's query for `pg_dump`, whose script has neither a search path nor a list of the view's columns.
+    pub(in crate::bind) fn dumped_query(&mut self, view: &Relation, sql: &Sql) -> String {
+        let text = definition::standalone_query(sql, self.context.catalog, true);
+        let query = reparse(&text, |parser| parser.parse_query());
+        let table = query.and_then(|query| self.apart(&text, |binder| binder.query(&query)));
+        let names = view.visible().into_iter().map(|index| &view.columns[index].name);
+        if table.is_ok_and(|table| table.columns.iter().map(|column| &column.name).eq(names)) {
+            return format!(" {text};");
+        }
+        format!(" SELECT * FROM ({text}) AS renamed ({});", definition::columns(view, view.visible()))
+    }
+
     /// A sink, as yet without its destination.
     pub(in crate::bind) fn create_sink(&mut self, name: &ObjectName, from: &ObjectName) -> Result<Relation> {
         const START: &str = "SELECT * FROM ";
@@ -394,6 +412,7 @@ impl<'a> Binder<'a> {
         if !matches!(from.noun(), Noun::Table | Noun::MaterializedView) {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a table or a materialized view", from.name)));
         }
+        self.refuse_temporary([id].into_iter())?;
         let (text, visible) = (format!("{START}{}", quote(&from.name)), from.visible());
         let used = visible.iter().copied().collect();
         let reference =

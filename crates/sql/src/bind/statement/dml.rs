@@ -1,10 +1,13 @@
 //! `INSERT`, `UPDATE` and `DELETE`.
 //!
-//! What a DML statement does to a row is worked out by that row's owner, from that row alone. So it can hold no subquery.
+//! What a DML statement does to a row is worked out by that row's owner, from that row alone. One that reads other rows is
+//! [joined](crate::statement::joined).
+
+use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
-    SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins,
+    SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins, UpdateTableFromKind, Visit, Visitor,
 };
 use seamline_core::access::Privileges;
 use seamline_core::binding::{Binding, Premise};
@@ -16,6 +19,7 @@ use seamline_core::{Result, SqlState};
 
 use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};
+use crate::bind::expr::array::array_of;
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, Zones, shown_columns};
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
@@ -23,6 +27,7 @@ use crate::parse::{fold, is_reserved, reparse};
 use crate::rel::Rel;
 use crate::scalar::{Function, Scalar, Var};
 use crate::statement::Statement;
+use crate::statement::joined::Joined;
 use crate::statement::serial::is_serial;
 use crate::statement::write::{Change, Mutation, OnConflict, Target};
 use crate::value::Type;
@@ -36,6 +41,18 @@ fn only_ident(name: &ObjectName) -> Result<&Ident> {
 
 fn is_default(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && fold(word) == "default")
+}
+
+fn has_subquery(syntax: &impl Visit) -> bool {
+    struct Finder;
+    impl Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+    }
+    syntax.visit(&mut Finder).is_break()
 }
 
 impl Binder<'_> {
@@ -352,9 +369,13 @@ impl Binder<'_> {
             optimizer_hints: _,
         } = update;
         refuse([
-            (from.is_some(), "UPDATE ... FROM"),
+            (matches!(from, Some(UpdateTableFromKind::BeforeSet(_))), "this form of UPDATE"),
             (or.is_some() || output.is_some() || limit.is_some() || !order_by.is_empty(), "this form of UPDATE"),
         ])?;
+        if from.is_some() || has_subquery(selection) || has_subquery(assignments) {
+            let others = if let Some(UpdateTableFromKind::AfterSet(others)) = from { &others[..] } else { &[] };
+            return self.joined(table, others, selection.as_ref(), assignments, returning.is_some());
+        }
         let (target, row) = self.edited(table, Privileges::UPDATE)?;
         let tests = self.tests(selection.as_ref())?;
         let new_row = self.new_row(&target, assignments, &row)?;
@@ -374,13 +395,19 @@ impl Binder<'_> {
             delete_token: _,
             optimizer_hints: _,
         } = delete;
-        refuse([
-            (using.is_some(), "DELETE ... USING"),
-            (
-                from.len() != 1 || output.is_some() || !tables.is_empty() || limit.is_some() || !order_by.is_empty(),
-                "this form of DELETE",
-            ),
-        ])?;
+        refuse([(
+            from.len() != 1 || output.is_some() || !tables.is_empty() || limit.is_some() || !order_by.is_empty(),
+            "this form of DELETE",
+        )])?;
+        if using.is_some() || has_subquery(selection) {
+            return self.joined(
+                &from[0],
+                using.as_deref().unwrap_or_default(),
+                selection.as_ref(),
+                &[],
+                returning.is_some(),
+            );
+        }
         let (target, row) = self.edited(&from[0], Privileges::DELETE)?;
         let tests = self.tests(selection.as_ref())?;
         self.dml(&target, row, tests, None, returning.as_deref())
@@ -409,9 +436,64 @@ impl Binder<'_> {
         self.returning(target.table, mutation, items, row, Some(matching))
     }
 
+    /// An `UPDATE`, or without `assignments` a `DELETE`, that reads `others` or has a subquery.
+    fn joined(
+        &mut self,
+        table: &TableWithJoins,
+        others: &[TableWithJoins],
+        test: Option<&Expr>,
+        assignments: &[Assignment],
+        has_returning: bool,
+    ) -> Result<Statement> {
+        refuse([(has_returning, "RETURNING from an UPDATE or a DELETE with a subquery, FROM or USING")])?;
+        let (target, row) =
+            self.edited(table, if assignments.is_empty() { Privileges::DELETE } else { Privileges::UPDATE })?;
+        self.scope().names.clear();
+        self.joins_rows = true;
+        let mut rel = self.from(&[std::slice::from_ref(table), others].concat())?;
+        let own = Vec::from_iter(
+            target.relation.visible().into_iter().zip(self.scope().names.iter().map(|it| it.value.clone())),
+        );
+        if let Some(test) = test {
+            let test = self.within(Clause::Row("WHERE"), |binder| binder.condition(test, "WHERE"))?;
+            rel = self.filter(rel, test)?;
+        }
+        let new_row = self.new_row(&target, assignments, &row)?.into_iter().enumerate();
+        let (assigned, values): (Vec<_>, Vec<_>) =
+            new_row.filter(|(index, it)| it.as_var() != Some(row[*index])).unzip();
+
+        let is_decisive = |(index, value): &(usize, Scalar)| {
+            target.key().contains(index) || !value.columns().is_disjoint(&self.mentioned)
+        };
+        let decisive = Vec::from_iter(own.into_iter().filter(is_decisive));
+        let mut digest = |values: Vec<Scalar>| {
+            let texts = [Scalar::literal(Type::Text, "")].into_iter().chain(values).map(|it| it.cast(Type::Text));
+            self.substitute("md5(a::text)", vec![array_of(texts.collect(), Type::Text)?])
+        };
+        let found = digest(decisive.iter().map(|(_, value)| value.clone()).collect())?;
+        let digest = digest(decisive.iter().map(|&(index, _)| row[index].into()).collect())?;
+        let simple = decisive.iter().filter(|(_, value)| matches!(value.ty, Type::Int | Type::BigInt | Type::Text));
+        let (leading, its_value) = simple.min_by_key(|(index, _)| !target.key().contains(index)).cloned().unzip();
+        let leading = leading.map(|index| (index, target.key() == [index]));
+
+        let outputs = [found, its_value.unwrap_or(Scalar::null(Type::Text))].into_iter().chain(values);
+        let matches = self.table(rel, outputs.map(|value| (String::new(), value.into())).collect())?;
+        let what = "random() beside a subquery, FROM or USING, in a change of a table without a primary key,";
+        refuse([(target.key().is_empty() && matches.rel.is_volatile(), what)])?;
+        let (dml, query) = (target.dml(Action::Delete(Default::default())), self.finish(matches));
+        Ok(Statement::Mutation(Mutation(Change::Joined(Box::new(Joined {
+            dml,
+            query,
+            row,
+            digest,
+            leading,
+            assigned,
+        })))))
+    }
+
     fn of_one_row<T>(&mut self, clause: &'static str, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let bound = self.within(Clause::Row(clause), bind)?;
-        refuse([(!self.scope().subqueries.is_empty(), "a subquery in UPDATE, DELETE or ON CONFLICT")])?;
+        refuse([(!self.joins_rows && !self.scope().subqueries.is_empty(), "a subquery in ON CONFLICT")])?;
         Ok(bound)
     }
 

@@ -1,4 +1,4 @@
-//! `SUBSCRIBE` and `VERIFY`, which each look at one stored relation as a whole.
+//! `SUBSCRIBE`, `VERIFY` and `LOCK`, which look at stored relations as a whole.
 
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::access::Privileges;
@@ -13,8 +13,8 @@ use crate::parse::{quote_qualified, reparse};
 use crate::read::Field;
 use crate::read::Query;
 use crate::rel::Ties;
-use crate::statement::Subscription;
 use crate::statement::verify::Verification;
+use crate::statement::{Statement, Subscription};
 use crate::value::{Foreign, Type};
 
 /// These, and then the relation's columns.
@@ -40,6 +40,16 @@ impl Binder<'_> {
         let fields = fields([("_epoch", Type::BigInt), ("_weight", Type::BigInt)], relation);
         let guarded = (0..fields.len()).filter(|&at| fields[at].ty.has_jsonb() && self.has_other_key_order()).collect();
         Ok(Subscription { relation: id, columns: relation.visible(), since, fields, guarded })
+    }
+
+    /// `LOCK TABLE ... IN ACCESS SHARE MODE`, in a transaction that reads one epoch. Nothing can take its tables from it anyway.
+    pub(in crate::bind) fn lock(&self, names: &[ObjectName]) -> Result<Statement> {
+        let is_read_only = (self.context.setting)("transaction_read_only").is_some_and(|it| it == "on");
+        refuse([(!is_read_only, "LOCK, outside a READ ONLY transaction,")])?;
+        for name in names {
+            self.need(Need::on(self.existing(name)?.0, Privileges::SELECT));
+        }
+        Ok(Statement::Nothing)
     }
 
     fn epoch(&mut self, expr: &Expr) -> Result<Epoch> {

@@ -4,6 +4,7 @@
 //! fills the tables, and [`names`] answers for the functions that turn an OID into a name or a definition.
 
 pub mod access;
+pub mod dump;
 pub mod names;
 mod objects;
 mod rows;
@@ -28,6 +29,18 @@ static TABLES: LazyLock<Vec<CatalogTable>> = LazyLock::new(|| {
     tables.collect()
 });
 
+/// The same for [`dump`], each with the system column `tableoid`, and with `"char"` where its queries need that.
+static DUMPED_TABLES: LazyLock<Vec<CatalogTable>> = LazyLock::new(|| {
+    let dumped = |mut table: CatalogTable| {
+        let kinds = table.columns.iter_mut().filter(|(name, _)| matches!(*name, "relkind" | "defaclobjtype"));
+        kinds.for_each(|(_, ty)| *ty = Type::Char);
+        table.columns.push(("tableoid", Type::OID));
+        table.defaults.push(Some(objects::catalog_oid(&table.name).to_string()));
+        CatalogTable { is_dumped: true, ..table }
+    };
+    TABLES.iter().cloned().map(dumped).collect()
+});
+
 /// Each with its schema and its name.
 static VIEWS: LazyLock<Vec<((String, String), &NewView)>> = LazyLock::new(|| {
     let views = STATEMENTS.iter().filter_map(|statement| match statement {
@@ -45,11 +58,12 @@ pub fn load_pg_catalog() {
 }
 
 /// A table of `pg_catalog`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct CatalogTable {
     pub name: String,
     pub columns: Vec<(&'static str, Type)>,
     defaults: Vec<Option<String>>,
+    is_dumped: bool,
 }
 
 impl CatalogTable {
@@ -60,7 +74,13 @@ impl CatalogTable {
             name: split(name).1,
             columns: columns.iter().map(|column| (column.name.value.as_str(), ty(column))).collect(),
             defaults: columns.iter().map(default).collect(),
+            is_dumped: false,
         }
+    }
+
+    /// The same table as `pg_dump` sees it.
+    pub fn dumped(&self) -> &'static Self {
+        DUMPED_TABLES.iter().find(|table| table.name == self.name).expect("one for each table")
     }
 
     pub fn named(name: &str) -> Option<&'static Self> {

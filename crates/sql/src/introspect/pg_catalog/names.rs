@@ -4,14 +4,17 @@
 use std::collections::HashSet;
 
 use seamline_core::Catalog;
+use seamline_core::catalog::Relation;
+use seamline_core::index::Index;
 
-use super::access::roles;
+use super::access::{items, roles};
 use super::objects::{
-    ARRAY_IN, Class, PG_CATALOG, classes, comments, indexes, receiver, relations, schema_oid, schemas,
+    ARRAY_IN, Class, PG_CATALOG, classes, comments, id_of, indexes, receiver, relations, schema_oid, schemas,
 };
 use crate::introspect::definition;
 use crate::parse::{quote, quote_qualified, quote_relation};
 use crate::value::{Object, Type};
+use seamline_core::access::{Acl, Principal, Privileges};
 
 /// Pairs of a function's arguments, as text with spaces between, and its result.
 pub type Entries = Vec<(String, String)>;
@@ -72,12 +75,21 @@ pub fn description(catalog: &Catalog, _: &[String]) -> Entries {
     comments(catalog).map(|(_, oid, column, text)| entry(format!("{oid} {column}"), text)).collect()
 }
 
+/// PostgreSQL's `acldefault`, by the letter for a kind of object and its owner.
+pub fn initial_grants(catalog: &Catalog, _: &[String]) -> Entries {
+    let kinds = [('r', Privileges::OF_RELATION), ('n', Privileges::OF_SCHEMA)];
+    let of_role = |(oid, role): (u32, Principal)| {
+        kinds.map(|(kind, all)| (format!("{kind} {oid}"), items(&Acl::new(role.clone(), all))))
+    };
+    roles(catalog).flat_map(of_role).collect()
+}
+
 pub fn role(catalog: &Catalog, _: &[String]) -> Entries {
     roles(catalog).map(|(oid, role)| entry(oid, role)).collect()
 }
 
 pub fn view_definition(catalog: &Catalog, _: &[String]) -> Entries {
-    let definition = |sql| format!(" {};", definition::standalone_query(sql, catalog));
+    let definition = |sql| format!(" {};", definition::standalone_query(sql, catalog, false));
     relations(catalog).filter_map(|(oid, view)| Some(entry(oid, definition(view.sql()?)))).collect()
 }
 
@@ -96,10 +108,24 @@ pub fn index_definition(catalog: &Catalog, _: &[String]) -> Entries {
         let (table, unique) = (index.table.1, if index.is_primary { "UNIQUE " } else { "" });
         for (is_pretty, on) in [(true, quote_relation(&table.name)), (false, quote_qualified(&table.name))] {
             let (name, key) = (quote(&index.name), definition::columns(table, index.key.iter().copied()));
-            let whole = format!("CREATE {unique}INDEX {name} ON {on} USING btree ({key})");
+            // An index lacks the columns that were added after it, whether or not it had an `INCLUDE`.
+            let is_narrow =
+                |it: &&Index| table.visible().into_iter().any(|at| it.place(at).is_none() && !table.was_added(at));
+            let included = catalog
+                .get(id_of(index.oid))
+                .and_then(|it| it.index())
+                .filter(is_narrow)
+                .map(|it| definition::included(it, table));
+            let whole =
+                format!("CREATE {unique}INDEX {name} ON {on} USING btree ({key}){}", included.unwrap_or_default());
             let parts = [whole].into_iter().chain(index.key.iter().map(|&column| definition::columns(table, [column])));
             entries.extend(parts.enumerate().map(|(place, part)| (format!("{} {place} {is_pretty}", index.oid), part)));
         }
     }
     entries
+}
+
+/// The table or the view with this OID.
+pub fn relation(catalog: &Catalog, oid: u32) -> Option<&Relation> {
+    relations(catalog).find(|(own, _)| *own == oid).map(|(_, relation)| relation)
 }

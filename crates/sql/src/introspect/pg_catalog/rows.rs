@@ -1,20 +1,21 @@
 //! The rows of `pg_catalog`'s tables, as text.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
 
 use arrow::array::ArrayRef;
 use seamline_core::access::{Principal, Securable};
-use seamline_core::catalog::name::split;
+use seamline_core::catalog::name::{is_temporary, split};
 use seamline_core::rights::Rights;
 use seamline_core::{Catalog, Result};
 
-use super::CatalogTable;
 use super::access::{granted_items, items, role_oid, roles};
 use super::objects::{
-    ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, attribute_number, catalog_oid, classes, comments, id_of, indexes,
-    oid, receiver, relations, schema_oid, schemas,
+    ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SEAMLINE, attribute_number, catalog_oid, classes, comments, id_of,
+    indexes, oid, receiver, relations, schema_oid, schemas,
 };
+use super::{CatalogTable, dump};
+use crate::introspect::definition::{is_serial, serial_default};
 use crate::introspect::system::parse_rows;
 use crate::value::{Type, array};
 
@@ -39,16 +40,20 @@ impl CatalogTable {
             }
             row
         };
-        parse_rows(&self.columns, &Vec::from_iter(rows(&self.name, catalog).into_iter().map(complete)))
+        parse_rows(&self.columns, &Vec::from_iter(rows(&self.name, catalog, self.is_dumped).into_iter().map(complete)))
     }
 }
 
-fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
+fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
+    let implied = BTreeMap::from_iter(dump::implied(catalog).filter(|_| is_dumped));
+    // `pg_dump` would take it for a user's.
+    let is_shown = |schema| !(is_dumped && schema == SEAMLINE);
     let views = || relations(catalog).filter_map(|(oid, view)| Some((oid, view.sql()?)));
     match table {
         "pg_namespace" => {
             let access = |name: &str| owner_and_grants(catalog, &Securable::Schema(name.into()), "nspowner", "nspacl");
-            schemas(catalog).map(|(oid, name)| [row![oid: oid, nspname: name], access(name)].concat()).collect()
+            let shown = schemas(catalog).filter(|(oid, _)| is_shown(*oid));
+            shown.map(|(oid, name)| [row![oid: oid, nspname: name], access(name)].concat()).collect()
         }
         "pg_class" => {
             let indexed = indexes(catalog).map(|index| index.table.0).collect();
@@ -56,34 +61,34 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
                 let all = class.id.map(|id| owner_and_grants(catalog, &Securable::Relation(id), "relowner", "relacl"));
                 all.into_iter().flatten().take(if class.kind == 'i' { 1 } else { 2 }).collect()
             };
-            classes(catalog).iter().map(|it| [class(it, &indexed), access(it)].concat()).collect()
+            let shown = classes(catalog)
+                .into_iter()
+                .filter(|it| is_shown(it.schema) && it.id.is_none_or(|id| !implied.contains_key(&id)));
+            shown.map(|it| [class(&it, &indexed, is_dumped), access(&it)].concat()).collect()
         }
         "pg_attribute" => classes(catalog).iter().flat_map(attributes).collect(),
-        "pg_attrdef" => {
-            let columns = relations(catalog).flat_map(|(oid, it)| {
-                repeat(oid).zip(it.visible().into_iter().map(|index| &it.columns[index]).zip(1..))
-            });
-            Vec::from_iter(
-                columns.filter_map(|(oid, (it, number))| {
-                    Some(row![adrelid: oid, adnum: number, adbin: it.default.as_ref()?])
-                }),
-            )
-        }
+        "pg_attrdef" => defaults(catalog, is_dumped),
         "pg_type" => Type::all().map(type_row).collect(),
+        "pg_index" if is_dumped => {
+            indexes(catalog).filter(|it| !it.is_primary).map(|it| index(Index { is_ready: true, ..it })).collect()
+        }
         "pg_index" => indexes(catalog).map(index).collect(),
         "pg_constraint" => {
             let constraint = |Index { oid, name, table, key, .. }| {
                 let key = array::join(key.iter().map(|index| Some(attribute_number(table.1, *index).to_string())))
                     .expect("a short array");
                 let schema = schema_oid(split(&table.1.name).0);
-                row![oid: oid + 1, conname: name, connamespace: schema, conrelid: table.0, conindid: oid, conkey: key]
+                let kind = if is_dumped { 'c' } else { 'p' };
+                row![oid: oid + 1, conname: name, connamespace: schema, conrelid: table.0, conindid: oid, conkey: key, contype: kind]
             };
             indexes(catalog).filter(|index| index.is_primary).map(constraint).collect()
         }
         "pg_rewrite" => views().map(|(view, _)| row![oid: view + 3, ev_class: view]).collect(),
         "pg_depend" => {
             let edges = views().flat_map(|(view, sql)| {
-                let named = sql.references.iter().map(move |reference| (view, oid(reference.relation), 'n'));
+                let named =
+                    sql.references.iter().map(|it| implied.get(&it.relation).copied().flatten().unwrap_or(it.relation));
+                let named = named.map(move |id| (view, oid(id), 'n'));
                 named.chain([(view, view, 'i')])
             });
             let edge = |(view, on, kind): (u32, u32, char)| row![classid: PG_REWRITE, objid: view + 3, refclassid: PG_CLASS, refobjid: on, deptype: kind];
@@ -177,8 +182,11 @@ fn grants(catalog: &Catalog, relation: u32) -> Vec<Row> {
     }))
 }
 
-fn class(class: &Class, indexed: &BTreeSet<u32>) -> Row {
-    row![
+fn class(class: &Class, indexed: &BTreeSet<u32>, is_dumped: bool) -> Row {
+    let dumped = class.relation.filter(|_| is_dumped);
+    let mut row = row![
+        relchecks: u8::from(dumped.is_some_and(|table| !table.key().is_empty())),
+        relpersistence: if class.relation.is_some_and(|it| is_temporary(split(&it.name).0)) { 't' } else { 'p' },
         oid: class.oid,
         relname: class.name,
         relnamespace: class.schema,
@@ -188,7 +196,24 @@ fn class(class: &Class, indexed: &BTreeSet<u32>) -> Row {
         relhasindex: indexed.contains(&class.oid),
         relhasrules: matches!(class.kind, 'v' | 'm'),
         relispopulated: class.relation.is_none_or(|relation| relation.is_ready()),
-    ]
+    ];
+    row.extend(dumped.and_then(dump::options).map(|options| ("reloptions", options)));
+    row
+}
+
+fn defaults(catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for (oid, table) in relations(catalog) {
+        for (column, number) in table.visible().into_iter().map(|index| &table.columns[index]).zip(1..) {
+            // A serial column is recognized by its table's name and its own, which may have changed.
+            let renamed = (is_dumped && is_serial(column)).then(|| serial_default(&table.name, &column.name));
+            let own = FIRST_OF_DEFAULTS + rows.len() as u32;
+            rows.extend(
+                renamed.or(column.default.clone()).map(|it| row![oid: own, adrelid: oid, adnum: number, adbin: it]),
+            );
+        }
+    }
+    rows
 }
 
 fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
@@ -202,11 +227,21 @@ fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
             attlen: ty.size(),
             atttypmod: column.and_then(Type::precision_of).map_or(ty.modifier(), |digits| digits as i32),
             attndims: u8::from(ty.element().is_some()),
-            attstorage: if ty.size() > 0 { 'p' } else if ty.is_number() { 'm' } else { 'x' },
+            attstorage: storage(ty),
             attnotnull: column.is_some_and(|column| column.not_null),
             atthasdef: column.is_some_and(|column| column.default.is_some()),
         ]
     })
+}
+
+fn storage(ty: Type) -> char {
+    if ty.size() > 0 {
+        'p'
+    } else if ty.is_number() {
+        'm'
+    } else {
+        'x'
+    }
 }
 
 fn type_row(ty: Type) -> Row {
@@ -225,6 +260,7 @@ fn type_row(ty: Type) -> Row {
         typname: format!("{}{}", if is_array { "_" } else { "" }, ty.short_name()),
         typlen: ty.size(),
         typcategory: category,
+        typstorage: storage(ty),
         typelem: ty.element().map_or(0, Type::oid),
         typarray: ty.array().map_or(0, Type::oid),
         typreceive: receiver(ty).0,

@@ -10,7 +10,8 @@ CREATE TABLE pg_catalog.pg_class (
     relisshared bool DEFAULT 'f', relpersistence text DEFAULT 'p', relkind text, relnatts smallint,
     relchecks smallint DEFAULT '0', relhasrules bool, relhastriggers bool DEFAULT 'f', relhassubclass bool DEFAULT 'f',
     relrowsecurity bool DEFAULT 'f', relforcerowsecurity bool DEFAULT 'f', relispopulated bool,
-    relreplident text DEFAULT 'd', relispartition bool DEFAULT 'f', relacl text[], reloptions text[], relpartbound text
+    relreplident text DEFAULT 'd', relispartition bool DEFAULT 'f', relacl text[], reloptions text[], relpartbound text,
+    relfrozenxid oid DEFAULT '0', relminmxid oid DEFAULT '0'
 );
 
 CREATE TABLE pg_catalog.pg_attribute (
@@ -18,10 +19,11 @@ CREATE TABLE pg_catalog.pg_attribute (
     attndims int, atttypmod int, attstorage text, attcompression text DEFAULT '', attnotnull bool, atthasdef bool,
     atthasmissing bool DEFAULT 'f', attidentity text DEFAULT '', attgenerated text DEFAULT '',
     attisdropped bool DEFAULT 'f', attislocal bool DEFAULT 't', attinhcount int DEFAULT '0',
-    attcollation oid DEFAULT '0', attacl text[], attoptions text[], attfdwoptions text[]
+    attcollation oid DEFAULT '0', attacl text[], attoptions text[], attfdwoptions text[], attalign text DEFAULT 'i',
+    attmissingval text
 );
 
-CREATE TABLE pg_catalog.pg_attrdef (adrelid oid, adnum smallint, adbin text);
+CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum smallint, adbin text);
 
 CREATE TABLE pg_catalog.pg_type (
     oid oid, typname text, typnamespace oid DEFAULT '11', typowner oid DEFAULT '10', typlen smallint,
@@ -29,7 +31,7 @@ CREATE TABLE pg_catalog.pg_type (
     typrelid oid DEFAULT '0', typelem oid DEFAULT '0', typarray oid DEFAULT '0', typinput regproc DEFAULT '0',
     typreceive regproc DEFAULT '0', typsend regproc DEFAULT '0',
     typnotnull bool DEFAULT 'f', typbasetype oid DEFAULT '0', typtypmod int DEFAULT '-1', typndims int DEFAULT '0',
-    typcollation oid DEFAULT '0', typdefault text, typacl text[]
+    typcollation oid DEFAULT '0', typdefault text, typacl text[], typstorage text
 );
 
 CREATE TABLE pg_catalog.pg_index (
@@ -48,7 +50,8 @@ CREATE TABLE pg_catalog.pg_constraint (
 );
 
 CREATE TABLE pg_catalog.pg_rewrite (
-    oid oid, rulename text DEFAULT '_RETURN', ev_class oid, ev_type text DEFAULT '1', ev_enabled text DEFAULT 'O'
+    oid oid, rulename text DEFAULT '_RETURN', ev_class oid, ev_type text DEFAULT '1', ev_enabled text DEFAULT 'O',
+    is_instead bool DEFAULT 't'
 );
 
 CREATE TABLE pg_catalog.pg_depend (
@@ -56,7 +59,7 @@ CREATE TABLE pg_catalog.pg_depend (
     deptype text
 );
 
-CREATE TABLE pg_catalog.pg_am (oid oid, amname text, amtype text);
+CREATE TABLE pg_catalog.pg_am (oid oid, amname text, amtype text, amhandler regproc DEFAULT '0');
 
 CREATE TABLE pg_catalog.pg_database (
     oid oid DEFAULT '5', datname text DEFAULT 'seamline', datdba oid DEFAULT '10', encoding int DEFAULT '6',
@@ -85,19 +88,24 @@ CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, objsubid int
 
 -- What Seamline has none of.
 
-CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
+CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid, collowner oid, collencoding int);
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
-CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
+CREATE TABLE pg_catalog.pg_extension (
+    oid oid, extname text, extnamespace oid, extversion text, extrelocatable bool, extconfig oid[], extcondition text[]
+);
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
-CREATE TABLE pg_catalog.pg_opclass (oid oid, opcname text, opcdefault bool);
+CREATE TABLE pg_catalog.pg_opclass (oid oid, opcname text, opcdefault bool, opcmethod oid, opcnamespace oid, opcowner oid);
 CREATE TABLE pg_catalog.pg_policy (
     oid oid, polname text, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text, polwithcheck text
 );
 CREATE TABLE pg_catalog.pg_proc (
     oid oid, proname text, pronamespace oid, proowner oid, prokind text, prorettype oid, proargtypes oidvector,
-    proallargtypes oid[], proargmodes text[], proargnames text[]
+    proallargtypes oid[], proargmodes text[], proargnames text[], prolang oid, pronargs smallint, proacl text[]
 );
-CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, puballtables bool);
+CREATE TABLE pg_catalog.pg_publication (
+    oid oid, pubname text, puballtables bool, pubowner oid, pubinsert bool, pubupdate bool, pubdelete bool,
+    pubtruncate bool, pubviaroot bool
+);
 CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector);
 CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
@@ -106,10 +114,53 @@ CREATE TABLE pg_catalog.pg_sequence (
     seqcycle bool
 );
 CREATE TABLE pg_catalog.pg_statistic_ext (
-    oid oid, stxrelid oid, stxname text, stxnamespace oid, stxstattarget int, stxkind text[]
+    oid oid, stxrelid oid, stxname text, stxnamespace oid, stxstattarget int, stxkind text[], stxowner oid
 );
 CREATE TABLE pg_catalog.pg_tablespace (oid oid, spcname text);
-CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgname text, tgenabled text, tgisinternal bool);
+CREATE TABLE pg_catalog.pg_trigger (
+    oid oid, tgrelid oid, tgname text, tgenabled text, tgisinternal bool, tgfoid oid, tgparentid oid
+);
+
+-- More of those, which only pg_dump asks about.
+
+CREATE TABLE pg_catalog.pg_amop (oid oid, amopfamily oid);
+CREATE TABLE pg_catalog.pg_amproc (oid oid, amprocfamily oid);
+CREATE TABLE pg_catalog.pg_cast (
+    oid oid, castsource oid, casttarget oid, castfunc oid, castcontext text, castmethod text
+);
+CREATE TABLE pg_catalog.pg_conversion (oid oid, conname text, connamespace oid, conowner oid);
+CREATE TABLE pg_catalog.pg_event_trigger (
+    oid oid, evtname text, evtenabled text, evtevent text, evtowner oid, evttags text[], evtfoid oid
+);
+CREATE TABLE pg_catalog.pg_foreign_data_wrapper (
+    oid oid, fdwname text, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl text[], fdwoptions text[]
+);
+CREATE TABLE pg_catalog.pg_foreign_server (
+    oid oid, srvname text, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl text[], srvoptions text[]
+);
+CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid);
+CREATE TABLE pg_catalog.pg_init_privs (objoid oid, classoid oid, objsubid int, privtype text, initprivs text[]);
+CREATE TABLE pg_catalog.pg_language (
+    oid oid, lanname text, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl text[], lanowner oid
+);
+CREATE TABLE pg_catalog.pg_operator (
+    oid oid, oprname text, oprnamespace oid, oprowner oid, oprkind text, oprleft oid, oprright oid, oprcode oid
+);
+CREATE TABLE pg_catalog.pg_opfamily (oid oid, opfmethod oid, opfname text, opfnamespace oid, opfowner oid);
+CREATE TABLE pg_catalog.pg_seclabels (objoid oid, classoid oid, objsubid int, provider text, label text);
+CREATE TABLE pg_catalog.pg_subscription (
+    oid oid, subdbid oid, subname text, subowner oid, subconninfo text, subslotname text, subsynccommit text,
+    subpublications text[], subbinary bool, substream bool, subtwophasestate text, subdisableonerr bool
+);
+CREATE TABLE pg_catalog.pg_transform (oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid);
+CREATE TABLE pg_catalog.pg_ts_config (oid oid, cfgname text, cfgnamespace oid, cfgowner oid, cfgparser oid);
+CREATE TABLE pg_catalog.pg_ts_dict (
+    oid oid, dictname text, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text
+);
+CREATE TABLE pg_catalog.pg_ts_parser (
+    oid oid, prsname text, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid
+);
+CREATE TABLE pg_catalog.pg_ts_template (oid oid, tmplname text, tmplnamespace oid, tmplinit oid, tmpllexize oid);
 
 -- Views.
 
@@ -138,7 +189,7 @@ CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolconfig AS useconfig
 FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
--- Unlike PostgreSQL's, these two list materialized views too, so that a tool can see which of their grants to revoke.
+-- Unlike PostgreSQL's, these two list materialized views too.
 CREATE VIEW information_schema.table_privileges AS
 SELECT pg_get_userbyid(grantor) AS grantor, coalesce(pg_get_userbyid(grantee), 'PUBLIC') AS grantee,
     'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name, privilege_type,
@@ -158,10 +209,11 @@ FROM pg_catalog.pg_namespace WHERE pg_has_role(nspowner, 'USAGE') OR has_schema_
 -- As in PostgreSQL, these leave materialized views out.
 CREATE VIEW information_schema.tables AS
 SELECT 'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name,
-    CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+    CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
     CASE WHEN relkind = 'r' AND nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
 FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'v') AND has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, SELECT WITH GRANT OPTION');
+WHERE relkind IN ('r', 'v') AND NOT pg_is_other_temp_schema(n.oid)
+    AND has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, SELECT WITH GRANT OPTION');
 
 CREATE VIEW information_schema.views AS
 SELECT 'seamline' AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition,
@@ -190,7 +242,8 @@ FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
     JOIN pg_catalog.pg_type t ON t.oid = atttypid
     LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'v') AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, SELECT WITH GRANT OPTION');
+WHERE relkind IN ('r', 'v') AND NOT pg_is_other_temp_schema(n.oid)
+    AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, SELECT WITH GRANT OPTION');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT 'seamline' AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,

@@ -1,0 +1,97 @@
+//! A block that creates a materialized view beside other changes, as dbt's do.
+//!
+//! A backfill takes many commits, and may be refused. So the view is first built as a *staging view*, under a name of its own,
+//! and the block then holds a command that adopts it. Until the commit, whatever it is to replace can still be read.
+
+use std::sync::Arc;
+
+use seamline_control::try_out;
+use seamline_core::binding::{Binding, Premise};
+use seamline_core::catalog::{Relation, name};
+use seamline_core::cluster::Command;
+use seamline_core::{Catalog, Error, Result, SqlState};
+
+use super::{Change, Held, refusal};
+use crate::session::load::{Staging, interrupted};
+use crate::session::{Interrupt, Session};
+
+/// What a transaction can't do while its [only change](Held::sole_view) is a view.
+pub(super) const AFTER_A_VIEW: &str = "read or change anything after it has created a materialized view or an index";
+
+impl Held {
+    /// The creation of a view or an index, if that is all that a block has done. Its `COMMIT` would simply pass that on.
+    fn sole_view(&self) -> Option<(&Command, &Relation)> {
+        match &self.changes[..] {
+            [(_, Change::CreateView(command))] if !self.is_implicit => match command.inner() {
+                Command::Create { relation, .. } => Some((command, relation)),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// A `catalog` with that view too, for describing the statements that follow.
+    pub fn with_sole_view(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
+        let Some((command, _)) = self.sole_view() else { return catalog };
+        let mut draft = catalog.draft();
+        try_out(&mut draft, command.clone()).map_or(catalog, |_| Arc::new(draft))
+    }
+}
+
+impl Session {
+    /// Holds a block's creation of a view or an index.
+    pub(in crate::session) async fn hold_view(&mut self, mut command: Command) -> Result<()> {
+        if self.transaction().held.is_empty() {
+            return self.hold_change(Change::CreateView(command)).await;
+        }
+        command = self.stage_view(command).await?;
+        self.hold_change(Change::Command(command)).await
+    }
+
+    /// Stages a block's sole view, if a statement has failed with `error` for lack of that. Says whether it has.
+    pub(in crate::session) async fn stage_view_for(&mut self, error: &Error, interrupt: &Interrupt) -> Result<bool> {
+        let held = &mut self.transaction().held;
+        let is_missed = |view: &Relation| {
+            error.state == SqlState::UNDEFINED_RELATION && error.message.contains(name::split(&view.name).1)
+        };
+        if !held.sole_view().is_some_and(|(_, view)| *error == refusal(AFTER_A_VIEW) || is_missed(view)) {
+            return Ok(false);
+        }
+        let (savepoints, creation) = held.changes[0].clone();
+        let command = interrupt.guard(Box::pin(self.stage_view(creation.into_command()))).await?;
+        let held = &mut self.transaction().held;
+        held.push(savepoints, Change::Command(command)).await?;
+        held.changes.remove(0);
+        Ok(true)
+    }
+
+    /// Builds the view of a `creation`, and returns the command that is left for the commit. An index is built only after that, as
+    /// no statement depends on one.
+    async fn stage_view(&mut self, mut creation: Command) -> Result<Command> {
+        let view = creation.created_mut().expect("a command that creates a view");
+        self.apply_settings(view);
+        let (view, committed) = (view.clone(), self.cluster.snapshot().await?.catalog().clone());
+        let draft = self.transaction().held.catalog(&committed).await?;
+        // The leader will skip or refuse a name that is taken.
+        if view.index().is_some() || draft.find(&view.name).is_some() {
+            return Ok(creation);
+        }
+        let upstream = Binding::from_iter(view.needs().filter_map(|id| Some(Premise::columns(id, draft.get(id)?))));
+        if upstream.check(&committed).is_err() {
+            return Err(refusal("create a materialized view on a relation that it has created or altered"));
+        }
+        self.recent = None;
+        // Its own schema may not be committed.
+        let unlisted = Relation { name: name::qualify(name::PUBLIC, name::split(&view.name).1), ..view.clone() };
+        let staging = Staging::of(&self.cluster, Command::Stage(Box::new(unlisted)).bound(upstream)).await?;
+        let built = self.await_ready(staging.id, &format!("materialized view \"{}\"", view.name)).await;
+        // Only a recovery, or the drop of its upstream, takes a staging view away.
+        built.map_err(|error| match error.state {
+            SqlState::CANCELLED => interrupted(Error { state: SqlState::UNDEFINED_RELATION, ..error }),
+            _ => error,
+        })?;
+        let adoption = Command::Adopt { staging: staging.id, name: view.name }.bound(creation.binding());
+        self.transaction().held.staging.push(staging);
+        Ok(adoption)
+    }
+}

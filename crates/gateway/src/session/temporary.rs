@@ -1,0 +1,90 @@
+//! Temporary tables. They are ordinary tables, in a schema that only their session can name, and that is dropped as it ends.
+//!
+//! A worker that dies leaves its sessions' schemas behind. The next session that has a temporary table sweeps those away.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::catalog::name::{TEMPORARY, is_temporary};
+use seamline_core::cluster::{Cluster, Command};
+use seamline_core::{Catalog, Result, SqlState};
+
+use super::recovery::persist;
+
+/// How long a session must be missing before its schema is swept. Its worker may only have been slow to answer.
+const GRACE: Duration = Duration::from_secs(20);
+
+/// One session's schema for temporary tables, which is created with the first of them.
+pub struct TemporarySchema {
+    cluster: Arc<dyn Cluster>,
+    name: String,
+    /// Whether a statement may have created it.
+    may_exist: bool,
+    /// Whether a commit has had it.
+    has_existed: bool,
+}
+
+impl TemporarySchema {
+    pub fn new(cluster: Arc<dyn Cluster>, pid: i32) -> Self {
+        Self { cluster, name: format!("{TEMPORARY}{pid}"), may_exist: false, has_existed: false }
+    }
+
+    /// Must be called before a statement creates a relation in a `schema`.
+    pub fn note_creation(&mut self, schema: &str) {
+        if schema == self.name && !std::mem::replace(&mut self.may_exist, true) {
+            tokio::spawn(sweep(self.cluster.clone()));
+        }
+    }
+
+    /// Fails if it has been swept from the `committed` catalog, as its tables' names might now mean others.
+    pub fn check(&mut self, committed: &Catalog) -> Result<()> {
+        let exists = self.may_exist && committed.has_schema(&self.name);
+        if self.has_existed && !exists {
+            return Err(SqlState::NOT_READY.error("this session's temporary tables have been dropped: connect again"));
+        }
+        self.has_existed = exists;
+        Ok(())
+    }
+
+    /// Drops it, as `DISCARD ALL` does.
+    pub async fn discard(&mut self) -> Result<()> {
+        self.has_existed = false;
+        if self.may_exist {
+            drop_schema(&*self.cluster, &self.name).await?;
+        }
+        self.may_exist = false;
+        Ok(())
+    }
+}
+
+impl Drop for TemporarySchema {
+    fn drop(&mut self) {
+        if self.may_exist {
+            let (cluster, name) = (self.cluster.clone(), self.name.clone());
+            tokio::spawn(async move { drop_schema(&*cluster, &name).await });
+        }
+    }
+}
+
+async fn drop_schema(cluster: &dyn Cluster, name: &str) -> Result<()> {
+    let command = Command::DropSchema { name: name.into(), if_exists: true, cascade: true };
+    persist(|| cluster.command(command.clone())).await.map(drop)
+}
+
+/// Drops the temporary schemas whose sessions are gone.
+async fn sweep(cluster: Arc<dyn Cluster>) -> Result<()> {
+    let catalog = cluster.snapshot().await?.catalog().clone();
+    let mut orphans = Vec::from_iter(catalog.schemas().filter(|name| is_temporary(name)).map(String::from));
+    drop(catalog);
+    for pause in [Duration::ZERO, GRACE] {
+        if !orphans.is_empty() {
+            tokio::time::sleep(pause).await;
+            let sessions = cluster.sessions().await?;
+            orphans.retain(|name| sessions.iter().all(|it| name[TEMPORARY.len()..].parse() != Ok(it.pid)));
+        }
+    }
+    for name in orphans {
+        drop_schema(&*cluster, &name).await?;
+    }
+    Ok(())
+}
