@@ -48,6 +48,19 @@ Three runs of each build in turn, side by side on six cores each of an idle 32-c
 
 All views were exact, but the everyday ones' verdicts were lost with the end of their runs. **Twice DuckDB is still missed.**
 
+## Beyond memory
+
+`peers/run tickets` was written after the profiles above, and nothing was tuned for it. **Its first result misses by far** the goal of twice DuckDB's time plus 0.5 s. That was with `--rows 8000000`, which made a store
+of 3.2 GB for two workers of 512 MiB, with half of these changes, and on a crowded machine and disk. The cluster took only 76 to 87% of the 25,000 changes a second, and epochs had most of its time.
+
+| view | seconds | DuckDB |
+| --- | --: | --: |
+| `backlog` | 6.5 | 0.03 |
+| `by_product` | 35.0 | 0.09 |
+| `mentions` | 16.5 | 0.56 |
+
+Those were exact. The run was stopped after two more minutes, in which the fourth view had given no result.
+
 ## Wrong guesses
 
 - **That q21 had become twice as slow.** One run had taken 3.25 s. Six here took 0.59 to 1.24. The load deletes a random nation and puts it back; if that is the query's, every row of the view changes. That is the likely cause.
