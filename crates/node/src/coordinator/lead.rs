@@ -125,6 +125,7 @@ impl Coordinator {
     ) {
         let (mut last_generation, mut planner) = (Generation(0), PhysicalPlanner::default());
         while let Some(record) = records.recv().await {
+            let began = Instant::now();
             let stored = if let Record::Commit(proposal) = &record { proposal.stored().collect() } else { Vec::new() };
             let (has_entry, unconfirmed) = futures::join!(self.is_in_store(&entry, &[]), lookups.unconfirmed(stored));
             if !has_entry || !unconfirmed.is_empty() && !self.is_in_store(&entry, &unconfirmed).await {
@@ -162,6 +163,7 @@ impl Coordinator {
                 if std::mem::replace(&mut last_generation, commit.generation) != commit.generation {
                     tracing::info!("generation {} has committed", commit.generation);
                 }
+                tracing::debug!(epoch = commit.epoch.0, lookups = unconfirmed.len(), took = ?began.elapsed(), "published");
                 published.send_replace(Some(Arc::new((commit.clone(), holdings))));
                 Event::Published(commit)
             });

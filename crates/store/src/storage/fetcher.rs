@@ -15,13 +15,14 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use seamline_core::{Extent, ObjectName, Result};
-use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::Bucket;
 use crate::budget::{ByteBudget, detached};
 use crate::segment::{Part, Stored};
 use crate::storage::disk::DiskCache;
 use crate::storage::memory::MemoryCache;
+use crate::storage::window::Window;
 use crate::trace::run::FETCHES_AT_ONCE;
 
 /// The most that the starts of one request's segments lie apart, in bytes.
@@ -39,7 +40,7 @@ pub(crate) struct Fetcher {
     bucket: Bucket,
     disk: Arc<DiskCache>,
     memory: Arc<MemoryCache>,
-    turns: Semaphore,
+    window: Window,
     budget: ByteBudget,
     requests: Mutex<BTreeMap<Label, Request>>,
 }
@@ -63,9 +64,8 @@ impl Drop for Pending {
 
 impl Fetcher {
     /// Its requests in flight come to `max_bytes` at most, or else there is only one.
-    pub fn new(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, max_bytes: u64) -> Self {
-        let (turns, budget) = (Semaphore::new(FETCHES_AT_ONCE), ByteBudget::new(max_bytes));
-        Self { bucket, disk, memory, turns, budget, requests: Mutex::default() }
+    pub fn new(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, window: Window, max_bytes: u64) -> Self {
+        Self { bucket, disk, memory, window, budget: ByteBudget::new(max_bytes), requests: Mutex::default() }
     }
 
     /// Fetches a segment into the disk cache, and returns the `wanted` parts of it, perhaps among others. The memory
@@ -117,7 +117,7 @@ impl Fetcher {
 impl Pending {
     async fn run(self) -> Result<Segments> {
         let fetcher = &*self.0;
-        let _turn = fetcher.turns.acquire().await;
+        let turn = fetcher.window.turn().await;
         let segments = self.with_request(|request| {
             request.is_sent = true;
             Vec::from_iter(request.segments.keys().copied())
@@ -125,11 +125,13 @@ impl Pending {
         let extents = Vec::from_iter(segments.iter().map(|segment| segment.extent));
         let end = extents.iter().map(|extent| extent.offset.saturating_add(extent.len)).max();
         let _reserved = fetcher.budget.reserve(end.expect("a segment") - extents[0].offset).await;
+        let sent = Instant::now();
         let fetched = fetcher.bucket.get_together(&extents).await?;
-        let mut opened = Vec::new();
+        let (took, mut opened) = (sent.elapsed(), Vec::new());
         for (segment, bytes) in segments.into_iter().zip(fetched) {
             opened.push(fetcher.store(segment, bytes).await);
         }
+        turn.end(took);
         // No caller can join it from here on, as it would ask for parts too late.
         let segments = self.with_request(|request| std::mem::take(&mut request.segments));
         let keep = |((segment, wanted), parts): (_, Result<_>)| {
@@ -167,7 +169,7 @@ mod tests {
         }
         let fetcher = |max_bytes| {
             let (disk, memory) = (DiskCache::open(None, u64::MAX).unwrap(), MemoryCache::new(0));
-            Arc::new(Fetcher::new(bucket.clone(), Arc::new(disk), Arc::new(memory), max_bytes))
+            Arc::new(Fetcher::new(bucket.clone(), Arc::new(disk), Arc::new(memory), Window::fixed(), max_bytes))
         };
         let (fetcher, tight) = (fetcher(u64::MAX), fetcher(2 * segments[0].extent.len));
 

@@ -9,3 +9,4 @@ pub mod store;
 mod fetcher;
 mod memory;
 mod waits;
+mod window;

@@ -48,7 +48,7 @@ pub struct Fetched {
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        Self { store, spared: BTreeMap::new(), manifests: Vec::new(), wanted: Vec::new() }
+        Self { store: store.for_prefetching(), spared: BTreeMap::new(), manifests: Vec::new(), wanted: Vec::new() }
     }
 
     /// Fills the free part of the memory cache with what the last fetch wanted, for `max_time` at most.

@@ -22,6 +22,7 @@ use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::{Cached, MemoryCache};
 use crate::storage::waits::ScanWaits;
+use crate::storage::window::Window;
 use crate::trace::manifest::ManifestReader;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
 use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Symptom, Trace};
@@ -51,6 +52,7 @@ pub struct Store {
     background_lane: Arc<Lane>,
     read_lane: Arc<Lane>,
     long_read_lane: Arc<Lane>,
+    prefetch_lane: Arc<Lane>,
     /// Whether the objects that it reads and writes become [hot](super::disk).
     pub(crate) heats: bool,
     /// About the most bytes that one lookup or scan reads at a time.
@@ -108,12 +110,16 @@ impl Store {
     fn assemble(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, fetch_bytes: u64) -> Self {
         let lane_bytes = fetch_bytes.saturating_mul(READERS_AT_ONCE);
         let patient = bucket.clone().waiting_out_hangs();
-        let lanes = [(lane_bytes, &bucket), (lane_bytes, &patient), (fetch_bytes, &bucket), (fetch_bytes, &bucket)];
-        let [lane, background_lane, read_lane, long_read_lane] = lanes.map(|(lane_bytes, bucket)| {
-            let fetcher = Arc::new(Fetcher::new(bucket.clone(), disk.clone(), memory.clone(), lane_bytes));
+        let lane = |bucket: &Bucket, window, lane_bytes| {
+            let fetcher = Arc::new(Fetcher::new(bucket.clone(), disk.clone(), memory.clone(), window, lane_bytes));
             Arc::new(Lane { reads: ByteBudget::new(lane_bytes), fetcher })
-        });
+        };
         Self {
+            lane: lane(&bucket, Window::fixed(), lane_bytes),
+            background_lane: lane(&patient, Window::fixed(), lane_bytes),
+            read_lane: lane(&bucket, Window::fixed(), fetch_bytes),
+            long_read_lane: lane(&bucket, Window::fixed(), fetch_bytes),
+            prefetch_lane: lane(&patient, Window::yielding(), lane_bytes),
             bucket,
             memory,
             disk,
@@ -121,10 +127,6 @@ impl Store {
             manifests: Arc::default(),
             manifest_reader: Arc::default(),
             catalogs: Arc::default(),
-            lane,
-            background_lane,
-            read_lane,
-            long_read_lane,
             heats: true,
             fetch_bytes,
             scan_waits: None,
@@ -147,6 +149,11 @@ impl Store {
     /// hundred, and go on only when their threads get time. It may wait any time for an object whose reads hang.
     pub fn in_background(&self) -> Self {
         Self { lane: self.background_lane.clone(), ..self.cold() }
+    }
+
+    /// The same, for fetches ahead of need, which [yield](super::window) to all other traffic.
+    pub(crate) fn for_prefetching(&self) -> Self {
+        Self { lane: self.prefetch_lane.clone(), ..self.clone() }
     }
 
     /// The same, for clients' reads, which come in any number and so take turns only with each other.
