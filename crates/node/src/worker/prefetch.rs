@@ -26,6 +26,9 @@ use crate::network::Sender;
 const PAUSE: Duration = Duration::from_secs(1);
 /// The pause before a second home is followed in a new generation, whose first epochs have more need of the bucket.
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
+/// The most bytes that a second home fetches of one commit. One that is far behind would otherwise spend minutes on runs that
+/// merges have replaced, and keep those from the collector.
+const MAX_FOLLOWED_BYTES: u64 = 512 << 20;
 /// A fetch that takes no longer has kept up with the commits.
 const QUICK: Duration = Duration::from_secs(1);
 /// A fetch of no more bytes takes as long as the bucket's latency makes it, which no warming would shorten.
@@ -144,12 +147,14 @@ impl Shared {
     }
 
     async fn follow_partitions(&self, prefetcher: &mut Prefetcher, partitions: &[Partition]) -> Infallible {
+        // That keeps what it has of them already, from before a restart or from having owned them. Commits would sweep it out.
+        let _ = self.prefetch(prefetcher, partitions, 0).await;
         sleep(FIRST_PAUSE).await;
         loop {
             let began = Instant::now();
-            match self.prefetch(prefetcher, partitions, u64::MAX).await {
-                Ok((_, Fetched { cold_bytes: bytes, .. })) => {
-                    tracing::debug!(bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len())
+            match self.prefetch(prefetcher, partitions, MAX_FOLLOWED_BYTES).await {
+                Ok((_, Fetched { cold_bytes: bytes, left_bytes, .. })) => {
+                    tracing::debug!(bytes, left_bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len())
                 }
                 Err(error) => tracing::debug!("followed partitions fall behind: {error}"),
             }

@@ -17,7 +17,7 @@ use crate::trace::run::FETCHES_AT_ONCE;
 /// With two, one request is under way while the other's bytes are stored.
 const MIN_REQUESTS: usize = 2;
 /// The time that a request may take beyond two round trips, to be carried and to wait in queues.
-const TARGET_DELAY: Duration = Duration::from_millis(100);
+const TARGET_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Window {
     turns: Semaphore,
@@ -97,7 +97,7 @@ mod tests {
     async fn a_narrow_link_is_kept_busy_with_a_short_queue() {
         assert_eq!(play(Window::fixed(), 2, 25).await, (25_002, 802));
         let (all, longest) = play(Window::yielding(), 2, 25).await;
-        assert!(all == 25_002 && longest <= 250, "{all}, {longest}");
+        assert!(all == 25_002 && longest <= 450, "{all}, {longest}");
     }
 
     #[tokio::test(start_paused = true)]
