@@ -58,7 +58,7 @@ pub struct Hooks {
     pub second_home_observer: Option<SecondHomeObserver>,
     /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
     pub one_slot_queues: bool,
-    /// Has frames go by way of relays even in a small cluster. All nodes must agree on it.
+    /// Has frames go by way of relays even in a small cluster, and take shortcuts even if they are small. All nodes must agree on it.
     pub relays_among_few: bool,
     /// Has even the smallest frames count as [`Transfers`].
     pub times_small_frames: bool,

@@ -138,7 +138,7 @@ impl WorkerAssignment {
 
     /// Returns the dataflow, and the links of its epochs.
     async fn open(
-        &self,
+        self: &Arc<Self>,
         host: &Host,
         world: &Environment,
         calls: Arc<Calls>,
