@@ -1,7 +1,9 @@
 """Where partitions lie, with second homes."""
 
 import itertools
+import re
 import signal
+from urllib.request import urlopen
 
 from harness import until
 from harness.cluster import patiently
@@ -31,3 +33,22 @@ def test_workers_that_join_from_another_zone_go_between_the_others_and_outlast_t
     cluster.nodes += newcomers
     patiently(cluster.await_ready, "v")
     assert patiently(cluster.sql, "SELECT * FROM v ORDER BY k") == patiently(cluster.sql, f"{QUERY} ORDER BY 1")
+
+
+def test_a_second_home_keeps_its_copies_through_a_restart(launch):
+    cluster = launch(workers=2, second_homes="on", environment={"SEAMLINE_LOG": "info,seamline_node=debug"})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, v text)")
+    cluster.sql("INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 40000) i")
+
+    def fetched_bytes():
+        log = cluster.folder / f"{cluster.workers[0].name}.log"
+        before = log.read_text().count("followed")
+        until(lambda: log.read_text().count("followed") >= before + 2, "it has caught up")
+        with urlopen(f"{cluster.workers[0].http}/metrics") as metrics:
+            return float(re.search(r'cache_read_bytes_total\{from="bucket"\} (\S+)', metrics.read().decode())[1])
+
+    assert fetched_bytes() > 300_000
+    cluster.kill()
+    cluster.start()
+    cluster.pass_commits(5)
+    assert fetched_bytes() < 100_000
