@@ -31,7 +31,6 @@ mod snapshots;
 mod source_writer;
 mod status;
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -101,8 +100,7 @@ struct Shared {
     task_runner: OnceLock<Arc<dyn TaskRunner>>,
     /// From the news of a join or a drain, until the next change of assignment.
     warming: Mutex<Option<BoxFuture<'static, Result<()>>>>,
-    /// Whether its path to the bucket has proved so slow that it fetches others' partitions from their owners.
-    follows_owners: AtomicBool,
+    prefetch_source: Mutex<prefetch::Source>,
     /// The partitions that it would get if their owners failed.
     second_home: watch::Sender<Vec<Partition>>,
     draining: CancellationToken,
@@ -147,7 +145,7 @@ impl Worker {
             sessions: OnceLock::new(),
             task_runner: OnceLock::new(),
             warming: Mutex::default(),
-            follows_owners: AtomicBool::new(false),
+            prefetch_source: Mutex::default(),
             second_home: watch::Sender::default(),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),

@@ -6,11 +6,11 @@
 //!
 //! Over a slow path to the bucket, the commits may bring more than a worker can fetch. A handover would then never end, so it
 //! turns to the partitions' owners, whose caches have all that they have lately written. So does all its following from then on,
-//! which would otherwise clog that path until the worker failed its probes.
+//! which would otherwise clog that path until the worker failed its probes. But a bulk load outruns any path, so it turns back
+//! if the owners prove no faster: their links are the ones that epochs wait for.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -53,7 +53,7 @@ impl Shared {
                 biased;
                 outcome = self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes) => outcome,
                 () = self.left_out_for_the_bucket() => {
-                    self.turn_to_owners();
+                    self.prefetch_source.lock().turn_to_owners(0.0);
                     continue;
                 }
             };
@@ -66,7 +66,7 @@ impl Shared {
                         );
                     }
                     if gauge.has_stalled(&fetched, began.elapsed()) {
-                        self.turn_to_owners();
+                        self.prefetch_source.lock().turn_to_owners(rate(&fetched));
                     }
                     gauge.read(commit, fetched)
                 }
@@ -100,12 +100,6 @@ impl Shared {
         }
     }
 
-    fn turn_to_owners(&self) {
-        if !self.follows_owners.swap(true, Ordering::Relaxed) {
-            tracing::info!("it is getting no warmer from the bucket, and turns to the partitions' owners");
-        }
-    }
-
     /// The way to the owners, if it has turned to them.
     fn ask_owner(&self) -> Option<AskOwner> {
         let calls = self.calls.clone();
@@ -113,7 +107,7 @@ impl Shared {
             let calls = calls.clone();
             async move { calls.on_disk(&owner, extents).await }.boxed()
         });
-        self.follows_owners.load(Ordering::Relaxed).then_some(ask)
+        (*self.prefetch_source.lock() != Source::Bucket).then_some(ask)
     }
 
     /// If it has turned to the owners, copies from them what their last commits have added to the partitions that it
@@ -170,11 +164,49 @@ impl Shared {
         max_bytes: u64,
     ) -> Result<(Epoch, Fetched)> {
         let latest = self.snapshots.latest().await?;
-        Ok((
-            latest.commit.epoch,
-            prefetcher.fetch(&latest.commit, &latest.catalog, partitions, max_bytes, self.ask_owner()).await?,
-        ))
+        let ask_owner = self.ask_owner();
+        let is_from_owners = ask_owner.is_some();
+        let fetched = prefetcher.fetch(&latest.commit, &latest.catalog, partitions, max_bytes, ask_owner).await?;
+        if is_from_owners {
+            self.prefetch_source.lock().judge_owners(&fetched);
+        }
+        Ok((latest.commit.epoch, fetched))
     }
+}
+
+/// Where a worker fetches others' partitions from.
+#[derive(Debug, Default, PartialEq)]
+pub(super) enum Source {
+    #[default]
+    Bucket,
+    /// With the bytes a second that the bucket last gave.
+    Owners(f64),
+}
+
+impl Source {
+    fn turn_to_owners(&mut self, bucket_rate: f64) {
+        match self {
+            Self::Owners(rate) => *rate = rate.min(bucket_rate),
+            Self::Bucket => {
+                tracing::info!("it is getting no warmer from the bucket, and turns to the partitions' owners");
+                *self = Self::Owners(bucket_rate);
+            }
+        }
+    }
+
+    /// Turns back after a slow fetch from the owners, unless that was twice as fast as the bucket.
+    fn judge_owners(&mut self, fetched: &Fetched) {
+        let is_slow = fetched.took > QUICK && fetched.cold_bytes > FEW_BYTES;
+        if is_slow && matches!(*self, Self::Owners(bucket_rate) if rate(fetched) < 2.0 * bucket_rate) {
+            tracing::info!("the partitions' owners are no faster, and it turns back to the bucket");
+            *self = Self::Bucket;
+        }
+    }
+}
+
+/// In bytes a second.
+fn rate(fetched: &Fetched) -> f64 {
+    fetched.cold_bytes as f64 / fetched.took.as_secs_f64()
 }
 
 /// Sizes a handover's fetches, and judges from them whether the worker is warm.
@@ -249,6 +281,17 @@ mod tests {
             [(2, 50), (6, 60), (12, 49), (20, 70), (22, 49)].map(&mut has_stalled),
             [false, false, false, false, true]
         );
+    }
+
+    #[test]
+    fn it_stays_with_the_owners_only_if_they_are_faster_or_the_bucket_has_had_it_left_out() {
+        let stays = |bucket_mib: u64| {
+            let mut source = Source::Bucket;
+            source.turn_to_owners((bucket_mib * MIB) as f64);
+            source.judge_owners(&fetched((60, 0), 2.0));
+            source != Source::Bucket
+        };
+        assert_eq!([40, 20, 2, 0].map(stays), [false, false, true, true]);
     }
 
     #[test]
