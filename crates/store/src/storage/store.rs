@@ -52,7 +52,6 @@ pub struct Store {
     background_lane: Arc<Lane>,
     read_lane: Arc<Lane>,
     long_read_lane: Arc<Lane>,
-    prefetch_lane: Arc<Lane>,
     /// Whether the objects that it reads and writes become [hot](super::disk).
     pub(crate) heats: bool,
     /// About the most bytes that one lookup or scan reads at a time.
@@ -79,6 +78,18 @@ struct Lane {
     /// Bounds the parts that have been asked for and not yet handed to their readers.
     reads: ByteBudget,
     fetcher: Arc<Fetcher>,
+}
+
+impl Lane {
+    fn new(
+        bucket: Bucket,
+        (disk, memory): (&Arc<DiskCache>, &Arc<MemoryCache>),
+        window: Window,
+        bytes: u64,
+    ) -> Arc<Self> {
+        let fetcher = Arc::new(Fetcher::new(bucket, disk.clone(), memory.clone(), window, bytes));
+        Arc::new(Self { reads: ByteBudget::new(bytes), fetcher })
+    }
 }
 
 /// The newest first.
@@ -110,16 +121,12 @@ impl Store {
     fn assemble(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, fetch_bytes: u64) -> Self {
         let lane_bytes = fetch_bytes.saturating_mul(READERS_AT_ONCE);
         let patient = bucket.clone().waiting_out_hangs();
-        let lane = |bucket: &Bucket, window, lane_bytes| {
-            let fetcher = Arc::new(Fetcher::new(bucket.clone(), disk.clone(), memory.clone(), window, lane_bytes));
-            Arc::new(Lane { reads: ByteBudget::new(lane_bytes), fetcher })
-        };
+        let lane = |bucket: &Bucket, bytes| Lane::new(bucket.clone(), (&disk, &memory), Window::fixed(), bytes);
         Self {
-            lane: lane(&bucket, Window::fixed(), lane_bytes),
-            background_lane: lane(&patient, Window::fixed(), lane_bytes),
-            read_lane: lane(&bucket, Window::fixed(), fetch_bytes),
-            long_read_lane: lane(&bucket, Window::fixed(), fetch_bytes),
-            prefetch_lane: lane(&patient, Window::yielding(), lane_bytes),
+            lane: lane(&bucket, lane_bytes),
+            background_lane: lane(&patient, lane_bytes),
+            read_lane: lane(&bucket, fetch_bytes),
+            long_read_lane: lane(&bucket, fetch_bytes),
             bucket,
             memory,
             disk,
@@ -151,9 +158,12 @@ impl Store {
         Self { lane: self.background_lane.clone(), ..self.cold() }
     }
 
-    /// The same, for fetches ahead of need, which [yield](super::window) to all other traffic.
+    /// The same, for one prefetcher, whose requests [yield](super::window) to all other traffic. They have a lane of their own,
+    /// as a handover's would never be quick behind a second home's.
     pub(crate) fn for_prefetching(&self) -> Self {
-        Self { lane: self.prefetch_lane.clone(), ..self.clone() }
+        let (bucket, bytes) =
+            (self.bucket.clone().waiting_out_hangs(), self.fetch_bytes.saturating_mul(READERS_AT_ONCE));
+        Self { lane: Lane::new(bucket, (&self.disk, &self.memory), Window::yielding(), bytes), ..self.clone() }
     }
 
     /// The same, for clients' reads, which come in any number and so take turns only with each other.
