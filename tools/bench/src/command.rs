@@ -241,6 +241,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     let is_too_large = options.scenario == Scenario::SmallMemory && report.peak_rss_mib > Some(1280);
     ensure!(!is_too_large, "a worker took more than 1.25 GiB");
     ensure!(report.trailed.is_empty(), "these ordinary views trailed: {}", report.trailed.join(", "));
+    ensure!(options.scenario != Scenario::WholeDay || report.refused == 0, "{} views have failed", report.refused);
     let (most, limit) = (report.staleness.max, options.max_staleness.unwrap_or(options.scenario.max_staleness()));
     ensure!(most <= limit, "staleness reached {most:.2?}, which is over the --max-staleness of {limit:?}");
     if options.check_progress {
@@ -421,9 +422,11 @@ async fn fill(
 /// Once the views are built, checks this shard's part of them. Returns all shards' verdicts, by view.
 async fn check(run: &Run, options: &Options, views: &[&View]) -> Result<HashMap<String, Verdict>> {
     let (shard, slices) = (options.shard, |view: &View| Slice::all(&run.workload, &view.query, options.slice_rows));
-    shard.meet(&run.cluster, "built", ()).await?;
+    let refused = run.refused.lock().clone();
+    let refused = BTreeSet::from_iter(shard.meet(&run.cluster, "built", refused).await?.into_iter().flatten());
+    let views = views.iter().filter(|view| !refused.contains(&view.name));
     let mut verdicts = Vec::new();
-    let parts = views.iter().flat_map(|view| slices(view).into_iter().map(move |slice| (view, slice)));
+    let parts = views.flat_map(|view| slices(view).into_iter().map(move |slice| (view, slice)));
     for (view, slice) in shard.part(parts) {
         verdicts.push((view.name.clone(), run.check_slice(view, slice).await?));
     }

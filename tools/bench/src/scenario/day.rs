@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use tokio::time::{sleep, sleep_until};
 use tokio_postgres::error::SqlState;
@@ -21,7 +21,7 @@ const BURST: usize = 8;
 /// How often a view's state is asked for, which is the resolution of its time to ready.
 const POLL: Duration = Duration::from_millis(100);
 
-/// Creates the views over `time`, and returns once that has passed and all are ready.
+/// Creates the views over `time`, and returns once that has passed and each is ready or refused.
 pub(super) async fn play(run: &Run, views: &[View], time: Duration) -> Result<Vec<Built>> {
     let (began, slots) = (Instant::now(), views.len() - BURST + 1);
     let burst_slot = slots / 2;
@@ -32,10 +32,12 @@ pub(super) async fn play(run: &Run, views: &[View], time: Duration) -> Result<Ve
             eprintln!("the burst of {BURST} views begins, {} s into the run", began.elapsed().as_secs());
         }
         let built = create(run, view).await.with_context(|| format!("creating {}", view.name))?;
-        eprintln!("{} is ready after {} s", view.name, seconds(built.took()));
+        built.iter().for_each(|built| eprintln!("{} is ready after {} s", view.name, seconds(built.took())));
         anyhow::Ok(built)
     });
     let (built, ()) = try_join(try_join_all(creations), steady::watch(run, time)).await?;
+    let built = Vec::from_iter(built.into_iter().flatten());
+    ensure!(!built.is_empty(), "all views were refused");
 
     let mut times = Vec::from_iter(built.iter().map(Built::took));
     times.sort();
@@ -43,8 +45,8 @@ pub(super) async fn play(run: &Run, views: &[View], time: Duration) -> Result<Ve
     Ok(built)
 }
 
-/// Creates a view in the background, and waits until a row of it has been read.
-async fn create(run: &Run, view: &View) -> Result<Built> {
+/// Creates a view in the background, and waits until a row of it has been read. One that fails counts as refused.
+async fn create(run: &Run, view: &View) -> Result<Option<Built>> {
     let (sent, name) = (Instant::now(), &view.name);
     let statement = format!("SET background_ddl = true; {}", view.sql.replacen("VIEW", "VIEW IF NOT EXISTS", 1));
     let is_in_doubt = |error: &_| state(error) == Some(&SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN);
@@ -57,10 +59,14 @@ async fn create(run: &Run, view: &View) -> Result<Built> {
                 _ => continue,
             },
             Some(row) if text(row, 0)? == "ready" => break,
-            Some(row) if text(row, 0)? == "failed" => bail!("it has failed: {}", text(row, 1)?),
+            Some(row) if text(row, 0)? == "failed" => {
+                eprintln!("{name} has failed: {}", text(row, 1)?);
+                run.refused.lock().insert(name.clone());
+                return Ok(None);
+            }
             Some(_) => sleep(POLL).await,
         }
     }
     run.cluster.query(&format!("SELECT * FROM {name} LIMIT 1")).await?;
-    Ok(Built { view: view.clone(), span: sent..Instant::now() })
+    Ok(Some(Built { view: view.clone(), span: sent..Instant::now() }))
 }
