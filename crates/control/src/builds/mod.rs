@@ -89,6 +89,8 @@ pub(crate) struct Conditions {
     pub(crate) elapsed: Duration,
     /// Whether the epoch was its generation's first.
     pub(crate) is_first: bool,
+    /// Whether that generation has yet to clear its backlog.
+    pub(crate) is_recovering: bool,
     /// The epoch, if it was a data epoch.
     pub(crate) data_epoch: Option<DataEpoch>,
     /// How long the last data epoch took.
@@ -282,6 +284,7 @@ impl Builds {
             self.load.cancel_trial();
             self.builds.values_mut().filter(|build| build.is_new).for_each(|build| build.wait.restart());
         }
+        self.load.is_recovering = conditions.is_recovering;
         let mut shed = reports[0].builds.iter().filter(|part| part.overrun == Some(Overrun::Overload));
         self.load.is_overloaded = shed.any(|part| !self.is_new(part.view));
         let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) else { return Vec::new() };

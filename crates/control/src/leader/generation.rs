@@ -561,7 +561,9 @@ impl LiveGeneration {
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
         let (is_first, keeps_reserve) =
             (self.cadence.next_epoch() == self.terms.epoch().next().next(), self.protection);
-        let conditions = Conditions { now, elapsed, is_first, data_epoch, data_epoch_took, keeps_reserve, counts };
+        let is_recovering = !self.recovery.is_over(now);
+        let conditions =
+            Conditions { now, elapsed, is_first, is_recovering, data_epoch, data_epoch_took, keeps_reserve, counts };
         // A generation's first data epoch has a backlog, and so would be no fair trial.
         let begin_trial =
             |entrants: &[Entrant]| self.recovery.has_taken_data() && self.cadence.plan_trial(now, entrants);

@@ -72,6 +72,8 @@ pub(crate) struct Load {
     busy_for: Duration,
     /// Whether a view that was readable has been shed, and has yet to return.
     pub(crate) is_overloaded: bool,
+    /// Whether epochs are long for a new generation's backlog and cold caches. Views that were shed for those would only be later.
+    pub(crate) is_recovering: bool,
     entrants: BTreeMap<RelationId, Entrant>,
     /// The youngest views, if the last data epoch took too long.
     suspects: Vec<RelationId>,
@@ -146,7 +148,8 @@ impl Load {
 
         let before = replace(&mut self.last_took, took);
         let before = if self.is_overloaded { took } else { before };
-        let excess = if self.last_length > MAX_PERIOD { choose(took, MAX_LOAD, &times, catalog) } else { Vec::new() };
+        let is_too_long = self.last_length > MAX_PERIOD && !self.is_recovering;
+        let excess = if is_too_long { choose(took, MAX_LOAD, &times, catalog) } else { Vec::new() };
         let wider = if excess.is_empty() { Vec::new() } else { choose(took, SAFE_LOAD, &times, catalog) };
         self.suspects = if wider.is_empty() { excess.clone() } else { wider };
         let misses_again = before.min(took) > MAX_PERIOD && before + took > 2 * EPOCH_DEADLINE;

@@ -61,6 +61,14 @@ fn one_long_epoch_now_and_then_sheds_nothing() {
 }
 
 #[test]
+fn a_new_generations_long_epochs_shed_views_only_if_they_last() {
+    let mut story = ten();
+    story.lose("b").resume().connect("b").wait(800);
+    assert_eq!(run(&mut story, 10, 2), "");
+    assert_eq!(run(&mut story, 15, 2), "v5 v6 v7 v8 v9");
+}
+
+#[test]
 fn a_flood_sheds_nothing() {
     let mut story = ten();
     story.symptoms(|_, report| (report.cost, report.steady_cost) = (1.0, 0.5));
