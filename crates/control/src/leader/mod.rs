@@ -42,7 +42,8 @@ use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
 /// How often the roster is looked over.
 const TICK: Duration = Duration::from_millis(100);
-/// How long a new leader waits for the last commit's members, from when the first worker connects.
+/// How long a new leader waits for the last commit's members, from when the first worker connects. A busy cluster's leader
+/// waits as long if it has lost most of them, as in a restart of all: the first to return would each get partitions that are cold.
 const WAIT_AT_TAKEOVER: Duration = Duration::from_secs(3);
 /// How long a lost worker has to come back, before its partitions go to the others; unless the leader [fails over at once](Leader::fails_over_at_once).
 const WAIT_AFTER_LOSS: Duration = Duration::from_millis(500);
@@ -560,7 +561,7 @@ impl Leader {
             }
             self.builds.retain(&self.catalog);
         }
-        let at_once = matches!(self.phase, Phase::Gathering { .. }) && self.fails_over_at_once();
+        let at_once = matches!(self.phase, Phase::Gathering { wait: WAIT_AFTER_LOSS, .. }) && self.fails_over_at_once();
         match &mut self.phase {
             Phase::Running(live) if live.goes_on() => {
                 let mut waiting = take(&mut self.commands).into_iter();
@@ -576,6 +577,10 @@ impl Leader {
             Phase::Running(_) | Phase::Raising { .. } => {}
             Phase::Gathering { since, wait } => {
                 let candidates = self.roster.candidates().len();
+                let member_count = self.commit.as_ref().map_or(0, |commit| commit.members.len());
+                if 2 * candidates < member_count && self.recovery.is_busy() {
+                    *wait = WAIT_AT_TAKEOVER;
+                }
                 *since = (candidates > 0).then(|| since.unwrap_or(now.elapsed));
                 let Some(waited) = since.map(|since| now.elapsed - since) else { return };
                 let is_back = |name| self.roster.find(name).is_some();

@@ -44,6 +44,13 @@ fn a_busy_cluster_waits_for_no_lost_worker_whose_partitions_are_warm_elsewhere()
 }
 
 #[test]
+fn nothing_moves_if_all_of_a_busy_clusters_workers_restart_within_seconds() {
+    let mut story = super::health::of_three();
+    story.live(5, false, |_| 800).lose("a").lose("b").lose("c").resume().skip();
+    assert_eq!(starts(story.connect("a").wait(1_000).connect("c").connect("b")), "aaccbb");
+}
+
+#[test]
 fn a_busy_clusters_first_data_epoch_waits_for_its_producers_but_not_for_long() {
     for resumed_count in [3, 4] {
         let mut story = Story::running(true);
