@@ -129,6 +129,8 @@ pub struct StoreWait {
 /// How far a worker's cache of the partitions that it is to gain can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Warmth {
+    /// It has fetched all of a commit, but by then merges had made more. It may become warm if they pause.
+    Behind,
     /// It has their runs as of the commit of this epoch.
     AsOf(Epoch),
     /// No merge can make it cold: it could fetch all their runs anew in a second.

@@ -3,8 +3,8 @@
 //!
 //! > Partitions go to a worker that is warm, or else to where a failure would send them.
 //!
-//! A new owner is warm when it keeps up with the commits. But one merge can make much of its cache useless, so once all are warm
-//! merges pause, and each must be warm once more. Only a drain has a deadline.
+//! A new owner is warm when it keeps up with the commits. But one merge can make much of its cache useless, and merges write most of what it has to
+//! fetch. So once each has had all of a commit, merges pause, and each must be warm as of a later one. Only a drain has a deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -99,7 +99,10 @@ impl Handover {
 
     pub(crate) fn warmed(&mut self, link: LinkId, ticket: Ticket, warmth: Warmth) {
         if let Some(new_owner) = self.new_owners.get_mut(&link).filter(|_| ticket == self.ticket) {
-            (new_owner.warmth, new_owner.has_been_warm) = (Some(warmth), true);
+            match warmth {
+                Warmth::Behind => new_owner.warmth = new_owner.warmth.or(Some(warmth)),
+                _ => (new_owner.warmth, new_owner.has_been_warm) = (Some(warmth), true),
+            }
         }
     }
 
@@ -113,13 +116,15 @@ impl Handover {
         let paused_from = if let Merges::Paused { from, .. } = self.merges { Some(from) } else { None };
         let stays_warm = |new_owner: &NewOwner| match new_owner.warmth {
             Some(Warmth::AsOf(commit)) => paused_from.is_some_and(|from| commit >= from),
-            warmth => warmth.is_some(),
+            warmth => warmth == Some(Warmth::Lasting),
         };
         self.is_due |= self.new_owners.values().all(stays_warm);
-        let are_warm = self.new_owners.values().all(|new_owner| new_owner.warmth.is_some());
+        let are_following = self.new_owners.values().all(|new_owner| new_owner.warmth.is_some());
         match self.merges {
             _ if self.is_due => return,
-            Merges::Running { at_least_until } if are_warm && (now >= at_least_until || self.deadline.is_some()) => {
+            Merges::Running { at_least_until }
+                if are_following && (now >= at_least_until || self.deadline.is_some()) =>
+            {
                 self.merges = Merges::Paused { from: next, until: now + MAX_PAUSE };
             }
             Merges::Paused { until, .. } if now >= until => {
@@ -152,7 +157,8 @@ impl Handover {
 
     /// What a worker is waited for, if it is: for operators.
     pub(crate) fn describe(&self, link: LinkId) -> Option<String> {
-        let is_cold = self.new_owners.get(&link).is_some_and(|new_owner| new_owner.warmth.is_none());
+        let is_cold =
+            self.new_owners.get(&link).is_some_and(|new_owner| matches!(new_owner.warmth, None | Some(Warmth::Behind)));
         (is_cold || self.passed_over.contains(&link))
             .then(|| "it gains partitions once its cache keeps up with the commits to them".into())
     }

@@ -293,6 +293,16 @@ fn a_new_owner_must_be_warm_again_once_merges_are_paused_and_they_resume_if_it_i
 }
 
 #[test]
+fn merges_pause_for_a_new_owner_that_they_keep_behind_but_it_gains_nothing_until_it_is_warm() {
+    let mut story = Story::running(true);
+    story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000);
+    story.say("c", ToLeader::Warmed(story.warming, Warmth::Behind));
+    assert_eq!(starts(story.wait(3_000)), "");
+    assert!(are_merges_paused(&mut story));
+    assert_eq!(starts(keep_up(&mut story, "c")), "aaccbb");
+}
+
+#[test]
 fn merges_resume_if_the_new_owner_is_lost() {
     let mut story = Story::running(true);
     assert!(are_merges_paused(keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000), "c")));

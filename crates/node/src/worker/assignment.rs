@@ -203,6 +203,9 @@ impl WorkerAssignment {
             lacks_reserve = lacks_reserve && host.store.bucket().lacks_reserve().await;
             self.inbox.set_congested(lacks_reserve || barrier.congested || sealed.report.is_congested());
             sealed.report.busy_time = began.elapsed().saturating_sub(mesh.take_time());
+            if barrier.data_epoch {
+                tracing::debug!(busy = ?sealed.report.busy_time, cache = ?host.store.stats(), "took in data");
+            }
             sealed.report.is_retrying = host.store.bucket().has_failed_within(began.elapsed() + RETRYING);
             sealed.report.producer_count = if barrier.data_epoch { self.producers.take_active_count() } else { 0 };
             sealed.report.time = Some(self.clock.read());

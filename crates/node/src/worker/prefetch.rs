@@ -1,6 +1,6 @@
 //! Fills the disk cache with partitions that this worker doesn't own, so that gaining them costs no wait for the bucket.
 //!
-//! A worker *follows* partitions by fetching, about once a second, what the latest commit has of them and its cache lacks.
+//! A worker *follows* partitions by fetching, after each commit but once a second at most, what the latest commit has of them and its cache lacks.
 //! It follows those that a join or a drain is about to bring, and those of which it is the second home. No answer
 //! rests on either, only freshness.
 //!
@@ -17,12 +17,12 @@ use futures::FutureExt;
 use seamline_control::message::{Start, Ticket, ToLeader, Warmth};
 use seamline_core::{Epoch, Partition, Result, WorkerIndex};
 use seamline_store::{AskOwner, Class, Fetched, Prefetcher};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Shared;
 use crate::network::Sender;
 
-/// The pause between two fetches of followed partitions. A failover finds about this much of their writes uncached.
+/// The least time from one fetch of followed partitions to the next.
 const PAUSE: Duration = Duration::from_secs(1);
 /// The pause before a second home is followed in a new generation, whose first epochs have more need of the bucket.
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
@@ -78,13 +78,14 @@ impl Shared {
                     None
                 }
             };
+            let is_warm = warmth.is_some_and(|it| it != Warmth::Behind);
             // A newcomer has nothing else to do, and would otherwise read all this within its first epoch.
-            if warmth.is_some() && self.assignment().is_err() {
+            if is_warm && self.assignment().is_err() {
                 prefetcher.preload(QUICK).await;
             }
             warmth.into_iter().for_each(|warmth| leader.post(&ToLeader::Warmed(ticket, warmth)));
             // Merges may be pausing until it is warm as of the next commit.
-            if warmth.is_some() {
+            if is_warm {
                 let _ = timeout(PAUSE, self.announced.notified()).await;
             }
         }
@@ -147,12 +148,15 @@ impl Shared {
         loop {
             let began = Instant::now();
             match self.prefetch(prefetcher, partitions, MAX_FOLLOWED_BYTES).await {
-                Ok((_, Fetched { cold_bytes: bytes, left_bytes, .. })) => {
-                    tracing::debug!(bytes, left_bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len())
+                Ok((commit, Fetched { cold_bytes: bytes, left_bytes, .. })) => {
+                    tracing::debug!(bytes, left_bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len());
+                    if left_bytes == 0 {
+                        let _ = timeout(2 * PAUSE, self.snapshots.commit_after(commit)).await;
+                    }
                 }
                 Err(error) => tracing::debug!("followed partitions fall behind: {error}"),
             }
-            sleep(PAUSE).await;
+            sleep_until(began + PAUSE).await;
         }
     }
 
@@ -252,7 +256,7 @@ impl Gauge {
         } else if wanted_bytes <= self.quick_bytes {
             Some(Warmth::Lasting)
         } else {
-            is_quick.then_some(Warmth::AsOf(commit))
+            Some(if is_quick { Warmth::AsOf(commit) } else { Warmth::Behind })
         }
     }
 }
@@ -299,7 +303,7 @@ mod tests {
         let (gauge, warm) = (&mut Gauge::default(), Some(Warmth::AsOf(Epoch(7))));
         assert_eq!(read(gauge, (2, 98), 4.0), None);
         assert_eq!(gauge.next_bytes, MIB);
-        assert_eq!([read(gauge, (1, 0), 2.0), read(gauge, (1, 0), 0.5)], [None, warm]);
+        assert_eq!([read(gauge, (1, 0), 2.0), read(gauge, (1, 0), 0.5)], [Some(Warmth::Behind), warm]);
         assert_eq!(read(gauge, (0, 0), 3.0), warm, "a distant bucket");
     }
 
