@@ -86,6 +86,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
 | [serving](serving.md) | an application's lookups and batches, beside PostgreSQL |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
+| [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 
 | what users meet | |
