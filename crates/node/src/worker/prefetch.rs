@@ -41,6 +41,10 @@ const TRIAL: Duration = Duration::from_secs(10);
 impl Shared {
     /// Follows the partitions of a handover until the generation changes, and tells the leader whenever it is warm.
     pub(super) fn start_warming(self: &Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
+        // One that was left out is nobody's second home now, and may need its whole link to catch up.
+        if self.assignment().is_err() {
+            self.second_home.send_replace(Vec::new());
+        }
         let warming = (!partitions.is_empty()).then(|| self.clone().warm(leader, ticket, partitions));
         *self.warming.lock() = warming.map(|it| self.host.storing.for_class(Class::Merges).run(it.map(Ok)));
     }
