@@ -226,16 +226,23 @@ impl FailSlow {
         })
     }
 
-    /// A slow link has two ends. The blame goes to one of them if the other has a quick link, and it has none. Two workers have
+    /// A slow link has two ends. The blame goes to one of them if it has no quick link, and half of the other's are quick: among many links,
+    /// some are by chance. Two workers have
     /// only its other direction to compare it with, and either may go.
     fn find_narrow(&self, members: Members) -> Option<Verdict> {
         let mut slow = self.transfers.iter().filter(|(_, transfer)| transfer.time >= SLOW_TRANSFER);
         slow.find_map(|(&(sender, receiver), slow)| {
-            let quick = self.transfers.iter().filter(|(_, other)| {
-                other.bytes * COMPARABLE >= slow.bytes && other.rate() >= slow.rate() * COMPARABLE as f64 * MIN_GAIN
-            });
-            let sends_quickly = quick.clone().any(|((from, _), _)| *from == sender);
-            let blamed = match (sends_quickly, quick.clone().any(|((_, to), _)| *to == receiver)) {
+            let comparable = self
+                .transfers
+                .iter()
+                .filter(|(ends, other)| **ends != (sender, receiver) && other.bytes * COMPARABLE >= slow.bytes);
+            let quick = comparable.clone().filter(|(_, it)| it.rate() >= slow.rate() * COMPARABLE as f64 * MIN_GAIN);
+            let is_quick = |has_end: &dyn Fn(&(Incarnation, Incarnation)) -> bool| {
+                let count = quick.clone().filter(|(ends, _)| has_end(ends)).count();
+                let all = comparable.clone().filter(|(ends, _)| has_end(ends)).count();
+                (count == 0 || 2 * count >= all).then_some(count > 0)
+            };
+            let blamed = match (is_quick(&|(from, _)| *from == sender)?, is_quick(&|(_, to)| *to == receiver)?) {
                 (true, false) => receiver,
                 (false, true) => sender,
                 (false, false) if members.len() == 2 && quick.count() > 0 => receiver,
