@@ -13,10 +13,13 @@ pub struct Placement {
     /// Whether partitions may go only to their second homes, for now.
     pub expects_warm_moves: bool,
     second_homes: BTreeMap<(Generation, Partition), Name>,
+    /// The last generation that each worker was a member of, whether or not that has committed.
+    pub last_generations: BTreeMap<Name, Generation>,
 }
 
 impl Placement {
     pub fn second_home_named(&mut self, worker: Name, generation: Generation, partitions: &[Partition]) {
+        self.last_generations.insert(worker, generation);
         for &partition in partitions {
             assert_eq!(self.second_homes.insert((generation, partition), worker), None, "another second home");
         }

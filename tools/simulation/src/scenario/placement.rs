@@ -70,10 +70,14 @@ impl Scenario {
             assert_eq!(members(), workers.len(), "a sound worker is left out");
             self.work_for(FAILOVER / 2, |_| {});
         }
-        let without_it = generation();
+        // A generation may still end, for a drop that a long epoch holds up. That moves nothing.
+        let ownership = || world.audit().latest().expect("a commit").commit.ownership.clone();
+        let (without_it, shares) = (generation(), ownership());
         self.work_for(TIMEOUT / 2, |_| {
             assert!(world.share_of(victim) < full_share, "a worker that still fails slowly is back");
-            assert!(!is_throttled || generation() == without_it, "a worker that is still paused is tried again");
+            let is_tried = world.audit().placement.last_generations[victim] > without_it;
+            assert!(!is_throttled || !is_tried, "a worker that is still paused is tried again");
+            assert!(!is_throttled || ownership() == shares, "partitions move while a worker is paused");
         });
         world.heal();
         self.await_even_shares();
