@@ -250,7 +250,7 @@ def test_a_backup_succeeds_after_damage_to_the_version_in_the_entry_of_the_lates
     assert seamline(*back_up)[0] == seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")[0]
 
 
-def test_a_restored_cluster_starts_with_the_key_that_the_restore_was_given(launch, tmp_path):
+def test_a_restored_cluster_starts_with_the_key_passed_to_the_restore(launch, tmp_path):
     seamline("backup", "--dir", launch(workers=1).folder, "--to", tmp_path / "backups")
     restore = ["restore", "--from", tmp_path / "backups", "--dir", tmp_path / "copy", "--key-file", tmp_path / "key"]
     (tmp_path / "key").write_text("the original's")

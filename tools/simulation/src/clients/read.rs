@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::catalog::ViewState;
+use seamline_core::catalog::{Kind, Relation, ViewState};
 use seamline_core::cluster::{Cluster, Lookup, Read, Snapshot};
 use seamline_core::expr::{self, Selection};
 use seamline_core::{Epoch, RelationId, Result, SqlState};
@@ -81,11 +81,12 @@ impl Session {
         let committed = self.world.audit().at(snapshot.epoch());
         let stored = committed.catalog.migrated(VERSION).unwrap_or_else(|| committed.catalog.clone());
         let never_whole = stored.with_shadows().filter(|(id, _)| committed.commit.trailing.was_never_whole(*id));
-        let as_stored = never_whole.map(|(id, view)| {
-            assert!(snapshot.catalog().get(id).is_some_and(|it| !it.is_ready()), "{} is ready too early", view.name);
-            (id, view.clone())
+        let unfinished = never_whole.map(|(id, relation)| {
+            let mut view = relation.view().expect("only views trail").clone();
+            view.state = ViewState::Backfilling { stage: 0 };
+            (id, Arc::new(Relation { kind: Kind::View(view), ..Relation::clone(relation) }))
         });
-        assert_eq!(snapshot.catalog().with_relations(as_stored), stored);
+        assert_eq!(**snapshot.catalog(), stored.with_relations(unfinished));
         Ok(snapshot)
     }
 
