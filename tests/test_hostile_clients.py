@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import resource
 import socket
 import struct
 import threading
@@ -236,11 +237,12 @@ def test_all_the_statements_that_sessions_may_prepare_leave_room_for_a_read(laun
 
 
 def test_a_flood_of_idle_sessions_is_turned_away_and_ends_none(launch):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cluster = launch(workers=1, memory="64MiB")
     with contextlib.ExitStack() as stack:
         sessions = []
         with pytest.raises(psycopg.OperationalError, match="no room for more"):
-            while len(sessions) < 900:
+            while len(sessions) < 4000:
                 sessions.append(stack.enter_context(cluster.connect()))
         # Longer than a session may stay overdrawn.
         time.sleep(3)
