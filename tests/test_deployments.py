@@ -193,6 +193,12 @@ def test_temporary_tables_are_their_sessions_own_and_end_with_it(cluster, oracle
         for statement in re.split("[;\n]+", script):
             assert_same(outcome(connection, statement), outcome(oracle.postgres, statement), statement)
         assert cluster.sql("SELECT * FROM t") == [(1,)]
+        assert cluster.sql(f"SET search_path = pg_temp_{connection.info.backend_pid}, public", "SELECT * FROM t") == [
+            (1,)
+        ]
+        connection.execute("SET search_path = public, pg_temp")
+        assert connection.execute("SELECT * FROM t").fetchall() == [(1,)]
+        connection.execute("RESET search_path")
         with refused("0A000", "other sessions"):
             cluster.sql(f"SELECT * FROM pg_temp_{connection.info.backend_pid}.t")
         with refused("0A000", "temporary"):
@@ -242,6 +248,9 @@ def test_updates_and_deletes_read_other_rows_as_in_postgres(cluster, oracle):
                 )
                 for statement in "BEGIN", *own, "ROLLBACK", change, f"SELECT * FROM {table}":
                     assert_same(outcome(connection, statement), outcome(oracle.postgres, statement), statement)
+
+    oracle.run("CREATE TABLE padded (b bpchar)", "INSERT INTO padded VALUES ('a'), ('a '), (NULL)")
+    oracle.run("DELETE FROM padded USING (SELECT 1) s WHERE octet_length(b) = 2")
 
     cluster.sql("INSERT INTO keyed VALUES (3, 0)")
     increments = ["UPDATE keyed SET n = n + d FROM s WHERE s.id = keyed.id AND s.id = 3"] * 4

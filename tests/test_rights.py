@@ -236,6 +236,14 @@ def test_only_an_admins_cascade_takes_what_others_own(cluster, stack):
     until(lambda: ana.execute(positions).fetchone() == (True, True), "the owner sees the keys of the scan")
     assert bob.execute(positions).fetchone() == (True, False)
 
+    cluster.sql("ALTER USER will ROLE reader", "ALTER USER will ROLE admin")
+    will.execute("CREATE SCHEMA s; CREATE TABLE t (a int)")
+    cluster.sql("ALTER USER will ROLE reader")
+    for statement in "INSERT INTO t VALUES (1)", "DROP TABLE t", "CREATE TABLE s.t (a int)", "DROP SCHEMA s":
+        with refused("42501"):
+            will.execute(statement)
+    cluster.sql("ALTER USER will ROLE writer")
+    will.execute("CREATE VIEW last AS SELECT 1")
     cluster.sql("DROP USER will")
     owners = "SELECT matviewname, matviewowner FROM pg_matviews ORDER BY 1"
     assert cluster.sql(owners) == [("his", "bob"), ("m", "ana"), ("slow", "writer")]

@@ -35,7 +35,12 @@ pub(super) fn change_user(catalog: &Catalog, rights: &Rights, name: RoleName, ch
         // A user may hide a built-in role, but a group of that name could only be mistaken for it.
         (UserChange::Create(user), None) if user.has_login || catalog.principal(&name).is_err() => set(user),
         (UserChange::Create(_), _) => return Err(DUPLICATE_OBJECT.error(format!("role \"{name}\" already exists"))),
-        (UserChange::Alter(options), Some(old)) => set(old.clone().with(options)),
+        (UserChange::Alter(options), Some(old)) => {
+            let passed = old.role.zip(options.role.flatten()).map(|(from, to)| demote(catalog, &name, from, to));
+            let (mut definitions, outcome) = passed.unwrap_or_default();
+            definitions.extend(set(old.clone().with(options)).0);
+            (definitions, outcome)
+        }
         (UserChange::Drop { .. }, Some(_)) => drop_user(catalog, &name)?,
         (UserChange::Drop { if_exists: true }, None) => return Ok(skipped(&missing)),
         (_, None) if Role::named(&name).is_some() => return Err(built_in(&name)),
@@ -55,6 +60,29 @@ fn keeping_an_admin(catalog: &Catalog, decision: Decision) -> Result<Decision> {
     Err(SqlState::INVALID_ARGUMENT.error("a cluster with users needs an admin: give ROLE admin to another user first"))
 }
 
+/// Passes to a user's former built-in role what it owns and its new one doesn't manage. So a new reader can only read.
+fn demote(catalog: &Catalog, name: &str, from: Role, to: Role) -> Decision {
+    let (user, (mut definitions, mut outcome)) = (Principal::Named(name.into()), Decision::default());
+    for (object, acl) in catalog.acls().filter(|(_, acl)| acl.owner == user) {
+        if manager(catalog, object).is_some_and(|needed| to < needed && needed <= from) {
+            outcome
+                .notices
+                .extend(catalog.title(object).map(|title| format!("{title} passes to the role {}", from.name())));
+            definitions.push(Definition::SetAcl(object.clone(), acl.given_to(&Principal::BuiltIn(from))));
+        }
+    }
+    (definitions, outcome)
+}
+
+/// The least built-in role that may create and drop such an object.
+fn manager(catalog: &Catalog, object: &Securable) -> Option<Role> {
+    match object {
+        Securable::Relation(id) => catalog.get(*id).map(|it| it.noun().role()),
+        Securable::Schema(_) => Some(Role::Admin),
+        _ => None,
+    }
+}
+
 /// What its built-in role manages anyway passes to that role. Anything else that it owns or has been granted keeps it.
 fn drop_user(catalog: &Catalog, name: &str) -> Result<Decision> {
     let user = Principal::Named(name.into());
@@ -67,13 +95,10 @@ fn drop_user(catalog: &Catalog, name: &str) -> Result<Decision> {
             definitions.push(Definition::SetAcl(object.clone(), object.initial_acl()));
             continue;
         }
-        let manager = match object {
-            Securable::Relation(_) => relation.map(|it| it.noun().role()),
-            Securable::Schema(_) => Some(Role::Admin),
-            _ => None,
-        };
         let title = catalog.title(object).expect("lists go with their objects");
-        let Some(heir) = role.filter(|&role| acl.owner == user && manager.is_some_and(|it| it <= role)) else {
+        let Some(heir) =
+            role.filter(|&role| acl.owner == user && manager(catalog, object).is_some_and(|it| it <= role))
+        else {
             return Err(SqlState::HAS_DEPENDENTS.error(format!(
                 "role \"{name}\" cannot be dropped because some objects depend on it, such as {title}; \
                  use REASSIGN OWNED and DROP OWNED first"

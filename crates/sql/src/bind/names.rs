@@ -21,17 +21,20 @@ use crate::parse::{fold, is_reserved, is_system_schema};
 /// The setting is a list of names as SQL writes them.
 pub fn search_path(context: &Context) -> Vec<String> {
     let rights = context.actor.rights(context.catalog).ok();
-    let is_barred = |name: &str| rights.as_ref().is_some_and(|it| it.require(&Need::usage(name)).is_err());
+    let is_barred =
+        |name: &str| is_temporary(name) || rights.as_ref().is_some_and(|it| it.require(&Need::usage(name)).is_err());
     listed_schemas(context).into_iter().filter(|name| context.catalog.has_schema(name) && !is_barred(name)).collect()
 }
 
-/// The same after the session's temporary schema, if it has one: all in which relations are looked up.
+/// All schemas in which relations are looked up. The session's temporary one comes first, unless the path names `pg_temp`.
 pub fn lookup_path(context: &Context) -> Vec<String> {
-    Some(temporary_schema(context))
-        .filter(|own| context.catalog.has_schema(own))
-        .into_iter()
-        .chain(search_path(context))
-        .collect()
+    let (mut path, own) = (search_path(context), temporary_schema(context));
+    if context.catalog.has_schema(&own) {
+        let listed = listed_schemas(context);
+        let earlier = &listed[..listed.iter().position(|name| name == "pg_temp").unwrap_or(0)];
+        path.insert(path.iter().filter(|name| earlier.contains(name)).count(), own);
+    }
+    path
 }
 
 pub fn temporary_schema(context: &Context) -> String {

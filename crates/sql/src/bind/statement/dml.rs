@@ -467,8 +467,13 @@ impl Binder<'_> {
         };
         let decisive = Vec::from_iter(own.into_iter().filter(is_decisive));
         let mut digest = |values: Vec<Scalar>| {
-            let texts = [Scalar::literal(Type::Text, "")].into_iter().chain(values).map(|it| it.cast(Type::Text));
-            self.substitute("md5(a::text)", vec![array_of(texts.collect(), Type::Text)?])
+            let texts = [Scalar::literal(Type::Text, "")].into_iter().chain(values).map(|it| match it.ty {
+                // A cast would drop its trailing spaces.
+                Type::Character(_) => self.substitute("CASE WHEN a IS NOT NULL THEN concat(a) END", vec![it]),
+                _ => Ok(it.cast(Type::Text)),
+            });
+            let texts = array_of(texts.collect::<Result<_>>()?, Type::Text)?;
+            self.substitute("md5(a::text)", vec![texts])
         };
         let found = digest(decisive.iter().map(|(_, value)| value.clone()).collect())?;
         let digest = digest(decisive.iter().map(|&(index, _)| row[index].into()).collect())?;
