@@ -1,7 +1,7 @@
 # Journal
 
 One file for each decision: the problem, the options with their numbers, and the wrong guesses. Entries use
-[the architecture's words](../ARCHITECTURE.md#words). A figure is true of the commit at which it was taken;
+the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals](../docs/internals.md). A figure is true of the commit at which it was taken;
 [BENCHMARKS.md](../BENCHMARKS.md) has those from before the fixes, and [before-the-release](before-the-release.md) what the fixes cost.
 
 | new views | |

@@ -46,7 +46,7 @@ def test_the_readme_leads_to_every_known_issue():
 
 
 def test_the_architecture_names_code_that_exists():
-    paths = re.findall(r"`(\w+)/([\w/.]+)`", prose(ROOT / "ARCHITECTURE.md"))
+    paths = re.findall(r"`(\w+)/([\w/.]+)`", prose(ROOT / "ARCHITECTURE.md") + prose(ROOT / "docs/internals.md"))
     places = [ROOT / "crates" / crate / "src" / rest for crate, rest in paths if (ROOT / "crates" / crate).is_dir()]
     assert places and not [place for place in places if not place.exists() and not place.with_suffix(".rs").exists()]
 
