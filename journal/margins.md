@@ -18,7 +18,7 @@ The guess was that views which trail lose their fusion, and so cost more than th
 | In a flood, commits still came 2 s apart, and so often only after every second data epoch. | One that has run is committed as soon as `--freshness` asks. |
 | A catch-up ran on one thread. | It is cut for all. |
 
-The two tests then reached 3.4 to 3.8 s, and 3.0 to 3.2 s. The third change is what cured the first, and the next two the second. They were not measured apart.
+The two tests then reached 3.3 to 3.8 s, and 2.9 to 3.2 s. The third change is what cured the first, and the next two the second. They were not measured apart.
 
 **The benchmark overstates how long views trail.** In one run all were back after 22 s, and its figure rose to 47 s. We take it that its probe was still computing a view from upstream, as a transaction's later reads of trailing views do.
 
@@ -59,8 +59,10 @@ Both were switches in the builds above.
 Views took 17 s at the median and 53 s at most. Of the four cores, epochs took 0.7, merges and flushes 0.35, and the benchmark's reads, mostly of `seamline.views`, 0.55. Steps got 1.5, and their scans need 172 s of a core in 150 s.
 
 After the burst, views counted as behind only because their long scans held partitions. That put them in strict order, in which no scan is shared. Now only a view that is behind for the cost of its changes does that.
+With that and the reserve, the same seed reached 3.05 s, and views took 3.9 s at the median and 47 s at most. All were exact. That is one run each, and the crowding varied.
 
 ## What remains
 
 - A step that is starved keeps its partitions, and its claim to memory. Of forty costly views, the oldest has waited 35 s for scans that it shared with younger ones.
 - With a disk cache of half the state, lookups take from 0.5 to 2.7 s an epoch. On a crowded machine that test failed one run of three before these changes, and five of eleven with some or all of them.
+  On an idle one, in nine runs each side by side, it reached 2.6 to 2.8 s before and 2.0 to 2.6 s after. There the forty views reached 3.8 to 4.0 s, and the flood 3.0 to 3.1 s, in three runs.
