@@ -40,8 +40,8 @@ def test_what_cannot_be_honoured_is_refused_with_nothing_applied(cluster, block)
     cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t")
     for first, second in [
         ("INSERT INTO t VALUES (2, 0)", "SELECT * FROM total"),
-        ("CREATE MATERIALIZED VIEW v AS SELECT 1", "DELETE FROM t"),
-        ("DROP TABLE u", "CREATE MATERIALIZED VIEW v AS SELECT 1"),
+        ("DELETE FROM t; CREATE TABLE w (n int)", "CREATE MATERIALIZED VIEW v AS SELECT n FROM w"),
+        ("DROP TABLE u; ALTER TABLE t ADD m int", "CREATE MATERIALIZED VIEW v AS SELECT m FROM t"),
     ]:
         block.execute(first)
         with refused("0A000", "autocommit"):

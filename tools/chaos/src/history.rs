@@ -204,7 +204,7 @@ pub enum Change {
 pub enum Ending {
     Commit,
     Rollback,
-    /// It also creates a materialized view, which is refused, and then says `COMMIT`.
+    /// It also creates a table and a materialized view on that, which is refused, and then says `COMMIT`.
     Overreach,
     /// The client hangs up, on a whim or after an error.
     HangUp,

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lower::{index_layout, round_after};
 use super::{Finalizer, Fingerprint, Flow, Graph};
-use crate::operator::{Operator, TopN};
+use crate::operator::TopN;
 use crate::output::{Target, Transform};
 
 #[derive(Serialize, Deserialize)]
@@ -97,7 +97,7 @@ pub(super) fn link(
     for flow in stored.flows {
         let mut flow = Arc::into_inner(flow).expect("just decoded");
         flow.inputs.iter_mut().for_each(rename);
-        if let Operator::TopN(TopN { winners: Some(winners), .. }) = &mut flow.operator {
+        if let Some(TopN { winners: Some(winners), .. }) = flow.operator.top_n_mut() {
             rename(&mut winners.id);
         }
         retarget(&mut flow.errors);

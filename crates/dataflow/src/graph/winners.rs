@@ -4,7 +4,7 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{Ranking, SortKey};
 
 use super::lower::Lowering;
-use crate::operator::{Operator, Truncated, Winners};
+use crate::operator::{Operator, Winners};
 use crate::output::{Sink, Transform};
 
 impl Lowering<'_> {
@@ -12,7 +12,7 @@ impl Lowering<'_> {
     pub(super) fn find_winners(&mut self) {
         for flow in 0..self.flows.len() {
             let found = self.winners_of(flow);
-            if let Operator::TopN(top_n) | Operator::Truncated(Truncated { top_n }) = &mut self.flows[flow].operator {
+            if let Some(top_n) = self.flows[flow].operator.top_n_mut() {
                 top_n.winners = found;
             }
         }

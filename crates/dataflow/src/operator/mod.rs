@@ -289,6 +289,11 @@ impl Operator {
         if let Self::TopN(top_n) | Self::Truncated(Truncated { top_n }) = self { Some(top_n) } else { None }
     }
 
+    /// The same, to be changed.
+    pub fn top_n_mut(&mut self) -> Option<&mut TopN> {
+        if let Self::TopN(top_n) | Self::Truncated(Truncated { top_n }) = self { Some(top_n) } else { None }
+    }
+
     /// The changes of an update, without those that can't affect the output of an operator with [filters and
     /// projections](Self::filter_projects): those that fail its filters, and those that rank below a top-N's cut-offs or `winners`,
     /// which must be as old as its inputs.

@@ -184,7 +184,8 @@ impl<'a> Session<'a> {
             Statement::Block { ending: Ending::Commit, .. } => "COMMIT".into(),
             Statement::Block { ending: Ending::Rollback, .. } => "ROLLBACK".into(),
             Statement::Block { ending: Ending::Overreach, .. } => {
-                let refusal = self.query("CREATE MATERIALIZED VIEW overreach AS SELECT 1").await;
+                let both = "CREATE TABLE unborn (n int); CREATE MATERIALIZED VIEW overreach AS SELECT n FROM unborn";
+                let refusal = self.query(both).await;
                 self.query("COMMIT").await?;
                 return refusal.map(drop);
             }

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::Result;
 
 use crate::bind::Binder;
-use crate::error::{CANNOT_COERCE, TYPE_MISMATCH, UNDEFINED_FUNCTION};
+use crate::error::{CANNOT_COERCE, TYPE_MISMATCH, UNDEFINED_FUNCTION, unsupported};
 use crate::scalar::{Function, Scalar, Strings};
 use crate::value::{Foreign, Object, Type};
 
@@ -260,6 +260,10 @@ impl Binder<'_> {
     /// Converts as `CAST` does.
     pub(in crate::bind) fn cast(&mut self, mut value: Value, to: Type) -> Result<Scalar> {
         to.refuse_foreign("a cast")?;
+        // PostgreSQL gives the bare byte, which need not be text.
+        if let (Some(Type::Char), Type::Character(_)) = (value.ty(), to) {
+            return Err(unsupported("a cast of type \"char\" to character (cast it to text)"));
+        }
         if let Some(Type::Foreign(foreign)) = value.ty().filter(|_| to.is_text()) {
             value = self.foreign_as_text(foreign, value.settle(), to)?.into();
         }
