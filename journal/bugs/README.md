@@ -297,3 +297,4 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink guessed which unique index identifies a row](sink-guessed-its-key.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
+- [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::UInt32Array;
 use seamline_core::cluster::Sample;
-use seamline_core::{Changes, Extent, Result};
+use seamline_core::{Changes, Extent, Result, memory};
 use seamline_store::{ArrangementId, Cut, Key};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ use crate::selection::rows_in;
 
 /// The most bytes of rows that are read for one sample, counting all their columns.
 const MAX_READ_BYTES: usize = 64 << 20;
+/// Nor does a sample read more than one part in this many of the memory, as each of many joins may be taking one.
+const MEMORY_SHARE: usize = 32;
 /// The most bytes in a sample, likewise.
 const MAX_SAMPLE_BYTES: usize = 16 << 20;
 
@@ -47,7 +49,8 @@ impl SampleRead {
             let wanted = self.rows.min(trace.rows_in(MAX_SAMPLE_BYTES));
             // A page ends between partitions if it can, so room for two is sure to give a whole one.
             let partition_rows = trace.stored_rows() as usize / self.partitions.max(1);
-            let max_rows = (2 * partition_rows.max(wanted)).min(trace.rows_in(MAX_READ_BYTES));
+            let max_bytes = MAX_READ_BYTES.min(memory::limit() / MEMORY_SHARE);
+            let max_rows = (2 * partition_rows.max(wanted)).min(trace.rows_in(max_bytes));
             let page = trace.page(&store, &Key::everything(), max_rows, Cut::Anywhere).await?;
             let (rows, relation_rows) = match &self.finalizer {
                 Some(finalizer) => {

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use seamline_core::cancel::Cancel;
 use seamline_core::expr::{Expr, Pin, Selection};
-use seamline_core::memory::{Account, metered};
+use seamline_core::memory::metered;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Commit, Epoch, Extent, Member, Partition, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Manifest, Rows, Sorted, Trace};
@@ -248,11 +248,10 @@ impl PageRead {
         let shared = Arc::new((self, trace));
         let page = |host: Host| {
             let shared = shared.clone();
-            // A page holds a block of every run, however wide their rows are, so it must stop growing with the rest of its read.
-            Account::current().run_throttled(Box::pin(async move {
+            async move {
                 let (read, trace) = &*shared;
                 read.selector.page(&host, trace, read.from.clone(), bytes, Some(&read.columns)).await
-            }))
+            }
         };
         // A page whose filter proves costly starts again, on threads where fewer others wait for it.
         let within = |work| {
