@@ -22,6 +22,7 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import psycopg
 
@@ -81,7 +82,7 @@ def postgres(folder: Path) -> Iterator[str]:
     user = "postgres" if os.geteuid() == 0 else getpass.getuser()  # It refuses to run as root.
     folder.mkdir()
     shutil.chown(folder, user)
-    options = {"cwd": folder, "user": user, "check": True, "stdout": subprocess.DEVNULL}
+    options: dict[str, Any] = {"cwd": folder, "user": user, "check": True, "stdout": subprocess.DEVNULL}
     subprocess.run(
         [program("initdb"), "data", "--locale=C", "--encoding=UTF8", "--username=seamline", "--auth=trust"], **options
     )
@@ -97,8 +98,10 @@ def postgres(folder: Path) -> Iterator[str]:
 def seamline(folder: Path, workers: int) -> Iterator[str]:
     """The URL of the first worker of a new cluster."""
     threads = max(2, len(os.sched_getaffinity(0)) // workers)
-    flags = ["--workers", str(workers), "--threads", str(threads), "--memory", "2GiB", "--port", "0", "--dir", folder]
-    with subprocess.Popen([os.environ["SEAMLINE"], "up", *flags], stdout=subprocess.DEVNULL) as up:
+    flags = ["--workers", str(workers), "--threads", str(threads), "--memory", "2GiB", "--port", "0"]
+    with subprocess.Popen(
+        [os.environ["SEAMLINE"], "up", *flags, "--dir", str(folder)], stdout=subprocess.DEVNULL
+    ) as up:
         try:
             while not (folder / "cluster.json").exists() and up.poll() is None:
                 time.sleep(0.1)
@@ -111,7 +114,7 @@ def seamline(folder: Path, workers: int) -> Iterator[str]:
             up.terminate()
 
 
-def sql(url: str, *statements: str) -> list[list[tuple]]:
+def sql(url: str, *statements: str) -> list[list[tuple[Any, ...]]]:
     """The rows of each statement that has any."""
     with psycopg.connect(url, autocommit=True) as connection:
         return [cursor.fetchall() for cursor in map(connection.execute, statements) if cursor.description]
@@ -143,7 +146,7 @@ def time_reads(url: str, read: str, options: argparse.Namespace) -> tuple[float,
         times = sorted(
             int(line.split()[2]) for log in Path(folder).glob("pgbench_log*") for line in log.read_text().splitlines()
         )
-    return float(re.search(r"tps = ([\d.]+)", report)[1]), times[len(times) * 99 // 100] / 1000
+    return float(re.findall(r"tps = ([\d.]+)", report)[0]), times[len(times) * 99 // 100] / 1000
 
 
 @contextlib.contextmanager
@@ -167,7 +170,8 @@ def backfilling(url: str) -> Iterator[None]:
 def time_writes(url: str, write: str, driver: str, options: argparse.Namespace) -> float:
     """Statements a second, in batches that each are a transaction. The first batch is not timed."""
     sql(url, "TRUNCATE stock", f"INSERT INTO stock SELECT i, 'item', 0 FROM generate_series(0, {STOCK - 1}) i")
-    draw, count = random.Random(1), options.batch * (options.batches + 1)
+    timed: int = options.batch * options.batches
+    draw, count = random.Random(1), options.batch + timed
     # A tenth of the other statements' keys are missing at first.
     ids = (
         range(STOCK, STOCK + count)
@@ -177,16 +181,14 @@ def time_writes(url: str, write: str, driver: str, options: argparse.Namespace) 
     if driver == "jdbc":
         java = ["java", "-cp", "/usr/share/java/postgresql.jar", Path(__file__).with_name("Batches.java")]
         arguments = [f"jdbc:postgresql://{url.partition('@')[2]}?user=seamline", WRITES[write], str(options.batch)]
-        return (count - options.batch) / float(
-            subprocess.check_output([*java, *arguments], input="\n".join(map(str, ids)), text=True)
-        )
+        return timed / float(subprocess.check_output([*java, *arguments], input="\n".join(map(str, ids)), text=True))
     rows, ends = [(f"item {place}", place % 7, key) for place, key in enumerate(ids)], []
     with psycopg.connect(url) as connection:
         for start in range(0, count, options.batch):
             connection.cursor().executemany(WRITES[write].replace("?", "%s"), rows[start : start + options.batch])
             connection.commit()
             ends.append(time.perf_counter())
-    return (count - options.batch) / (ends[-1] - ends[0])
+    return timed / (ends[-1] - ends[0])
 
 
 def compare(ours: str, theirs: str, case: str, options: argparse.Namespace) -> bool:
