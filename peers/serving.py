@@ -179,7 +179,7 @@ def time_writes(url: str, write: str, driver: str, options: argparse.Namespace) 
         else [int(draw.random() ** 2 * STOCK * 1.2) for _ in range(count)]
     )
     if driver == "jdbc":
-        java = ["java", "-cp", "/usr/share/java/postgresql.jar", Path(__file__).with_name("Batches.java")]
+        java = ["java", "-cp", "/usr/share/java/postgresql.jar", str(Path(__file__).with_name("Batches.java"))]
         arguments = [f"jdbc:postgresql://{url.partition('@')[2]}?user=seamline", WRITES[write], str(options.batch)]
         return timed / float(subprocess.check_output([*java, *arguments], input="\n".join(map(str, ids)), text=True))
     rows, ends = [(f"item {place}", place % 7, key) for place, key in enumerate(ids)], []
