@@ -29,6 +29,8 @@ ARCHIVES = sorted(Path(__file__).with_name("stores").glob("*.tar.xz"))
 
 #: The one format without stored plans, whose views may be built again as it is opened.
 FIRST_FORMAT = "SEAM0024"
+#: The first format that stores who owns a relation.
+FIRST_WITH_OWNERS = "SEAM0026"
 
 
 @pytest.fixture(autouse=True)
@@ -43,7 +45,9 @@ def sample(request, tmp_path):
     described = json.loads((tmp_path / "contents.json").read_text())
     may_rebuild = request.param.name.startswith(FIRST_FORMAT)
     return SimpleNamespace(
-        root=tmp_path, **{k: SimpleNamespace(**v, may_rebuild=may_rebuild) for k, v in described.items()}
+        has_owners=request.param.name >= FIRST_WITH_OWNERS,
+        root=tmp_path,
+        **{k: SimpleNamespace(**v, may_rebuild=may_rebuild) for k, v in described.items()},
     )
 
 
@@ -187,14 +191,15 @@ def test_tables_views_and_definitions_are_whole_and_follow_changes_to_old_rows(o
     check_rows(*opened, reference)
 
 
-def test_users_offsets_counters_and_retention_go_on(opened):
+def test_users_offsets_counters_and_retention_go_on(opened, sample):
     cluster, _ = opened
     with psycopg.connect(cluster.workers[0].sql, user="ana", password=PASSWORDS["ana"], autocommit=True) as reader:
         assert outcome(reader, "DELETE FROM streamed").sqlstate == "42501"
         readable = "SELECT bool_and(has_table_privilege(oid, 'SELECT')) FROM pg_class"
         assert reader.execute(readable).fetchone() == (True,)
-    # So that any writer's CASCADE still takes them.
-    assert cluster.sql("SELECT DISTINCT matviewowner FROM pg_matviews") == [("writer",)]
+    # Views that had no owner belong to all writers, so that any writer's CASCADE still takes them.
+    owner = "seamline" if sample.has_owners else "writer"
+    assert cluster.sql("SELECT DISTINCT matviewowner FROM pg_matviews") == [(owner,)]
     with pytest.raises(psycopg.OperationalError, match="password"):
         psycopg.connect(cluster.workers[0].sql, user="ana", password="another")
 
