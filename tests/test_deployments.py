@@ -166,6 +166,17 @@ def test_a_block_builds_its_views_aside_and_commits_all_or_nothing(cluster):
     assert len(patiently(cluster.sql, "FLUSH", RELATIONS)) == 6 and cluster.value("SELECT * FROM v") == 10
 
 
+def test_a_block_conflicts_with_the_drop_of_a_table_that_its_new_view_reads(cluster):
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n", "CREATE TABLE u (n int)")
+    paused = "BEGIN", "SET backfill_rate_limit = 0", "DROP TABLE u"
+    building = in_background(cluster.sql, *paused, "CREATE MATERIALIZED VIEW v AS SELECT n FROM t", "COMMIT")
+    until(lambda: len(cluster.sql(RELATIONS)) == 3, "the view is being built")
+    cluster.sql("DROP TABLE t CASCADE")
+    with refused("40001"):
+        building.result()
+    assert cluster.sql(RELATIONS) == [("u",)]
+
+
 def test_a_block_indexes_the_tables_that_it_creates_and_alters(cluster):
     create = "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1); CREATE INDEX by_a ON t (a)"
     alter = "ALTER TABLE t ADD b int DEFAULT 5; CREATE INDEX by_b ON t (b); ALTER TABLE t ADD c int"

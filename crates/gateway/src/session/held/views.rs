@@ -83,13 +83,16 @@ impl Session {
         self.recent = None;
         // Its own schema may not be committed.
         let unlisted = Relation { name: name::qualify(name::PUBLIC, name::split(&view.name).1), ..view.clone() };
-        let staging = Staging::of(&self.cluster, Command::Stage(Box::new(unlisted)).bound(upstream)).await?;
+        let staging = Staging::of(&self.cluster, Command::Stage(Box::new(unlisted)).bound(upstream.clone())).await?;
         let built = self.await_ready(staging.id, &format!("materialized view \"{}\"", view.name)).await;
         // Only a recovery, or the drop of its upstream, takes a staging view away.
-        built.map_err(|error| match error.state {
-            SqlState::CANCELLED => interrupted(Error { state: SqlState::UNDEFINED_RELATION, ..error }),
-            _ => error,
-        })?;
+        match built {
+            Err(error) if error.state == SqlState::CANCELLED => {
+                upstream.check(self.cluster.snapshot().await?.catalog())?;
+                return Err(interrupted(Error { state: SqlState::UNDEFINED_RELATION, ..error }));
+            }
+            built => built?,
+        }
         let adoption = Command::Adopt { staging: staging.id, name: view.name }.bound(creation.binding());
         self.transaction().held.staging.push(staging);
         Ok(adoption)
