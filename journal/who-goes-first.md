@@ -82,3 +82,10 @@ A producer that limits its own unacknowledged batches, or a source that is slow 
 | Its first epoch has an allowance of processor time | An early epoch has too few changes to tell a fixed cost from one for each row. Waiting for a full one is the sampler again. |
 
 So the load average, the maintenance sampler and the double counting of newcomers all remain, and load control has become larger, not smaller.
+
+## A core too many
+
+With 20 nested hashes for each row, a worker of one thread used 1.7 and 1.85 cores in 2 of about 17 runs. With 4, it stayed under 1.25 in
+all of 48. The likely cause, which was not traced, is that one batch of such an expression lasts longer than `OVERSTAY` and has no checkpoint, so
+another turn begins beside it. A longer `OVERSTAY` would only move the fault; expressions need checkpoints. Until then the costly case is a
+known issue, whose test keeps its limit and its load.
