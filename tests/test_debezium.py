@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import Upstream, debezium, refused, until
+from harness.registry import Registry
 
 TOPIC = "db.public.t"
 
@@ -146,6 +147,25 @@ def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, s
         cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
     upstream.sql("UPDATE t SET id = id + 100", "UPDATE t SET n = 2")
     await_equal(cluster, upstream, compared)
+
+
+@pytest.mark.parametrize(
+    "settings, format", [({}, "debezium-avro"), (FLATTENED, "upsert-avro")], ids=["events", "flattened"]
+)
+def test_the_common_types_arrive_through_confluents_avro_converter(stack, upstream, start, cluster, settings, format):
+    samples, url = TYPES | {type: [value] for type, value in AS_TEXT.items()}, stack.enter_context(Registry()).url
+
+    def columns(type_of):
+        return "id int PRIMARY KEY, n int, " + ", ".join(f"c{n} {type_of(type)}" for n, type in enumerate(samples))
+
+    upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({columns(str)})", "INSERT INTO t VALUES (9)")
+    declared = columns(lambda type: "text" if type in AS_TEXT else type.replace("(3)", ""))
+    start(declared, settings | {"converter.schema.registry.url": url}, format=format, schema_registry=url)
+    for id in range(4):
+        upstream.sql(f"INSERT INTO t VALUES ({id}, 0, {', '.join(it[id % len(it)] for it in samples.values())})")
+    upstream.sql("UPDATE t SET n = 1", "DELETE FROM t WHERE id = 3")
+    printed = [f"c{n}" if type == "interval" else f"c{n}::text" for n, type in enumerate(samples)]
+    await_equal(cluster, upstream, ", ".join(["id", "n", *printed]))
 
 
 def test_random_changes_reach_a_table_through_several_partitions_and_a_crash(upstream, start, cluster):

@@ -11,13 +11,17 @@ from confluent_kafka import Producer
 from pydbzengine import BasePythonChangeHandler, DebeziumJsonEngine
 
 
+def encoded(part):
+    return bytes(part) if isinstance(part, jpype.JArray) else str(part)
+
+
 class Forwarder(BasePythonChangeHandler):
     def __init__(self, settings):
         self.producer = Producer(settings)
 
     def handleJsonBatch(self, records):  # noqa: N802
         for record in records:
-            key, value = (None if part is None else str(part) for part in (record.key(), record.value()))
+            key, value = (None if part is None else encoded(part) for part in (record.key(), record.value()))
             headers = [(str(header.getKey()), str(header.getValue())) for header in record.headers()]
             self.producer.produce(str(record.destination()), value, key, headers=headers)
         self.producer.flush()
@@ -31,7 +35,9 @@ class EngineWithHeaders(DebeziumJsonEngine):
         properties, as_json = jpype.JClass("java.util.Properties")(), jpype.JClass("io.debezium.engine.format.Json")
         for name, value in self.config.to_engine_properties().items():
             properties.setProperty(name, value)
-        builder = jpype.JClass("io.debezium.engine.DebeziumEngine").create(as_json, as_json, as_json)
+        is_avro = properties.containsKey("converter.schema.registry.url")
+        format = jpype.JClass("io.debezium.engine.format.Avro") if is_avro else as_json
+        builder = jpype.JClass("io.debezium.engine.DebeziumEngine").create(format, format, as_json)
         return builder.using(properties).notifying(self.consumer).build()
 
 

@@ -9,7 +9,7 @@ from urllib.parse import unquote
 
 
 class Registry(ThreadingHTTPServer):
-    """While it has a `failure`, that status is all that it answers. It demands its `login`, such as `ana:secret`, if it has one."""
+    """While it has a `failure`, that status is all that it answers. It demands any `login`, such as `ana:secret`."""
 
     def __init__(self, keys=None):
         super().__init__(("127.0.0.1", 0), Handler)

@@ -115,12 +115,12 @@ pub struct Options {
     scenario: Scenario,
     #[command(flatten)]
     details: Details,
-    /// Instead of all that, time a table that takes --changes from mock Kafka brokers ("kafka"), or from the empty
-    /// PostgreSQL database at this URL, whose wal_level is logical
+    /// Instead of all that, time a table that takes --changes from mock Kafka brokers ("kafka" for JSON, or "avro"), or from the
+    /// empty PostgreSQL database at this URL, whose wal_level is logical
     // Measures the connectors: Kafka gave 338,000 to 352,000 changes a second a core (`f26b46d`), and PostgreSQL 75,000
     // to 86,000 (BENCHMARKS.md). Off because it replaces the standard run. Turn it on after a change to a connector. No
     // journal entry names the flag; the nearest is journal/sources.md.
-    #[arg(long, value_name = "kafka|URL", conflicts_with_all = ["connect", "scenario", "export"])]
+    #[arg(long, value_name = "kafka|avro|URL", conflicts_with_all = ["connect", "scenario", "export"])]
     source: Option<String>,
     /// How many changes come from the --source
     #[arg(long, default_value_t = 20_000_000, requires = "source", value_parser = RangedU64ValueParser::<u64>::new().range(1..))]
@@ -270,7 +270,7 @@ async fn measure_source(source: &str, options: &Options, cores: Option<Cores>) -
     let (cluster, interrupted) = (local.cluster().await?, interrupted()?);
     let measure = async {
         match source {
-            "kafka" => sources::kafka(&cluster, seed, changes, workers * threads).await,
+            "kafka" | "avro" => sources::kafka(&cluster, seed, changes, workers * threads, source == "avro").await,
             url => sources::postgres(&cluster, seed, changes, workers * threads, url).await,
         }
     };

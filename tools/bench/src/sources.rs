@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use prost::encoding::encode_varint;
 use rayon::prelude::*;
 use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -20,6 +21,14 @@ use crate::workload::draw::{Zipf, hash, uniform};
 
 const COLUMNS: &str = "id bigint PRIMARY KEY, version bigint, customer int, region int, status text, \
     price numeric(10, 2), is_rush boolean, placed_at timestamp";
+const AVRO_SCHEMA: &str = r#"{"type": "record", "name": "Order", "fields": [{"name": "id", "type": "long"},
+    {"name": "version", "type": "long"}, {"name": "customer", "type": "int"}, {"name": "region", "type": "int"},
+    {"name": "status", "type": "string"},
+    {"name": "price", "type": {"type": "bytes", "logicalType": "decimal", "precision": 10, "scale": 2}},
+    {"name": "is_rush", "type": "boolean"},
+    {"name": "placed_at", "type": {"type": "long", "logicalType": "timestamp-millis"}}]}"#;
+/// 2026-03-01 12:00, in seconds since 1970.
+const NOON: u64 = 1_772_366_400;
 const SUMMARY: &str = "SELECT region, count(*) AS n, sum(version) AS versions, sum(price) * 100 AS cents,
     sum(customer + length(status) + is_rush::int + extract(minute FROM placed_at)::int) AS rest FROM orders GROUP BY 1";
 const STATUSES: [&str; 4] = ["open", "paid", "shipped", "delivered"];
@@ -64,6 +73,20 @@ impl Order {
             cents % 100,
             self.placed_at()
         )
+    }
+
+    /// In Confluent's framing, with the schema's id 1.
+    fn avro(&self) -> Vec<u8> {
+        let (mut out, put) = (vec![0, 0, 0, 0, 1], |number: u64, out: &mut Vec<u8>| encode_varint(number << 1, out));
+        for number in [self.id, self.version, self.customer, self.region, self.status.len() as u64] {
+            put(number, &mut out);
+        }
+        out.extend(self.status.bytes());
+        put(4, &mut out);
+        out.extend((self.cents as i32).to_be_bytes());
+        out.push(self.is_rush.into());
+        put((NOON + self.minute * 60 + self.id % 60) * 1000, &mut out);
+        out
     }
 }
 
@@ -131,30 +154,41 @@ impl<'a> Stopwatch<'a> {
 }
 
 /// The messages wait in mock brokers, in this process, before the table is created. Returns whether the view is exact.
-pub(crate) async fn kafka(cluster: &Cluster, seed: u64, messages: u64, cores: usize) -> Result<bool> {
+pub(crate) async fn kafka(cluster: &Cluster, seed: u64, messages: u64, cores: usize, is_avro: bool) -> Result<bool> {
     let orders = Orders::new(seed, messages, messages.div_ceil(MESSAGES_A_PARTITION).max(cores as u64));
     let settings = [("test.mock.num.brokers", "3"), ("compression.type", "lz4"), ("enable.idempotence", "true")];
     let producer: BaseProducer =
         settings.into_iter().fold(&mut ClientConfig::new(), |it, (key, value)| it.set(key, value)).create()?;
     let mock = producer.client().mock_cluster().context("there are no mock brokers")?;
     mock.create_topic("orders", orders.lanes as i32, 1)?;
+    let encode = |order: Order| if is_avro { order.avro() } else { order.json().into() };
     let bytes = (0..orders.lanes)
         .into_par_iter()
-        .map(|lane| orders.lane(lane).map(|order| produce(&producer, lane, &order.json())).sum::<Result<usize>>());
+        .map(|lane| orders.lane(lane).map(|order| produce(&producer, lane, &encode(order))).sum::<Result<usize>>());
     let bytes = bytes.sum::<Result<usize>>()?;
     producer.flush(TIMEOUT)?;
     println!("messages of {} bytes wait in {} partitions, with LZ4", bytes as u64 / orders.count(), orders.lanes);
 
+    let format = if is_avro { format!("'avro', schema_registry = '{}'", registry().await?) } else { "'json'".into() };
     let watch = Stopwatch::start(cluster)?;
     // Each order stays in its partition. Unless that is declared, one worker reads them all.
     let options = "connector = 'kafka', topic = 'orders', key_partitioning = 'fixed'";
-    create(cluster, &format!("{options}, brokers = '{}'", mock.bootstrap_servers())).await?;
+    create(cluster, &format!("{options}, format = {format}, brokers = '{}'", mock.bootstrap_servers())).await?;
     await_offsets(cluster, &format!("sum(last_offset + 1) = {}", orders.count())).await?;
     watch.print("messages", orders.count(), cores)?;
     orders.check(cluster).await
 }
 
-fn produce(producer: &BaseProducer, lane: u64, message: &str) -> Result<usize> {
+/// Starts a schema registry that has one schema, and returns its URL.
+async fn registry() -> Result<String> {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    let router = axum::Router::new().fallback(async || serde_json::json!({"schema": AVRO_SCHEMA}).to_string());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(url)
+}
+
+fn produce(producer: &BaseProducer, lane: u64, message: &[u8]) -> Result<usize> {
     loop {
         match producer.send(BaseRecord::<(), _>::to("orders").partition(lane as i32).payload(message)) {
             Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), _)) => {

@@ -57,7 +57,13 @@ impl Decoder {
     /// `history` is that of the messages which the table has read before.
     pub fn new(target: Target, settings: &Settings, history: History, row_sizes: RowSizes) -> Result<Self> {
         Ok(Self {
-            interpreter: Interpreter::new(&target, settings.format, history, target.relation.merges_partitions())?,
+            interpreter: Interpreter::new(
+                &target,
+                settings.format,
+                &settings.serialization,
+                history,
+                target.relation.merges_partitions(),
+            )?,
             null_arrays: BTreeMap::new(),
             truncates: false,
             rows: Rows::new(target),
@@ -133,6 +139,7 @@ impl Decoder {
 
     /// All that has been taken since the last call.
     pub fn finish(&mut self) -> Result<Decoded> {
+        self.interpreter.check_registry()?;
         let (columns, faults) = self.rows.parse();
         let first_row = |row: usize| row - usize::from(row > 0 && self.origins[row - 1] == self.origins[row]);
         // Each message's first fault is the one that stays.
@@ -194,6 +201,7 @@ impl Decoder {
                 self.rows.truncate(identified.len());
             }
         }
+        self.interpreter.check_registry()?;
         let (columns, faults) = self.rows.parse();
         let is_sound = |row| faults.range((row, 0)..(row + 1, 0)).next().is_none();
         // As a write has them, in which 0 and -0 are one key.

@@ -1,5 +1,7 @@
 //! `CREATE TABLE`, `ALTER TABLE ... SET` and `REFRESH TABLE`, for a table that follows a topic.
 
+use std::mem::discriminant;
+
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
@@ -23,8 +25,17 @@ const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debez
 /// The options that decide what the table's offsets mean, and which worker has each.
 const FIXED: [&str; 2] = ["topic", "key_partitioning"];
 /// How the names of the options begin that have no bearing on how a message is decoded.
-const NOT_OF_DECODING: [&str; 8] =
-    ["brokers", "group_id", "security_protocol", "sasl_", "ssl_", "history", "topic_identity", "on_error"];
+const NOT_OF_DECODING: [&str; 9] = [
+    "brokers",
+    "group_id",
+    "security_protocol",
+    "sasl_",
+    "ssl_",
+    "schema_registry_",
+    "history",
+    "topic_identity",
+    "on_error",
+];
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
 pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
@@ -109,7 +120,9 @@ pub async fn alter(
         if !settings.is_partial {
             check_untrimmed(&settings, "also set history = 'partial'")?;
         }
-    } else if settings.format != before.format {
+    } else if settings.format != before.format
+        || discriminant(&settings.serialization) != discriminant(&before.serialization)
+    {
         check_not_attached(&old)?;
         read_again(&mut new, &mut settings, "its format has changed").await?;
         settings.starts = starts(bounds)?;
@@ -173,7 +186,7 @@ fn check_not_attached(source: &Source) -> Result<()> {
 fn check(table: &Relation, settings: &Settings) -> Result<()> {
     if table.columns.is_empty() {
         return Err(invalid("a topic has no schema, so the table needs its columns listed"));
-    } else if settings.format != Format::Json && table.key().is_empty() {
+    } else if settings.format != Format::Plain && table.key().is_empty() {
         return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));

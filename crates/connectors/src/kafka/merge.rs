@@ -19,7 +19,7 @@ use rdkafka::consumer::Consumer as _;
 
 use super::brokers::Brokers;
 use super::feed::{Feed, Fetched, Halt, Polled, unpack};
-use super::format::Format;
+use super::format::{Format, LsnFinder};
 use super::packed::Packed;
 use super::progress::Progress;
 use super::share;
@@ -31,7 +31,7 @@ const POLL_EVERY: Duration = Duration::from_millis(10);
 /// How long one partition may hold up the others before the table counts as down.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// A message's timestamp, and its [place in upstream's log](lsn) if it is a change event.
+/// A message's timestamp, and its [place in upstream's log](LsnFinder) if it is a change event.
 type Rank = (Option<i64>, Option<u64>);
 
 #[derive(Default)]
@@ -65,14 +65,19 @@ pub struct Merge<'a> {
     waited: Duration,
     /// The partition of the last message from the feed, until that has run dry.
     last_fed: Option<usize>,
+    /// For change events in several partitions.
+    lsns: Option<LsnFinder>,
 }
 
 impl<'a> Merge<'a> {
     pub fn new(brokers: &'a Brokers, partitions: usize, progress: &Progress) -> Self {
         let partition = |number| Partition { next: progress.next(number), ..Partition::default() };
+        let settings = &brokers.settings;
+        let lsns =
+            (settings.format == Format::Debezium && partitions > 1).then(|| LsnFinder::new(&settings.serialization));
         let (feed, partitions) = (Feed::new(&brokers.client), (0..partitions as i32).map(partition).collect());
         let (heads, due, awaited, waited, last_fed) = Default::default();
-        Self { brokers, feed, partitions, heads, due, awaited, waited, last_fed }
+        Self { brokers, feed, partitions, heads, due, awaited, waited, last_fed, lsns }
     }
 
     /// Whether it may have messages of this partition, which librdkafka counts as read.
@@ -151,7 +156,7 @@ impl<'a> Merge<'a> {
             Some(Polled::End(partition)) => self.partitions[partition as usize].has_ended = true,
             Some(Polled::Message(fetched)) => {
                 let index = *self.last_fed.insert(fetched.partition() as usize);
-                self.push(index, fetched.detached());
+                self.push(index, fetched.detached())?;
                 if self.partitions[index].bytes > self.buffer_bytes() {
                     self.partitions[index].packed = self.feed.packed.take();
                     self.set_paused(index, true)?;
@@ -161,11 +166,19 @@ impl<'a> Merge<'a> {
         Ok(())
     }
 
-    fn push(&mut self, index: usize, fetched: Fetched<'static>) {
+    fn push(&mut self, index: usize, fetched: Fetched<'static>) -> Result<(), Halt> {
         let partition = &mut self.partitions[index];
-        self.heads.extend(partition.buffer.is_empty().then(|| Reverse((rank(self.brokers, &fetched), index))));
         (partition.bytes, partition.next) = (partition.bytes + fetched.bytes(), fetched.offset() + 1);
         partition.buffer.push_back(fetched);
+        if partition.buffer.len() == 1 { self.rank_head(index) } else { Ok(()) }
+    }
+
+    /// Change events of one millisecond go in upstream's order, since a truncation can't be applied after a later event.
+    fn rank_head(&mut self, index: usize) -> Result<(), Halt> {
+        let Some(head) = self.partitions[index].buffer.front() else { return Ok(()) };
+        let lsn = self.lsns.as_mut().zip(head.value()).map_or(Ok(None), |(lsns, event)| lsns.find(event))?;
+        self.heads.push(Reverse(((head.timestamp_ms(), lsn), index)));
+        Ok(())
     }
 
     /// Takes a partition's head, and has its buffer filled again once that is half empty.
@@ -173,11 +186,11 @@ impl<'a> Merge<'a> {
         let partition = &mut self.partitions[index];
         let head = partition.buffer.pop_front().expect("a partition with a head");
         partition.bytes -= head.bytes();
-        self.heads.extend(partition.buffer.front().map(|next| Reverse((rank(self.brokers, next), index))));
+        self.rank_head(index)?;
         while self.partitions[index].is_paused && self.partitions[index].bytes <= self.buffer_bytes() / 2 {
             let Partition { packed, next, .. } = &mut self.partitions[index];
             match unpack(packed, |_| *next)? {
-                Some(fetched) => self.push(index, fetched),
+                Some(fetched) => self.push(index, fetched)?,
                 None => self.set_paused(index, false)?,
             }
         }
@@ -194,17 +207,4 @@ impl<'a> Merge<'a> {
     fn buffer_bytes(&self) -> usize {
         share::merge_bytes() / self.partitions.len()
     }
-}
-
-/// Change events of one millisecond go in upstream's order, since a truncation can't be applied after a later event.
-fn rank(brokers: &Brokers, fetched: &Fetched) -> Rank {
-    (fetched.timestamp_ms(), fetched.value().filter(|_| brokers.settings.format == Format::Debezium).and_then(lsn))
-}
-
-/// The last `lsn` in a change event, which is that of its `source`. It is found without parsing, as it only breaks ties: the
-/// decoder checks a truncation's order by itself.
-fn lsn(event: &[u8]) -> Option<u64> {
-    const NAME: &[u8] = br#""lsn":"#;
-    let rest = event[memchr::memmem::rfind(event, NAME)? + NAME.len()..].trim_ascii_start();
-    str::from_utf8(rest.split(|byte| !byte.is_ascii_digit()).next()?).ok()?.parse().ok()
 }

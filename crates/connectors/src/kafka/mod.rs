@@ -25,6 +25,7 @@ mod omitted;
 mod packed;
 mod progress;
 mod reader;
+mod registry;
 mod reject;
 mod rejects;
 mod session;

@@ -26,6 +26,7 @@ use super::decode::{Decoded, Decoder};
 use super::format::{History, IN_KEY_CHANGE};
 use super::history_token::{LastRead, LastReads};
 use super::message::{Mark, Message};
+use super::registry::OUTAGE;
 use super::reject::{Reject, RejectsTable};
 use super::rejects::{Rejects, Retried};
 use super::settings::{Settings, partition_of};
@@ -43,17 +44,18 @@ const RETRY_BATCH_BYTES: usize = 2 << 20;
 
 /// Follows a table's topic for as long as the table has had just so many refreshes.
 pub async fn run(job: Job, table: RelationId, refreshes: u32) {
-    let mut damage = None;
+    let mut obstacle = None;
     loop {
-        if let Err(error) = contained(session(&job, table, refreshes, &mut damage)).await {
+        if let Err(error) = contained(session(&job, table, refreshes, &mut obstacle)).await {
             job.report(table, Some(&error));
             sleep(RETRY_AFTER).await;
         }
     }
 }
 
-/// `damage` is what the last batch met in the table's stored rows or stamps. Until one gets through, a sound topic is no good news.
-async fn session(job: &Job, table: RelationId, refreshes: u32, damage: &mut Option<Error>) -> Result<()> {
+/// `obstacle` is what the last batch met: damage to the table's stored rows or stamps, or a schema registry that is down. Until one
+/// gets through, a sound topic is no good news.
+async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Option<Error>) -> Result<()> {
     let snapshot = job.settled().await?;
     let Some(relation) = snapshot.catalog().get(table).cloned() else { return pending().await };
     let Some(source) = relation.source.as_deref().filter(|it| it.refreshes == refreshes) else {
@@ -66,7 +68,7 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, damage: &mut Opti
             drop(snapshot);
             return pending().await;
         }
-        match session.follow(snapshot, damage).await {
+        match session.follow(snapshot, obstacle).await {
             Err(error) if error.state == STOP => {
                 return session.set_state(SourceState::Stopped(stop::reason(error, source))).await;
             }
@@ -91,7 +93,7 @@ struct Session<'a> {
 }
 
 impl Session<'_> {
-    async fn follow(&self, snapshot: Arc<dyn Snapshot>, damage: &mut Option<Error>) -> Result<()> {
+    async fn follow(&self, snapshot: Arc<dyn Snapshot>, obstacle: &mut Option<Error>) -> Result<()> {
         let (job, own, merges) = (self.job, self.ownership(), self.relation.merges_partitions());
         let mut offsets = self.offsets(&*snapshot).await?;
         let known_ids = BTreeSet::from_iter(offsets.values().filter_map(|read| read.topic_id.clone()));
@@ -137,14 +139,18 @@ impl Session<'_> {
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
                         let writes = rejects.writes(job, *decoded, &Retried::new()).await;
                         let admitted = async { job.admit(self.batch(writes?, &offsets, &rejects)).await }.await;
-                        *damage = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
+                        *obstacle = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
                         let acknowledgement = admitted?;
                         unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
                     }
                     Some(ConsumerEvent::Trouble(trouble)) => {
-                        job.report(self.table, trouble.as_ref().or(damage.as_ref()))
+                        job.report(self.table, trouble.as_ref().or(obstacle.as_ref()))
                     }
-                    None => return reading.await,
+                    None => {
+                        let outcome = reading.await;
+                        *obstacle = outcome.clone().err().filter(|error| error.state == OUTAGE).or(obstacle.take());
+                        return outcome;
+                    }
                 }
             }
             Ok(())

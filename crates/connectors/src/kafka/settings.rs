@@ -6,9 +6,11 @@ use rdkafka::ClientConfig;
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
-use super::format::{Declarations, Format};
+use super::format::{Declarations, Format, Serialization};
+use super::registry::Registry;
 use crate::options::{Options, invalid};
 
+const FORMATS: [&str; 6] = ["json", "upsert-json", "debezium-json", "avro", "upsert-avro", "debezium-avro"];
 /// The options that are never shown, each with its name in librdkafka.
 const SECRETS: [(&str, &str); 4] = [
     ("sasl_password", "sasl.password"),
@@ -24,6 +26,8 @@ const MIN_PARTITION_FETCH_BYTES: usize = 32 << 10;
 pub struct Settings {
     pub topic: String,
     pub format: Format,
+    #[serde(default)]
+    pub serialization: Serialization,
     /// Unused, but part of the stored form. The unit of timestamps is among the [`Declarations`].
     micros_per_tick: Option<i64>,
     /// Where each partition began when the table was created or refreshed, or a loss was accepted, if that was known. What was
@@ -74,10 +78,18 @@ impl Settings {
         } else if brokers.contains('@') {
             return Err(invalid("brokers are host:port, separated by commas; credentials go in sasl_username"));
         }
-        let format = match options.choice("format", &["json", "upsert-json", "debezium-json"])? {
-            Some("upsert-json") => Format::Upsert,
-            Some("debezium-json") => Format::Debezium,
-            _ => Format::Json,
+        let name = options.choice("format", &FORMATS)?.unwrap_or("json");
+        let (format, serialization) = match name.split_once('-') {
+            Some(("upsert", serialization)) => (Format::Upsert, serialization),
+            Some((_, serialization)) => (Format::Debezium, serialization),
+            None => (Format::Plain, name),
+        };
+        let serialization = match serialization {
+            "avro" => Serialization::Avro(Registry::new(options)?),
+            _ if options.hidden("schema_registry").is_some() => {
+                return Err(invalid(format!("the format {name} has no use for schema_registry")));
+            }
+            _ => Serialization::Json,
         };
         Declarations::accept(options);
         let group = options.text("group_id").unwrap_or_else(|| format!("seamline-{table}"));
@@ -117,6 +129,7 @@ impl Settings {
         Ok(Self {
             topic,
             format,
+            serialization,
             micros_per_tick: None,
             starts: BTreeMap::new(),
             start: None,
@@ -131,12 +144,13 @@ impl Settings {
     /// The values of the options that are never shown.
     pub fn secrets(&self) -> impl Iterator<Item = (&'static str, String)> {
         let value = |property| self.properties.iter().find(|(key, _)| key == property).map(|(_, value)| value.clone());
-        SECRETS.into_iter().filter_map(move |(option, property)| Some((option, value(property)?)))
+        let secrets = SECRETS.into_iter().filter_map(move |(option, property)| Some((option, value(property)?)));
+        secrets.chain(self.serialization.registry().and_then(Registry::secret))
     }
 
     /// Whether a message can delete a row.
     pub fn has_deletions(&self) -> bool {
-        self.format != Format::Json
+        self.format != Format::Plain
     }
 
     /// The name under which a partition's offset is kept.

@@ -12,6 +12,14 @@ pub struct Column {
     pub declared: Declared,
 }
 
+impl Column {
+    /// Whether it has JSON documents, or arrays of them.
+    pub fn has_documents(&self) -> bool {
+        matches!(self.ty.element().unwrap_or(self.ty), Type::Json | Type::Jsonb)
+    }
+}
+
+#[derive(Default)]
 pub struct Columns {
     pub all: Vec<Column>,
     /// The indices of the primary key's columns.
@@ -32,6 +40,12 @@ impl Columns {
         Self { all, key: target.key().to_vec(), by_name }
     }
 
+    /// The column that a field of this name goes to.
+    pub fn find(&self, name: &str) -> Option<usize> {
+        let may_have_capitals = || name.bytes().any(|byte| byte.is_ascii_uppercase() || !byte.is_ascii());
+        self.by_name.get(name).or_else(|| self.by_name.get(&may_have_capitals().then(|| name.to_lowercase())?)).copied()
+    }
+
     pub fn matcher<T: Clone>(&self) -> Matcher<'_, T> {
         Matcher { columns: self, values: vec![None; self.all.len()], has_exact: vec![false; self.all.len()], next: 0 }
     }
@@ -50,12 +64,8 @@ pub struct Matcher<'a, T> {
 impl<T> Matcher<'_, T> {
     /// Returns whether a column goes by this name.
     pub fn offer(&mut self, name: &str, value: T) -> bool {
-        let Columns { all, by_name, .. } = self.columns;
-        let is_exact = |column: usize| all.get(column).is_some_and(|column| column.name == name);
-        let found = match is_exact(self.next) {
-            true => Some(self.next),
-            false => by_name.get(name).or_else(|| by_name.get(&name.to_lowercase())).copied(),
-        };
+        let is_exact = |column: usize| self.columns.all.get(column).is_some_and(|column| column.name == name);
+        let found = if is_exact(self.next) { Some(self.next) } else { self.columns.find(name) };
         if let Some(column) = found.filter(|&column| is_exact(column) || !self.has_exact[column]) {
             (self.values[column], self.has_exact[column], self.next) = (Some(value), is_exact(column), column + 1);
         }

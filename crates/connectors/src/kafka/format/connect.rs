@@ -66,25 +66,59 @@ pub struct Field {
     pub lacks_placeholder: bool,
 }
 
-/// The schema of the last message. Each message repeats it, so it is parsed only when it changes.
+impl Field {
+    /// One whose values, or their elements, have the logical type of this `name`, and this one of Connect's plain types.
+    pub fn new(name: Option<&str>, plain_type: Option<&str>, parameter: impl Fn(&str) -> Option<i32>) -> Self {
+        let plain = match plain_type {
+            Some("bytes") => Logical::Bytes,
+            Some(_) => Logical::Plain,
+            None => Logical::Unknown,
+        };
+        let kind = name.or(plain_type).and_then(|it| it.rsplit('.').next());
+        Self {
+            logical: name.and_then(|name| Logical::named(name, parameter)).unwrap_or(plain),
+            lacks_placeholder: !matches!(
+                kind,
+                None | Some("int32" | "int64" | "string" | "bytes" | "Date" | "Uuid" | "Json")
+            ),
+            default_for_null: None,
+        }
+    }
+}
+
+/// What a message's schema says of a table's columns.
 #[derive(Default)]
 pub struct Schema {
-    text: Option<String>,
     /// By column; or none, if there is no schema.
     pub fields: Vec<Field>,
     /// Whether it is named as Debezium names a row or a key, which shows that the messages are flattened events.
     pub is_flattened: bool,
+    /// For a binary record, the names by which its fields are matched, in their order.
+    pub names: Vec<String>,
 }
 
 impl Schema {
+    pub fn new(name: &str, fields: Vec<Field>, names: Vec<String>) -> Self {
+        Self { fields, is_flattened: name.ends_with(".Value") || name.ends_with(".Key"), names }
+    }
+}
+
+/// The schema in the last envelope. Each message repeats it, so it is parsed only when it changes.
+#[derive(Default)]
+pub struct LastSchema {
+    text: Option<String>,
+    pub schema: Schema,
+}
+
+impl LastSchema {
     /// Takes the schema of a row or of a key; or, if it `is_event`, that of a change event, which has rows as fields.
     pub fn update(&mut self, text: Option<&str>, is_event: bool, columns: &Columns) -> Result<(), Reason> {
         if text != self.text.as_deref() {
             let fields = text.map(|text| parse(text, is_event, columns)).transpose();
             let fields = fields.map_err(|reason| format!("in its schema: {reason}"))?.unwrap_or_default();
             let [name] = json::pick(text.unwrap_or("{}"), ["name"])?;
-            let is_flattened = name.is_some_and(|name| name.ends_with(".Value\"") || name.ends_with(".Key\""));
-            *self = Self { text: text.map(String::from), fields, is_flattened };
+            let schema = Schema::new(name.unwrap_or_default().trim_matches('"'), fields, Vec::new());
+            *self = Self { text: text.map(String::from), schema };
         }
         Ok(())
     }
@@ -122,19 +156,7 @@ fn field(schema: &str) -> Result<Field, Reason> {
     let [items, optional, default] = json::pick(schema, ["items", "optional", "default"])?;
     let [name, plain_type, parameters] = json::pick(items.unwrap_or(schema), ["name", "type", "parameters"])?;
     let parameter = |name: &str| json::pick(parameters?, [name]).ok()?[0]?.trim_matches('"').parse().ok();
-    let plain = match plain_type {
-        Some(r#""bytes""#) => Logical::Bytes,
-        Some(_) => Logical::Plain,
-        None => Logical::Unknown,
-    };
-    let logical = name.and_then(|name| Logical::named(name.trim_matches('"'), parameter)).unwrap_or(plain);
-    let kind = name.or(plain_type).and_then(|it| it.trim_matches('"').rsplit('.').next());
-    Ok(Field {
-        logical,
-        lacks_placeholder: !matches!(
-            kind,
-            None | Some("int32" | "int64" | "string" | "bytes" | "Date" | "Uuid" | "Json")
-        ),
-        default_for_null: default.filter(|_| optional == Some("true")).map(String::from),
-    })
+    let [name, plain_type] = [name, plain_type].map(|text| text.map(|text| text.trim_matches('"')));
+    let default_for_null = default.filter(|_| optional == Some("true")).map(String::from);
+    Ok(Field { default_for_null, ..Field::new(name, plain_type, parameter) })
 }

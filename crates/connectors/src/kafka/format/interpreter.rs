@@ -1,15 +1,16 @@
-//! Takes a JSON message apart as its table's format says, and turns it into rows.
+//! Takes a message apart as its table's format says, and turns it into rows.
 
 use seamline_sql::Target;
 use serde::{Deserialize, Serialize};
 
 use super::arrays::ArrayHistory;
+use super::binary::{self, Buffer, Schemas, Serialization};
 use super::columns::Columns;
-use super::connect::{Schema, Unwrapped};
+use super::connect::{LastSchema, Unwrapped};
 use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
 use super::history::History;
 use super::json;
-use super::object::{Object, Reader};
+use super::object::{Object, Part, Reader};
 use super::options::{Declarations, Declared};
 use super::placeholder::Placeholder;
 use super::position::Position;
@@ -21,7 +22,8 @@ use crate::rows::Rows;
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Format {
     /// Each message is a row.
-    Json,
+    #[serde(rename = "Json")]
+    Plain,
     /// The same, but the message's key is the row's, and a message without a value deletes it.
     Upsert,
     /// Each message is one of Debezium's change events.
@@ -41,6 +43,7 @@ impl Interpreter {
     pub fn new(
         target: &Target,
         format: Format,
+        serialization: &Serialization,
         mut history: History,
         has_all_partitions: bool,
     ) -> seamline_core::Result<Self> {
@@ -60,9 +63,15 @@ impl Interpreter {
             replaces_nulls,
             has_full_identity,
         };
-        let parser = Parser { format, reader, key_schema: Schema::default(), value_schema: Schema::default() };
+        let (schemas, (buffers, envelopes)) = (Schemas::new(serialization, reader.is_debezium), Default::default());
+        let parser = Parser { format, reader, schemas, buffers, envelopes };
         let events = Events::new(history, has_all_partitions, !target.relation.is_blocked_by_rejects());
         Ok(Self { parser, events, watches_arrays })
+    }
+
+    /// Fails if the schema registry couldn't be asked. Messages may then have been rejected for no fault of theirs.
+    pub fn check_registry(&self) -> seamline_core::Result<()> {
+        self.parser.schemas.iter().try_for_each(Schemas::check_registry)
     }
 
     pub fn history(&self) -> &History {
@@ -77,6 +86,7 @@ impl Interpreter {
     /// Takes note that the rows which it has added are gone.
     pub fn end_batch(&mut self) {
         self.events.end_batch();
+        self.parser.schemas.iter_mut().for_each(Schemas::end_batch);
     }
 
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
@@ -134,7 +144,45 @@ enum Parsed<'a> {
     Tombstone(Option<Object<'a>>),
 }
 
-impl Parsed<'_> {
+impl<'a> Parsed<'a> {
+    fn new(
+        format: Format,
+        reader: &'a Reader,
+        key: Option<Part<'a>>,
+        value: Option<Part<'a>>,
+        arrays: &ArrayHistory,
+    ) -> Result<Self, Reason> {
+        let object = |part: Option<Part<'a>>| part.map(|part| reader.object(part, arrays)).transpose();
+        let json_key = || key.map(|key| reader.key(key)).transpose();
+        Ok(match (format, value) {
+            (Format::Plain, None) => {
+                return Err("it has no value; to delete by tombstones, use a format such as upsert-json".into());
+            }
+            (Format::Debezium, None) => Self::Tombstone(json_key()?),
+            (Format::Debezium, Some(event)) => {
+                let [op, before, after, source] = event.pick(["op", "before", "after", "source"])?;
+                let [before, after] = [before, after].map(|row| row.map(|row| Part::new(row, event.schema)));
+                let (position, table) = source.map(position_and_table).unzip();
+                Self::Event(Event {
+                    op: op.unwrap_or_default().trim_matches('"'),
+                    key: json_key()?,
+                    before: object(before)?,
+                    after: object(after)?,
+                    position,
+                    table,
+                    has_old_key: false,
+                })
+            }
+            (Format::Plain | Format::Upsert, value) => {
+                let key = match (key, &reader.columns.key[..]) {
+                    (Some(Part { text, .. }), &[column]) if !json::is_key(text) => Some(Key::Bare(column, text)),
+                    _ => json_key()?.map(Key::Json),
+                };
+                Self::Row(Row { key, value: object(value)? })
+            }
+        })
+    }
+
     fn new_row(&self) -> Option<&Object<'_>> {
         match self {
             Self::Row(Row { value: row, .. }) | Self::Event(Event { after: row, .. }) => row.as_ref(),
@@ -161,7 +209,7 @@ impl Parsed<'_> {
     }
 }
 
-/// A message of the formats `json` and `upsert-json`.
+/// A message that is no change event.
 struct Row<'a> {
     key: Option<Key<'a>>,
     /// None for a deletion.
@@ -213,8 +261,11 @@ impl Row<'_> {
 struct Parser {
     format: Format,
     reader: Reader,
-    key_schema: Schema,
-    value_schema: Schema,
+    /// None if the messages are JSON.
+    schemas: Option<Schemas>,
+    /// For the key and for the value: the last binary one, and the schema of the last one in JSON.
+    buffers: [Buffer; 2],
+    envelopes: [LastSchema; 2],
 }
 
 impl Parser {
@@ -224,67 +275,62 @@ impl Parser {
         value: Option<&'a [u8]>,
         arrays: &ArrayHistory,
     ) -> Result<Parsed<'a>, Reason> {
+        let Self { format, reader, schemas, buffers: [key_buffer, value_buffer], envelopes: [of_key, of_value] } = self;
+        let (format, reader) = (*format, &*reader);
         let text = |bytes| str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"));
-        let value = value.map(text).transpose()?.map(|value| self.unwrap_value(value)).unwrap_or_default();
-        let key = match self.format {
-            Format::Json => None,
-            Format::Upsert => key.map(text).transpose()?,
-            // Debezium may write keys with another converter than values. Each event has its row's key too.
-            Format::Debezium => key.and_then(|key| text(key).ok()).filter(|key| json::is_key(key)),
+        let value = match (&mut *schemas, value) {
+            (_, None) => None,
+            (Some(schemas), Some(value)) => not_null(schemas.decode(value, &reader.columns, value_buffer)?),
+            (None, Some(value)) if binary::is_framed(value) => {
+                return Err(
+                    "invalid JSON: it begins with a schema's id. Set the table's format and schema_registry".into()
+                );
+            }
+            (None, Some(value)) => {
+                let value = unwrap_value(reader, text(value)?);
+                if value.payload.is_some() {
+                    of_value.update(value.schema, reader.is_debezium, &reader.columns)?;
+                }
+                value.payload.map(|text| Part::new(text, &of_value.schema))
+            }
         };
-        let key = key.map(Unwrapped::new).unwrap_or_default();
-
-        let Self { format, reader, key_schema, value_schema } = self;
-        if key.payload.is_some() {
-            key_schema.update(key.schema, false, &reader.columns)?;
-        }
-        if value.payload.is_some() {
-            value_schema.update(value.schema, *format == Format::Debezium, &reader.columns)?;
-        }
-        let (reader, key_schema, value_schema) = (&*reader, &*key_schema, &*value_schema);
-        // Debezium's keys have the same encodings as its rows.
-        let key_schema = if *format == Format::Debezium && key.schema.is_none() { value_schema } else { key_schema };
-        let object = |text: Option<&'a str>| text.map(|text| reader.object(text, value_schema, arrays)).transpose();
-        let json_key = || key.payload.map(|key| reader.key(key, key_schema)).transpose();
-        Ok(match (*format, value.payload) {
-            (Format::Json, None) => return Err("it has no value; to delete by tombstones, use upsert-json".into()),
-            (Format::Debezium, None) => Parsed::Tombstone(json_key()?),
-            (Format::Debezium, Some(event)) => {
-                let [op, before, after, source] = json::pick(event, ["op", "before", "after", "source"])?;
-                let (position, table) = source.map(position_and_table).unzip();
-                Parsed::Event(Event {
-                    op: op.unwrap_or_default().trim_matches('"'),
-                    key: json_key()?,
-                    before: object(before)?,
-                    after: object(after)?,
-                    position,
-                    table,
-                    has_old_key: false,
-                })
+        let key = match (schemas, key.filter(|_| format != Format::Plain)) {
+            (_, None) => None,
+            (Some(schemas), Some(key)) if binary::is_framed(key) => {
+                not_null(schemas.decode(key, &reader.columns, key_buffer).map_err(|it| format!("in its key: {it}"))?)
             }
-            (Format::Json | Format::Upsert, value) => {
-                let key = match (key.payload, &reader.columns.key[..]) {
-                    (Some(text), &[column]) if !json::is_key(text) => Some(Key::Bare(column, text)),
-                    _ => json_key()?.map(Key::Json),
-                };
-                Parsed::Row(Row { key, value: object(value)? })
+            // Debezium may write keys with another converter than values. Each event has its row's key too.
+            (_, Some(key)) if reader.is_debezium && !text(key).is_ok_and(json::is_key) => None,
+            (_, Some(key)) => {
+                let key = Unwrapped::new(text(key)?);
+                if key.payload.is_some() {
+                    of_key.update(key.schema, false, &reader.columns)?;
+                }
+                // Debezium's keys have the same encodings as its rows.
+                let schema = if reader.is_debezium && key.schema.is_none() { &of_value.schema } else { &of_key.schema };
+                key.payload.map(|text| Part::new(text, schema))
             }
-        })
+        };
+        Parsed::new(format, reader, key, value, arrays)
     }
+}
 
-    /// A table with a column `payload` stores an envelope's as it is, unless the row inside has such a field.
-    fn unwrap_value<'a>(&self, value: &'a str) -> Unwrapped<'a> {
-        if self.format == Format::Debezium {
-            return Unwrapped::event(value);
-        }
-        let unwrapped = Unwrapped::new(value);
-        let is_stored_whole = unwrapped.payload.is_some_and(|inside| {
-            inside.len() < value.len()
-                && self.reader.columns.all.iter().any(|column| column.name == "payload")
-                && !json::has_member(inside, "payload")
-        });
-        if is_stored_whole { Unwrapped::bare(value) } else { unwrapped }
+fn not_null(part: Part) -> Option<Part> {
+    (part.text != "null").then_some(part)
+}
+
+/// A table with a column `payload` stores an envelope's as it is, unless the row inside has such a field.
+fn unwrap_value<'a>(reader: &Reader, value: &'a str) -> Unwrapped<'a> {
+    if reader.is_debezium {
+        return Unwrapped::event(value);
     }
+    let unwrapped = Unwrapped::new(value);
+    let is_stored_whole = unwrapped.payload.is_some_and(|inside| {
+        inside.len() < value.len()
+            && reader.columns.all.iter().any(|column| column.name == "payload")
+            && !json::has_member(inside, "payload")
+    });
+    if is_stored_whole { Unwrapped::bare(value) } else { unwrapped }
 }
 
 fn position_and_table(source: &str) -> (Position, u32) {

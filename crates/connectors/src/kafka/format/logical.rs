@@ -77,6 +77,11 @@ pub fn bits(bytes: &[u8], length: u16) -> String {
     (0..length.into()).rev().map(|bit| if is_set(bit) { '1' } else { '0' }).collect()
 }
 
+/// A UUID, from its 16 bytes.
+pub fn uuid(bytes: &[u8]) -> String {
+    [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-")
+}
+
 /// See [`Logical::Date`].
 pub fn date(days: i64) -> Option<String> {
     let date = DateTime::from_timestamp(days.checked_mul(86_400)?, 0)?;

@@ -1,9 +1,10 @@
 //! What a message means: the rows that it writes or deletes, or the reason to reject it.
 //!
 //! [`debezium`], [`upsert`] and [`logical`] have the rules that hold for any serialization, and see a message only as
-//! [`Record`](record::Record)s. [`connect`], [`object`] and [`value`] make those from JSON.
+//! [`Record`](record::Record)s. [`connect`], [`object`] and [`value`] make those from JSON, and [`binary`] makes JSON of the rest.
 
 mod arrays;
+mod binary;
 mod columns;
 mod connect;
 mod debezium;
@@ -11,6 +12,7 @@ mod history;
 mod interpreter;
 pub mod json;
 mod logical;
+mod lsn;
 mod object;
 mod options;
 mod placeholder;
@@ -20,9 +22,11 @@ mod upsert;
 mod value;
 
 pub use self::arrays::{VALUE_HEADER_BYTES, may_be_toasted};
+pub use self::binary::Serialization;
 pub use self::debezium::{Effect, IN_KEY_CHANGE, is_definition_mismatch};
 pub use self::history::History;
 pub use self::interpreter::{Format, Interpreter};
+pub use self::lsn::LsnFinder;
 pub use self::options::Declarations;
 pub use self::record::Reason;
 pub use self::upsert::{NullArrays, null_array, omission, stored_in_doubt};

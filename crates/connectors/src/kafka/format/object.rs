@@ -1,6 +1,7 @@
 //! A JSON object as a [`Record`].
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use seamline_sql::Type;
 
@@ -16,6 +17,38 @@ use super::value::Conversion;
 
 /// What Debezium adds to a key when it routes several tables, such as the partitions of one, to one topic.
 const ROUTING_FIELD: &str = "__dbz__physicalTableIdentifier";
+
+/// A message's key, its value, or a row in that, as JSON.
+#[derive(Clone, Copy)]
+pub struct Part<'a> {
+    pub text: &'a str,
+    pub schema: &'a Schema,
+    /// Where the value for each of the schema's [names](Schema::names) lies in the text. If that isn't known, it is empty.
+    pub fields: &'a [Range<usize>],
+}
+
+impl<'a> Part<'a> {
+    pub fn new(text: &'a str, schema: &'a Schema) -> Self {
+        Self { text, schema, fields: &[] }
+    }
+
+    /// See [`json::members`].
+    fn members(self, mut each: impl FnMut(&str, &'a str) -> Result<(), Reason>) -> Result<(), Reason> {
+        match self.fields {
+            [] => json::members(self.text, each),
+            fields => {
+                self.schema.names.iter().zip(fields).try_for_each(|(name, at)| each(name, &self.text[at.clone()]))
+            }
+        }
+    }
+
+    /// See [`json::pick`].
+    pub fn pick<const N: usize>(self, names: [&str; N]) -> Result<[Option<&'a str>; N], Reason> {
+        let place = |name| self.schema.names.iter().position(|it| it == name);
+        let value = |name| Some(&self.text[self.fields[place(name)?].clone()]).filter(|value| *value != "null");
+        if self.fields.is_empty() { json::pick(self.text, names) } else { Ok(names.map(value)) }
+    }
+}
 
 /// How one table reads objects.
 pub struct Reader {
@@ -33,15 +66,11 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn object<'a>(
-        &'a self,
-        text: &'a str,
-        schema: &'a Schema,
-        arrays: &ArrayHistory,
-    ) -> Result<Object<'a>, Reason> {
+    pub fn object<'a>(&'a self, part: Part<'a>, arrays: &ArrayHistory) -> Result<Object<'a>, Reason> {
+        let Part { text, schema, .. } = part;
         let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
         let mut is_from_debezium = self.is_from_debezium || schema.is_flattened || arrays.is_from_debezium;
-        json::members(text, |name, value| {
+        part.members(|name, value| {
             is_from_debezium |= is_added_by_debezium(name, value);
             if !matcher.offer(name, value) && name != ROUTING_FIELD {
                 unmatched_bytes += value.len();
@@ -89,15 +118,15 @@ impl Reader {
     }
 
     /// A message's key: an object, or the value of the key's only column.
-    pub fn key<'a>(&'a self, text: &'a str, schema: &'a Schema) -> Result<Object<'a>, Reason> {
+    pub fn key<'a>(&'a self, part: Part<'a>) -> Result<Object<'a>, Reason> {
         let arrays = ArrayHistory::default();
         match self.columns.key[..] {
-            [column] if json::is_scalar(text) => {
-                let mut key = self.object("{}", schema, &arrays)?;
-                key.values[column] = (Presence::Value, text);
+            [column] if json::is_scalar(part.text) => {
+                let mut key = self.object(Part::new("{}", part.schema), &arrays)?;
+                key.values[column] = (Presence::Value, part.text);
                 Ok(key)
             }
-            _ => self.object(text, schema, &arrays).map_err(|reason| format!("in its key: {reason}")),
+            _ => self.object(part, &arrays).map_err(|reason| format!("in its key: {reason}")),
         }
     }
 }
@@ -129,7 +158,8 @@ impl Record for Object<'_> {
         if may_be_null {
             return Err(format!(
                 "it has its default, which Kafka Connect also sends for NULL. Set \
-                 value.converter.replace.null.with.default=false, have the rejected rows sent again, and then {}",
+                 value.converter.replace.null.with.default=false, or ignore.default.for.nullables=true for a \
+                 converter of Confluent's; have the rejected rows sent again; and then {}",
                 set_option("replace_null_with_default = 'false'")
             ));
         }

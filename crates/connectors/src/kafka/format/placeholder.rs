@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use md5::{Digest, Md5};
 
-use super::json;
+use super::{json, logical};
 
 /// The most bytes of JSON that one byte of the placeholder takes: escaped, in a map in a string, which has it twice.
 const MAX_EXPANSION: usize = 14;
@@ -23,7 +23,7 @@ impl Placeholder {
     pub fn new(bytes: Vec<u8>) -> Self {
         let mut uuid = Md5::digest(&bytes);
         (uuid[6], uuid[8]) = (uuid[6] & 0x0f | 0x30, uuid[8] & 0x3f | 0x80);
-        let uuid = [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&uuid[group])).join("-");
+        let uuid = logical::uuid(&uuid);
         Self { text: String::from_utf8_lossy(&bytes).into(), base64: BASE64_STANDARD.encode(&bytes), uuid, bytes }
     }
 

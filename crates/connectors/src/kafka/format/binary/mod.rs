@@ -1,0 +1,135 @@
+//! Binary messages in Confluent's framing: a zero, the id of the writer's schema in a registry, and the value.
+//!
+//! A binary format is only a decoder. Each value is transcribed to JSON, and then means what a JSON message with one of Kafka
+//! Connect's schemas does. See journal/binary-formats.md.
+
+mod avro;
+mod transcript;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use seamline_core::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use self::transcript::Transcript;
+use super::columns::Columns;
+use super::connect::Schema;
+use super::object::Part;
+use super::record::Reason;
+use crate::kafka::registry::{MAX_SCHEMA_BYTES, OUTAGE, Registry};
+
+/// About what a cached schema takes besides its text. Messages in another format may have any number of ids.
+const BYTES_PER_SCHEMA: usize = 256;
+
+/// How a topic's messages are serialized.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub enum Serialization {
+    #[default]
+    Json,
+    Avro(Registry),
+}
+
+impl Serialization {
+    pub fn registry(&self) -> Option<&Registry> {
+        match self {
+            Self::Json => None,
+            Self::Avro(registry) => Some(registry),
+        }
+    }
+}
+
+/// A writer's schema, prepared for one table.
+enum Codec {
+    Avro(avro::Schema, Arc<Schema>),
+}
+
+/// The last key or value that was decoded.
+#[derive(Default)]
+pub struct Buffer {
+    transcript: Transcript,
+    schema: Arc<Schema>,
+}
+
+/// The schemas that one table has met.
+pub struct Schemas {
+    serialization: Serialization,
+    /// Whether the values are change events.
+    has_events: bool,
+    cache: BTreeMap<u32, Result<Codec, Reason>>,
+    cached_bytes: usize,
+    outage: Option<Error>,
+}
+
+pub fn is_framed(bytes: &[u8]) -> bool {
+    matches!(bytes, [0, 0..0x80, _, _, _, ..])
+}
+
+impl Schemas {
+    /// None for JSON.
+    pub fn new(serialization: &Serialization, has_events: bool) -> Option<Self> {
+        let (cache, cached_bytes, outage) = Default::default();
+        serialization.registry().map(|_| Self {
+            serialization: serialization.clone(),
+            has_events,
+            cache,
+            cached_bytes,
+            outage,
+        })
+    }
+
+    /// It blocks while it asks the registry for a new schema.
+    pub fn decode<'a>(&mut self, bytes: &[u8], columns: &Columns, buffer: &'a mut Buffer) -> Result<Part<'a>, Reason> {
+        let Some((&[_, id @ ..], value)) = bytes.split_first_chunk::<5>().filter(|_| is_framed(bytes)) else {
+            return Err("it doesn't begin with a zero and a schema's id, as a registry's serializer writes them".into());
+        };
+        let (id, Buffer { transcript, schema }) = (u32::from_be_bytes(id), buffer);
+        transcript.begin(value.len());
+        let described = match self.codec(id, columns).map_err(|reason| format!("schema {id}: {reason}"))? {
+            Codec::Avro(schema, described) => avro::transcribe(schema, value, transcript).map(|()| described.clone()),
+        };
+        *schema = described.map_err(|reason| format!("it doesn't fit schema {id}: {reason}"))?;
+        Ok(Part { text: transcript.json(), schema, fields: &transcript.fields })
+    }
+
+    /// Fails if the registry couldn't be asked, which makes all that has been decoded since void.
+    pub fn check_registry(&self) -> Result<()> {
+        self.outage.clone().map_or(Ok(()), Err)
+    }
+
+    /// Forgets which schemas were missing, as the registry may get them yet.
+    pub fn end_batch(&mut self) {
+        self.cache.retain(|_, codec| codec.is_ok());
+    }
+
+    fn codec(&mut self, id: u32, columns: &Columns) -> Result<&mut Codec, Reason> {
+        if !self.cache.contains_key(&id) && self.outage.is_none() {
+            if self.cached_bytes > MAX_SCHEMA_BYTES {
+                (self.cache, self.cached_bytes) = Default::default();
+            }
+            match self.fetch(id, columns) {
+                Ok(codec) => drop(self.cache.insert(id, codec)),
+                Err(error) => self.outage = Some(error),
+            }
+        }
+        self.cache.get_mut(&id).ok_or("the registry is down")?.as_mut().map_err(|reason| reason.clone())
+    }
+
+    fn fetch(&mut self, id: u32, columns: &Columns) -> Result<Result<Codec, Reason>> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.map_err(|error| OUTAGE.error(format!("the schema registry can't be asked: {error}")))?;
+        let mut texts = |registry: &Registry, kind| {
+            let texts = runtime.block_on(registry.fetch(id, kind))?;
+            self.cached_bytes += BYTES_PER_SCHEMA + texts.iter().flatten().map(String::len).sum::<usize>();
+            Ok::<_, Error>(texts)
+        };
+        Ok(match &self.serialization {
+            Serialization::Json => unreachable!("JSON has no registry"),
+            Serialization::Avro(registry) => texts(registry, "AVRO")?.and_then(|texts| {
+                let schema = avro::Schema::parse(texts.iter().map(String::as_str))?;
+                let described = Arc::new(avro::describe(&schema, self.has_events, columns));
+                Ok(Codec::Avro(schema, described))
+            }),
+        })
+    }
+}
