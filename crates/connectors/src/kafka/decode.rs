@@ -48,7 +48,9 @@ pub struct Decoder {
     raw: Vec<u8>,
     rejected: Vec<(Origin, Reason)>,
     messages: usize,
-    /// The digits that the exponents of its numbers stand for.
+    /// The columns in which a number may have an exponent that stands for many digits.
+    numeric_columns: Vec<usize>,
+    /// The digits that those exponents stand for.
     expanded_bytes: usize,
     row_sizes: RowSizes,
 }
@@ -56,7 +58,9 @@ pub struct Decoder {
 impl Decoder {
     /// `history` is that of the messages which the table has read before.
     pub fn new(target: Target, settings: &Settings, history: History, row_sizes: RowSizes) -> Result<Self> {
+        let is_numeric = |ty: Type| matches!(ty.element().unwrap_or(ty), Type::Numeric | Type::Decimal { .. });
         Ok(Self {
+            numeric_columns: (0..).zip(target.types()).filter(|it| is_numeric(it.1)).map(|it| it.0).collect(),
             interpreter: Interpreter::new(
                 &target,
                 settings.format,
@@ -101,11 +105,11 @@ impl Decoder {
                 if !null_arrays.columns.is_empty() {
                     self.null_arrays.insert(self.rows.len() - 1, null_arrays);
                 }
-                self.expanded_bytes += expanded_bytes(&self.rows, before);
+                self.expanded_bytes += expanded_bytes(&self.rows, &self.numeric_columns, before);
                 self.origins.resize(self.rows.len(), origin);
             }
             Ok(Effect::Doubt(reason)) => {
-                self.expanded_bytes += expanded_bytes(&self.rows, before);
+                self.expanded_bytes += expanded_bytes(&self.rows, &self.numeric_columns, before);
                 self.origins.resize(self.rows.len(), origin);
                 // Without its key and its value, the reject is neither superseded nor decoded again.
                 self.pass_over(partition, offset, reason);
@@ -222,11 +226,13 @@ impl Decoder {
     }
 }
 
-/// The digits that the exponents of numbers stand for, from the row `first` on.
-fn expanded_bytes(rows: &Rows, first: usize) -> usize {
-    let is_numeric = |ty: Type| matches!(ty.element().unwrap_or(ty), Type::Numeric | Type::Decimal { .. });
-    let columns = (0..rows.types().len()).filter(|&column| is_numeric(rows.types()[column]));
-    columns.flat_map(|column| (first..rows.len()).filter_map(move |row| rows.get(row, column))).map(exponents).sum()
+/// The digits that the exponents in these `columns` stand for, from the row `first` on.
+fn expanded_bytes(rows: &Rows, columns: &[usize], first: usize) -> usize {
+    columns
+        .iter()
+        .flat_map(|&column| (first..rows.len()).filter_map(move |row| rows.get(row, column)))
+        .map(exponents)
+        .sum()
 }
 
 /// The sum of the exponents in a number or an array of them, whatever their signs.
@@ -234,5 +240,8 @@ fn exponents(text: &str) -> usize {
     let exponent = |rest: &str| {
         rest.trim_start_matches(['+', '-']).split(|c: char| !c.is_ascii_digit()).next()?.parse::<u32>().ok()
     };
-    text.split(['e', 'E']).skip(1).filter_map(exponent).map(|digits| digits as usize).sum()
+    memchr::memchr2_iter(b'e', b'E', text.as_bytes())
+        .filter_map(|at| exponent(&text[at + 1..]))
+        .map(|digits| digits as usize)
+        .sum()
 }

@@ -63,7 +63,7 @@ fn begins_as_object(text: &str) -> bool {
 /// What a string says, given its text.
 pub fn string(text: &str) -> Result<Cow<'_, str>, Reason> {
     match text.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
-        Some(plain) if !plain.contains('\\') => Ok(plain.into()),
+        Some(plain) if !plain.bytes().fold(false, |found, byte| found | (byte == b'\\')) => Ok(plain.into()),
         _ => serde_json::from_str::<String>(text).map(Cow::from).map_err(|error| format!("invalid JSON: {error}")),
     }
 }

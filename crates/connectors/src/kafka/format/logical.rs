@@ -1,11 +1,16 @@
 //! The logical types of Debezium and Kafka Connect, and their values as PostgreSQL prints them. Nothing here depends on
 //! how a message is serialized.
 
-use chrono::{DateTime, Datelike};
+use std::iter::repeat_n;
+
+use chrono::{Datelike, NaiveDate};
 use dashu_int::IBig;
 
 const MILLISECOND_NANOS: i64 = 1_000_000;
 pub const MICROSECOND_NANOS: i64 = 1000;
+const DAY_MICROS: i64 = 86_400_000_000;
+/// Enough for the text of any date or time.
+const TIME_BYTES: usize = 32;
 /// No `numeric` has more bytes than this, unscaled.
 const MAX_DECIMAL_BYTES: usize = 64 << 10;
 
@@ -60,15 +65,23 @@ impl Logical {
 /// See [`Logical::Decimal`].
 pub fn decimal(unscaled: &[u8], scale: i32) -> Option<String> {
     let places = usize::from(i16::try_from(scale).ok()?.unsigned_abs());
-    let number =
-        (1..=MAX_DECIMAL_BYTES).contains(&unscaled.len()).then(|| IBig::from_be_bytes(unscaled).to_string())?;
+    let (mut small, large) = (itoa::Buffer::new(), (9..=MAX_DECIMAL_BYTES).contains(&unscaled.len()));
+    let large = large.then(|| IBig::from_be_bytes(unscaled).to_string());
+    let number = match *unscaled {
+        [first, ref rest @ ..] if rest.len() < 8 => {
+            small.format(rest.iter().fold(i64::from(first as i8), |number, &byte| number << 8 | i64::from(byte)))
+        }
+        _ => large.as_deref()?,
+    };
     if scale <= 0 {
-        return Some(number + &"0".repeat(places));
+        return Some([number, &"0".repeat(if number == "0" { 0 } else { places })].concat());
     }
     let (sign, digits) = number.split_at(usize::from(number.starts_with('-')));
-    let digits = format!("{digits:0>width$}", width = places + 1);
-    let (whole, fraction) = digits.split_at(digits.len() - places);
-    Some(format!("{sign}{whole}.{fraction}"))
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(places));
+    let mut text = String::with_capacity(number.len() + places + 2);
+    text.extend([sign, if whole.is_empty() { "0" } else { whole }, "."]);
+    text.extend(repeat_n('0', places - fraction.len()));
+    Some(text + fraction)
 }
 
 /// See [`Logical::Bits`].
@@ -84,8 +97,7 @@ pub fn uuid(bytes: &[u8]) -> String {
 
 /// See [`Logical::Date`].
 pub fn date(days: i64) -> Option<String> {
-    let date = DateTime::from_timestamp(days.checked_mul(86_400)?, 0)?;
-    Some(with_era(date.year(), &format!("{:02}-{:02}", date.month(), date.day())))
+    date_and(days, |_| {})
 }
 
 /// See [`Logical::Timestamp`].
@@ -93,32 +105,99 @@ pub fn timestamp(ticks: i64, tick_nanos: i64) -> Option<String> {
     // From here on a number is one of Debezium's infinities, which as nanoseconds would pass for a date.
     const INFINITY: u64 = 9_223_372_036_825_200_000;
     let micros = micros(ticks, tick_nanos).filter(|_| ticks.unsigned_abs() < INFINITY)?;
-    let (date, time) = (DateTime::from_timestamp_micros(micros)?, clock(micros.rem_euclid(86_400_000_000)));
-    Some(with_era(date.year(), &format!("{:02}-{:02} {time}", date.month(), date.day())))
+    date_and(micros.div_euclid(DAY_MICROS), |text| {
+        text.push(' ');
+        write_clock(micros.rem_euclid(DAY_MICROS), text);
+    })
 }
 
 /// See [`Logical::Time`].
 pub fn time(ticks: i64, tick_nanos: i64) -> Option<String> {
-    micros(ticks, tick_nanos).map(clock)
+    let mut text = String::with_capacity(TIME_BYTES);
+    write_clock(micros(ticks, tick_nanos)?, &mut text);
+    Some(text)
 }
 
 /// A date or a timestamp in ISO 8601, whose years have a sign where PostgreSQL's have an era.
 pub fn from_iso(text: &str) -> Option<String> {
     let (year, rest) = text.split_at(text.get(1..)?.find('-')? + 1);
-    Some(with_era(year.parse().ok().filter(|_| year.len() >= 4)?, &rest[1..]))
+    Some(with_era(year.parse().ok().filter(|_| year.len() >= 4)?, |text| text.push_str(rest)))
 }
 
-fn with_era(year: i32, rest: &str) -> String {
-    if year > 0 { format!("{year:04}-{rest}") } else { format!("{:04}-{rest} BC", year.unsigned_abs() + 1) }
+/// A day since 1970, with what `write_time` adds before its era.
+fn date_and(days: i64, write_time: impl FnOnce(&mut String)) -> Option<String> {
+    let date = NaiveDate::from_epoch_days(days.try_into().ok()?)?;
+    Some(with_era(date.year(), |text| {
+        for part in [date.month(), date.day()] {
+            text.push('-');
+            write_padded::<2>(part.into(), text);
+        }
+        write_time(text);
+    }))
+}
+
+fn with_era(year: i32, write_rest: impl FnOnce(&mut String)) -> String {
+    let mut text = String::with_capacity(TIME_BYTES);
+    write_padded::<4>(u64::from(year.unsigned_abs()) + u64::from(year <= 0), &mut text);
+    write_rest(&mut text);
+    if year > 0 { text } else { text + " BC" }
 }
 
 fn micros(ticks: i64, tick_nanos: i64) -> Option<i64> {
     (i128::from(ticks) * i128::from(tick_nanos) + 500).div_euclid(1000).try_into().ok()
 }
 
-fn clock(micros: i64) -> String {
-    let (sign, micros) = (if micros < 0 { "-" } else { "" }, micros.unsigned_abs());
-    let (seconds, fraction) = (micros / 1_000_000, format!(".{:06}", micros % 1_000_000));
-    let fraction = fraction.trim_end_matches(['0', '.']);
-    format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+fn write_clock(micros: i64, text: &mut String) {
+    text.extend((micros < 0).then_some('-'));
+    let (seconds, fraction) = (micros.unsigned_abs() / 1_000_000, micros.unsigned_abs() % 1_000_000);
+    write_padded::<2>(seconds / 3600, text);
+    for part in [seconds / 60 % 60, seconds % 60] {
+        text.push(':');
+        write_padded::<2>(part, text);
+    }
+    if fraction > 0 {
+        text.push('.');
+        write_padded::<6>(fraction, text);
+        text.truncate(text.trim_end_matches('0').len());
+    }
+}
+
+/// Writes a number with so many digits at least. `format!` would cost as much as all the rest of decoding Avro.
+fn write_padded<const DIGITS: u32>(number: u64, text: &mut String) {
+    if number >= 10u64.pow(DIGITS) {
+        return text.push_str(itoa::Buffer::new().format(number));
+    }
+    for place in (0..DIGITS).rev() {
+        text.push(char::from(b'0' + (number / 10u64.pow(place) % 10) as u8));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chrono::DateTime;
+
+    use super::*;
+
+    #[test]
+    fn timestamps_and_decimals_print_as_their_libraries_have_them() {
+        for micros in (-62_135_596_800_000_000..253_402_300_800_000_000).step_by(31_415_926_535_897) {
+            let expected = DateTime::from_timestamp_micros(micros).unwrap().format("%F %T%.6f").to_string();
+            assert_eq!(timestamp(micros, 1000).unwrap(), expected.trim_end_matches('0').trim_end_matches('.'));
+        }
+        for number in [0, 5, -5, 120, -129, i64::MIN, i64::MAX] {
+            let expected = format!(
+                "{}{}.{:02}",
+                if number < 0 { "-" } else { "" },
+                number.unsigned_abs() / 100,
+                number.unsigned_abs() % 100
+            );
+            for bytes in
+                [&IBig::from(number).to_be_bytes()[..], &number.to_be_bytes(), &i128::from(number).to_be_bytes()]
+            {
+                assert!(bytes.is_empty() || decimal(bytes, 2) == Some(expected.clone()), "{bytes:?}");
+            }
+        }
+        assert_eq!(date(-719_163).unwrap(), "0001-12-31 BC");
+        assert_eq!(time(-360_000_500, 1_000_000).unwrap(), "-100:00:00.5");
+    }
 }

@@ -77,10 +77,10 @@ impl Reader {
             }
             Ok(())
         })?;
-        let values = matcher.values.into_iter().enumerate();
-        let values =
-            values.map(|(column, value)| (self.presence(column, value, schema, arrays), value.unwrap_or_default()));
-        let mut values = Vec::from_iter(values);
+        let mut values = Vec::with_capacity(matcher.values.len());
+        for (column, &value) in matcher.values.iter().enumerate() {
+            values.push((self.presence(column, value, schema, arrays), value.unwrap_or_default()));
+        }
         is_from_debezium |= values.iter().any(|it| it.0 == Presence::Omitted);
         if !is_from_debezium {
             values.iter_mut().filter(|it| it.0 == Presence::NullOrOmitted).for_each(|it| it.0 = Presence::Null);
@@ -163,7 +163,7 @@ impl Record for Object<'_> {
                 set_option("replace_null_with_default = 'false'")
             ));
         }
-        let (column, logical) = (&self.columns().all[column], field.map(|it| it.logical).unwrap_or_default());
+        let (column, logical) = (&self.columns().all[column], *field.map_or(&Logical::Unknown, |it| &it.logical));
         Conversion { column, logical, is_debezium: self.reader.is_debezium }.text(column.ty, value)
     }
 
