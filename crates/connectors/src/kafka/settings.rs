@@ -10,7 +10,8 @@ use super::format::{Declarations, Format, Serialization};
 use super::registry::Registry;
 use crate::options::{Options, invalid};
 
-const FORMATS: [&str; 6] = ["json", "upsert-json", "debezium-json", "avro", "upsert-avro", "debezium-avro"];
+const FORMATS: [&str; 8] =
+    ["json", "upsert-json", "debezium-json", "avro", "upsert-avro", "debezium-avro", "protobuf", "upsert-protobuf"];
 /// The options that are never shown, each with its name in librdkafka.
 const SECRETS: [(&str, &str); 4] = [
     ("sasl_password", "sasl.password"),
@@ -86,6 +87,7 @@ impl Settings {
         };
         let serialization = match serialization {
             "avro" => Serialization::Avro(Registry::new(options)?),
+            "protobuf" => Serialization::Protobuf(Registry::new(options)?),
             _ if options.hidden("schema_registry").is_some() => {
                 return Err(invalid(format!("the format {name} has no use for schema_registry")));
             }

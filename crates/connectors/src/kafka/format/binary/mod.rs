@@ -4,6 +4,7 @@
 //! Connect's schemas does. See journal/binary-formats.md.
 
 mod avro;
+mod protobuf;
 mod transcript;
 
 use std::collections::BTreeMap;
@@ -28,13 +29,14 @@ pub enum Serialization {
     #[default]
     Json,
     Avro(Registry),
+    Protobuf(Registry),
 }
 
 impl Serialization {
     pub fn registry(&self) -> Option<&Registry> {
         match self {
             Self::Json => None,
-            Self::Avro(registry) => Some(registry),
+            Self::Avro(registry) | Self::Protobuf(registry) => Some(registry),
         }
     }
 }
@@ -42,6 +44,7 @@ impl Serialization {
 /// A writer's schema, prepared for one table.
 enum Codec {
     Avro(avro::Schema, Arc<Schema>),
+    Protobuf(protobuf::Codec),
 }
 
 /// The last key or value that was decoded.
@@ -87,6 +90,7 @@ impl Schemas {
         transcript.begin(value.len());
         let described = match self.codec(id, columns).map_err(|reason| format!("schema {id}: {reason}"))? {
             Codec::Avro(schema, described) => avro::transcribe(schema, value, transcript).map(|()| described.clone()),
+            Codec::Protobuf(codec) => codec.transcribe(value, columns, transcript),
         };
         *schema = described.map_err(|reason| format!("it doesn't fit schema {id}: {reason}"))?;
         Ok(Part { text: transcript.json(), schema, fields: &transcript.fields })
@@ -130,6 +134,9 @@ impl Schemas {
                 let described = Arc::new(avro::describe(&schema, self.has_events, columns));
                 Ok(Codec::Avro(schema, described))
             }),
+            Serialization::Protobuf(registry) => {
+                texts(registry, "PROTOBUF")?.and_then(|texts| protobuf::Codec::new(&texts).map(Codec::Protobuf))
+            }
         })
     }
 }

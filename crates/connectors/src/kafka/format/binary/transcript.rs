@@ -95,8 +95,8 @@ impl Transcript {
     }
 
     /// See [`logical::decimal`].
-    pub fn decimal(&mut self, unscaled: &[u8], scale: u16) -> Result<(), Reason> {
-        let digits = logical::decimal(unscaled, scale.into());
+    pub fn decimal(&mut self, unscaled: &[u8], scale: i32) -> Result<(), Reason> {
+        let digits = logical::decimal(unscaled, scale);
         digits.map(|digits| self.raw(&digits)).ok_or_else(|| "a decimal is empty, or out of range".into())
     }
 

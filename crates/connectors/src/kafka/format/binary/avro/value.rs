@@ -132,7 +132,7 @@ pub fn write_integer(number: i64, logical: Option<LogicalType>, out: &mut Transc
 
 pub fn write_bytes(bytes: &[u8], logical: Option<LogicalType>, out: &mut Transcript) -> Result<(), Reason> {
     match logical {
-        Some(LogicalType::Decimal { scale }) => out.decimal(bytes, scale)?,
+        Some(LogicalType::Decimal { scale }) => out.decimal(bytes, scale.into())?,
         Some(LogicalType::Uuid) => out.string(&logical::uuid(bytes)),
         Some(LogicalType::Duration) => {
             let [months, days, millis] = [0, 1, 2].map(|word| u32::from_le_bytes(bytes.as_chunks().0[word]));

@@ -1,0 +1,31 @@
+//! What a Protobuf schema says of a table's columns, once its values are JSON.
+
+use prost_types::field_descriptor_proto::Type;
+
+use super::schema::{Id, Kind, Meaning, Schema};
+use crate::kafka::format::columns::{Column, Columns};
+use crate::kafka::format::connect;
+
+/// Describes a row or a key.
+pub fn describe(schema: &Schema, id: Id, columns: &Columns) -> connect::Schema {
+    let (message, mut matcher) = (&schema.messages[id], columns.matcher());
+    match columns.key[..] {
+        [column] if message.meaning != Meaning::Record => matcher.values[column] = Some(Kind::Message(id)),
+        _ => message.fields.iter().for_each(|field| _ = matcher.offer(&field.name, field.kind)),
+    }
+    let fields = matcher.values.into_iter().zip(&columns.all);
+    let fields = fields.map(|(kind, column)| kind.map(|kind| field(schema, kind, column)).unwrap_or_default());
+    connect::Schema::new("", fields.collect(), message.fields.iter().map(|field| field.name.clone()).collect())
+}
+
+fn field(schema: &Schema, kind: Kind, column: &Column) -> connect::Field {
+    let (name, plain_type) = match kind {
+        Kind::Message(id) if schema.messages[id].meaning == Meaning::Wrapper => {
+            return field(schema, schema.messages[id].fields[0].kind, column);
+        }
+        Kind::Scalar(Type::String) => (column.has_documents().then_some("Json"), "string"),
+        Kind::Scalar(Type::Bytes) | Kind::Unknown if !column.has_documents() => (None, "bytes"),
+        _ => (None, "other"),
+    };
+    connect::Field::new(name, Some(plain_type), |_| None)
+}
