@@ -74,8 +74,8 @@ fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Op
     let Some(news) = news.filter(|news| news.name == view.name && overrun.is_none()) else { return Some(view) };
     Some(match (&view.state, &news.state) {
         (ViewState::Ready { .. } | ViewState::Failed(_), _) | (_, ViewState::Failed(_)) => view,
-        // The leader says this only of a commit, which has come since the log was read.
-        (_, ViewState::Ready { .. }) => news.clone(),
+        // A commit has come since the log was read. Only the log can say whether it has the view whole.
+        (_, ViewState::Ready { .. }) => ViewStatus { state: ViewState::Backfilling { stage: 0 }, ..news.clone() },
         _ if news.rows_scanned < rows_scanned => ViewStatus { rows_scanned, rows_total, ..news.clone() },
         _ => news.clone(),
     })

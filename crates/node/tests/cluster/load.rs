@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::Int64Array;
+use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use seamline_core::catalog::{Kind, Relation, View, ViewState};
 use seamline_core::cluster::{Cluster, Command, StreamBatch, ViewStatus};
@@ -203,4 +205,36 @@ async fn a_cheap_view_does_not_wait_for_a_costly_one() {
     cluster.create(TABLE, 1).await;
     let views = cluster.watch(5, |view| view.id == costly || is_whole(view)).await;
     assert!(views.iter().all(|view| is_whole(view) == (view.id != costly)), "{}", describe(&views));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_that_a_commit_overtakes_calls_no_view_ready_that_has_failed_its_trial() {
+    let cluster = Loaded::start(&[5; 4]).await;
+    for _ in 0..12 {
+        cluster.create(TABLE, 12).await;
+    }
+    let (worker, end) = (&cluster.workers[0], Instant::now() + Duration::from_secs(200));
+    let has_one_failed = Cell::new(false);
+    let list_slowly = async |lister: u32| {
+        sleep(BETWEEN_BATCHES * lister).await;
+        while Instant::now() < end {
+            let mut listing = worker.status();
+            let views = loop {
+                match (&mut listing).now_or_never() {
+                    Some(status) => break status.unwrap().views,
+                    None => sleep(8 * BETWEEN_BATCHES).await,
+                }
+            };
+            let snapshot = worker.snapshot().await.unwrap();
+            let (later, trailing) = (snapshot.catalog(), snapshot.trailing());
+            if trailing.is_some_and(|it| it.views().any(|view| it.was_never_whole(view))) {
+                has_one_failed.set(true);
+            }
+            for view in views.iter().filter(|view| matches!(view.state, ViewState::Ready { .. })) {
+                assert!(later.get(view.id).unwrap().is_ready(), "{} was listed as ready too early", view.name);
+            }
+        }
+    };
+    join_all((0..16).map(list_slowly)).await;
+    assert!(has_one_failed.get());
 }
