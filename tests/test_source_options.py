@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Upstream, patiently, refused, until
+from harness import Upstream, in_background, patiently, refused, until
 from harness.following import agree
 from harness.kafka import Front, Tansu, await_offsets, await_state
 from harness.keys import Keys
@@ -128,3 +128,15 @@ def test_a_stopped_table_is_pointed_at_another_table_upstream(upstream, cluster)
     patiently(await_state, cluster, "stopped")
     cluster.sql("ALTER TABLE t SET (table = 'u')")
     assert cluster.value("SELECT * FROM v") == 3
+
+
+def test_a_lookup_that_the_server_breaks_off_is_not_blamed_on_the_options(cluster, upstream):
+    create = f"CREATE TABLE t {upstream.source('t')}"
+    waiting = "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE NOT granted"
+    with upstream.superuser() as superuser, superuser.transaction():
+        superuser.execute("LOCK pg_enum")
+        creation = in_background(cluster.sql, create)
+        until(lambda: superuser.execute(waiting).fetchall(), "the lookup waits")
+    with refused("08006", "terminating connection"):
+        creation.result()
+    assert cluster.sql(create, "SELECT * FROM t") == [(1,)]

@@ -298,3 +298,5 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
+- [A view was listed as ready, and then as backfilling](listed-as-ready-too-early.md)
+- [A connection that PostgreSQL ended was reported as a wrong option](broken-lookup-blamed-on-options.md)

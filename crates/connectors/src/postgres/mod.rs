@@ -48,6 +48,7 @@ use self::link::Link;
 pub use self::session::run;
 use self::settings::Database;
 use self::shape::Shape;
+use crate::job::DOWN;
 use crate::options::{Altered, Defined, Options, invalid};
 use crate::vault::{Vault, plain};
 
@@ -114,9 +115,11 @@ pub async fn renew(table: &Relation, catalog: &Catalog, vault: &Vault) -> Result
 
 /// The table upstream that has this name, or else the one with the `former` OID.
 async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> {
+    let mut has_connected = false;
     let look = async {
         // For this purpose, so that it fails if the user may not replicate.
         let mut connection = Connection::open(database, Purpose::Replication).await?;
+        has_connected = true;
         standby::check(&mut connection).await?;
         if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
             return Err(invalid("the database must run with wal_level = logical"));
@@ -126,6 +129,9 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
         slot::shapes(&mut connection, &oid.to_string()).await
     };
     // Upstream's own SQLSTATE would seem to the client to be about its session here.
-    let shape = within(TIMEOUT, look).await.map_err(|error| invalid(error.message))?.pop();
-    shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))
+    let mut shapes = within(TIMEOUT, look).await.map_err(|error| {
+        let was_interrupted = error.state == SqlState::new("57P01") || has_connected && error.state == DOWN;
+        if was_interrupted { DOWN.error(error.message) } else { invalid(error.message) }
+    })?;
+    shapes.pop().ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))
 }
