@@ -102,7 +102,7 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         (Real, _) => from_float::<f32>(f32::DIGITS, rows),
         (Double, _) => from_float::<f64>(f64::DIGITS, rows),
         (Numeric, Real) => rows.map(|value: self::Numeric| to.parse_float::<f32>(&value.to_string())),
-        (Numeric, Double) => rows.map(|value: self::Numeric| to.parse_float::<f64>(&value.to_string())),
+        (Numeric, Double) => rows.map(|value: self::Numeric| value.to_float()),
         (Numeric, _) => to_scaled(rows, |value: self::Numeric| value.to_scaled(to)),
         _ => unreachable!("no cast from {from} to {to}"),
     }
@@ -156,7 +156,7 @@ fn from_scaled<'a, A: Input<'a> + ArrowNativeType + Into<i128>>(from: Type, rows
                 value if value.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && scale <= 22 => {
                     Ok(value as i64 as f64 / unit)
                 }
-                value => to.parse_float(&Numeric::new(value, scale.into()).to_string()),
+                value => Numeric::new(value, scale.into()).to_float(),
             })
         }
         _ => rows.map(|value| Ok(number(value))),
@@ -165,7 +165,7 @@ fn from_scaled<'a, A: Input<'a> + ArrowNativeType + Into<i128>>(from: Type, rows
 
 fn from_float<'a, A: Input<'a> + Into<f64>>(digits: u32, rows: Rows<'a>) -> Result<ArrayRef> {
     let to = rows.1;
-    let number = |value: A| Numeric::from_float(value.into(), digits as usize);
+    let number = |value: A| Numeric::from_float(value.into(), digits);
     match to {
         Type::Double => rows.map(|value: A| Ok(value.into())),
         Type::Real => rows.map(|value: A| {

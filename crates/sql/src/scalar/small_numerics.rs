@@ -8,9 +8,9 @@ use arrow::buffer::BooleanBuffer;
 use recursive::recursive;
 use seamline_core::cancel::checkpoint;
 
-use super::{Arithmetic, Function, Node, Scalar};
+use super::{Arithmetic, Function, Math, Node, Scalar};
 use crate::value::rows::{Input, reader};
-use crate::value::{Numeric, SmallNumeric, Type};
+use crate::value::{Numeric, Rounding, SmallNumeric, Type};
 
 /// A value for each row, or NULL.
 pub(super) type SmallNumerics = Vec<Option<SmallNumeric>>;
@@ -26,17 +26,29 @@ impl Scalar {
     }
 
     fn has_small_form(&self, depth: usize) -> bool {
-        use Arithmetic::{Add, Multiply, Subtract};
+        use Arithmetic::{Add, Multiply, Remainder, Subtract};
         let Node::Call(function, arguments) = &self.node else { return true };
         // Any other argument is evaluated twice if this gives up, so it must not try in turn.
         let fits =
             |it: &Self| if it.ty == Type::Numeric { it.has_small_form(depth - 1) } else { !it.computes_numerics() };
         let is_handled = match function {
-            Function::Arithmetic(Add | Subtract | Multiply) | Function::Coalesce | Function::Case => true,
-            Function::Cast => arguments[0].ty == Type::Text || arguments[0].ty.digits().is_some(),
+            Function::Arithmetic(Add | Subtract | Multiply | Remainder) | Function::Coalesce | Function::Case => true,
+            Function::Cast => {
+                matches!(arguments[0].ty, Type::Text | Type::Double) || arguments[0].ty.digits().is_some()
+            }
+            _ if let Some((operands, ..)) = self.as_rounding() => return depth > 0 && operands.iter().all(fits),
             _ => false,
         };
         is_handled && depth > 0 && arguments.iter().all(fits)
+    }
+
+    /// If it rounds to a constant number of places: the value, or the two sides of its quotient; those places; and which way.
+    fn as_rounding(&self) -> Option<(&[Self], u8, Rounding)> {
+        let Node::Call(Function::Math(Math::Round(rounding)), arguments) = &self.node else { return None };
+        let is_quotient = matches!(arguments[0].node, Node::Call(Function::Arithmetic(Arithmetic::Divide), _));
+        let operands = if is_quotient { arguments[0].arguments() } else { &arguments[..1] };
+        let places = arguments.get(1)?.as_literal()??.parse().ok()?;
+        operands.iter().all(|it| it.ty == Type::Numeric).then_some((operands, places, *rounding))
     }
 
     #[recursive]
@@ -55,7 +67,17 @@ impl Scalar {
                 match operation {
                     Arithmetic::Add => combine(a, &b, SmallNumeric::checked_add),
                     Arithmetic::Subtract => combine(a, &b, SmallNumeric::checked_sub),
+                    Arithmetic::Remainder => combine(a, &b, SmallNumeric::checked_rem),
                     _ => combine(a, &b, SmallNumeric::checked_mul),
+                }
+            }
+            Function::Math(_) => {
+                let (operands, places, rounding) = self.as_rounding()?;
+                let round = |number| SmallNumeric::rounded(number, places, rounding);
+                let values = operands[0].small_where(mask, columns)?;
+                match operands.get(1) {
+                    Some(by) => combine(values, &by.small_where(mask, columns)?, |a, b| round(a.checked_div(b)?)),
+                    None => combine(values.clone(), &values, |value, _| round(value.widened())),
                 }
             }
             Function::Coalesce => arguments[1..].iter().try_fold(first()?, |mut values, next| {
@@ -85,7 +107,7 @@ impl Scalar {
         Some(())
     }
 
-    /// Evaluates it in the ordinary way, and casts its values, which are exact numbers or texts.
+    /// Evaluates it in the ordinary way, and casts its values, which are numbers or texts.
     fn read_small(&self, mask: &BooleanBuffer, columns: &[ArrayRef]) -> Option<SmallNumerics> {
         fn each<'a, T: Input<'a>>(
             array: &'a ArrayRef,
@@ -108,6 +130,7 @@ impl Scalar {
             Type::BigInt => each(array, |value: i64| SmallNumeric::new(value, 0)),
             Type::Decimal { scale, .. } => each(array, |value: i128| SmallNumeric::new(value, scale)),
             Type::Numeric => each(array, Numeric::decode_small),
+            Type::Double => each(array, |value| SmallNumeric::from_float(value, f64::DIGITS)),
             Type::Text => each(array, SmallNumeric::parse),
             _ => None,
         }?;

@@ -11,7 +11,7 @@ use num_traits::Signed;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Error, Result};
 
-use super::numeric::inexact_scale;
+use super::scales::inexact_scale;
 use super::{Numeric, Rounding, Type, power_of_ten};
 use crate::error::{INVALID_LOGARITHM, INVALID_POWER, LIMIT_EXCEEDED, division_by_zero};
 
@@ -101,7 +101,7 @@ pub fn check_power(base: f64, exponent: f64, is_whole: bool) -> Result<()> {
 impl Numeric {
     /// The nearest float.
     pub fn roughly(&self) -> f64 {
-        self.to_string().parse().unwrap_or(f64::NAN)
+        self.to_float().or_else(|_| self.to_string().parse()).unwrap_or(f64::NAN)
     }
 
     pub fn exp(&self) -> Result<Self> {

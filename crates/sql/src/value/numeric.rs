@@ -12,26 +12,13 @@ use num_traits::{Signed, ToPrimitive};
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
+use super::scales::{POWERS, Rounding, inexact_scale, quotient_scale};
 use super::time::Cursor;
 use super::{SmallNumeric, Type};
 use crate::error::{INVALID_POWER, division_by_zero, unsupported};
 
 const MAX_WHOLE_DIGITS: i64 = 131_072;
 const MAX_SCALE: u32 = 16_383;
-/// An inexact result gets at least this many significant digits, and at most `MAX_INEXACT_SCALE` after the point.
-const SIGNIFICANT_DIGITS: i64 = 16;
-const MAX_INEXACT_SCALE: i64 = 1000;
-
-/// All the powers of ten that fit.
-const POWERS: [u128; 39] = {
-    let (mut powers, mut exponent) = ([1; _], 1);
-    while exponent < powers.len() {
-        powers[exponent] = powers[exponent - 1] * 10;
-        exponent += 1;
-    }
-    powers
-};
-
 const MINUS_INFINITY: u8 = 0;
 const NEGATIVE: u8 = 1;
 const ZERO: u8 = 2;
@@ -45,14 +32,6 @@ pub enum Numeric {
     Finite(IBig, u32),
     /// NaN or an infinity.
     Special(f64),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub enum Rounding {
-    Nearest,
-    TowardZero,
-    Up,
-    Down,
 }
 
 pub fn power_of_ten(exponent: u32) -> IBig {
@@ -73,45 +52,21 @@ fn with_digits<T>(value: &IBig, read: impl FnOnce(&str) -> T) -> T {
 fn divide(dividend: &IBig, divisor: &IBig, rounding: Rounding) -> IBig {
     let (quotient, remainder) = dividend.div_rem(divisor);
     let is_negative = dividend.is_negative() != divisor.is_negative();
-    let away = match rounding {
-        _ if remainder.is_zero() => false,
-        Rounding::Nearest => remainder.unsigned_abs() << 1 >= divisor.unsigned_abs(),
-        Rounding::TowardZero => false,
-        Rounding::Up => !is_negative,
-        Rounding::Down => is_negative,
-    };
-    quotient + i8::from(away) * if is_negative { -1 } else { 1 }
+    let is_half = || (&remainder).unsigned_abs() << 1 >= divisor.unsigned_abs();
+    let is_away = !remainder.is_zero() && rounding.goes_away_from_zero(is_negative, is_half);
+    quotient + i8::from(is_away) * if is_negative { -1 } else { 1 }
 }
 
-/// `a` times ten to the power of `places`, divided by `b` and rounded to the nearest, if machine integers can compute it.
-fn small_quotient(a: &IBig, places: u32, b: &IBig) -> Option<i128> {
-    let (a, b) = (i64::try_from(a).ok()?, i64::try_from(b).ok()?);
-    let dividend = POWERS.get(places as usize)?.checked_mul(a.unsigned_abs().into())?;
-    let divisor = u128::from(b.unsigned_abs());
-    let magnitude = i128::try_from(dividend.checked_add(divisor / 2)? / divisor).ok()?;
-    Some(if (a < 0) == (b < 0) { magnitude } else { -magnitude })
-}
-
-/// The position and value of the leading digit in base 10,000, by which PostgreSQL chooses inexact results' scales.
+/// The position and value of the leading digit in base 10,000.
 fn leading(value: &IBig, scale: u32) -> (i64, u32) {
     if value.is_zero() {
         return (0, 0);
-    }
-    if let Ok(magnitude) = i64::try_from(value).map(i64::unsigned_abs) {
-        let exponent = i64::from(magnitude.ilog10()) - i64::from(scale);
-        let surplus = i64::from(magnitude.ilog10()) - exponent.rem_euclid(4);
-        let power = POWERS[surplus.unsigned_abs() as usize] as u64;
-        return (exponent.div_euclid(4), if surplus < 0 { magnitude * power } else { magnitude / power } as u32);
     }
     with_digits(value, |digits| {
         let exponent = digits.len() as i64 - 1 - i64::from(scale);
         let first = digits.bytes().chain([b'0'; 3]).take(exponent.rem_euclid(4) as usize + 1);
         (exponent.div_euclid(4), first.fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0')))
     })
-}
-
-pub(super) fn inexact_scale(whole_digits: i64, least: u32) -> u32 {
-    (SIGNIFICANT_DIGITS - whole_digits).max(least.into()).min(MAX_INEXACT_SCALE) as u32
 }
 
 impl Numeric {
@@ -155,11 +110,30 @@ impl Numeric {
     }
 
     /// The float's first `digits` significant digits.
-    pub fn from_float(value: f64, digits: usize) -> Result<Self> {
-        match Self::parse(&format!("{value:.*e}", digits - 1)) {
+    pub fn from_float(value: f64, digits: u32) -> Result<Self> {
+        SmallNumeric::from_float(value, digits).map_or_else(|| Self::from_printed(value, digits), |it| Ok(it.into()))
+    }
+
+    fn from_printed(value: f64, digits: u32) -> Result<Self> {
+        match Self::parse(&format!("{value:.*e}", digits as usize - 1)) {
             Some(parsed) => Ok(parsed?.trim_scale()),
             None => Ok(Self::Special(value)),
         }
+    }
+
+    /// The nearest `double precision`.
+    pub fn to_float(&self) -> Result<f64> {
+        // With so few digits it is within range, and its text fits on the stack.
+        let (Self::Finite(value, scale @ ..100), ..=16) = (self, self.bytes()) else {
+            return Type::Double.parse_float(&self.to_string());
+        };
+        let (mut text, exponent) = ([0; 48], [b'e', b'-', b'0' + *scale as u8 / 10, b'0' + *scale as u8 % 10]);
+        let magnitude: f64 = with_digits(value, |digits| {
+            text[..digits.len()].copy_from_slice(digits.as_bytes());
+            text[digits.len()..][..exponent.len()].copy_from_slice(&exponent);
+            str::from_utf8(&text[..digits.len() + exponent.len()]).expect("ASCII").parse().expect("a number")
+        });
+        Ok(if value.is_negative() { -magnitude } else { magnitude })
     }
 
     /// With no more digits than a column holds. Those after the point are rounded away, and those before it are an error.
@@ -248,6 +222,12 @@ impl Numeric {
         })?
     }
 
+    #[inline]
+    fn as_small(&self) -> Option<SmallNumeric> {
+        let Self::Finite(value, scale) = self else { return None };
+        SmallNumeric::new(value, (*scale).try_into().ok()?)
+    }
+
     pub fn scale(&self) -> Option<u32> {
         match self {
             Self::Finite(_, scale) => Some(*scale),
@@ -258,6 +238,15 @@ impl Numeric {
     /// To `places` digits after the point, or before it if negative.
     pub fn round(self, places: i32, rounding: Rounding) -> Self {
         let Self::Finite(value, scale) = self else { return self };
+        if let (Ok(digits), Ok(places)) = (i128::try_from(&value), u8::try_from(places))
+            && let Some(small) = SmallNumeric::rounded((digits, scale), places, rounding)
+        {
+            return small.into();
+        }
+        Self::round_large(value, scale, places, rounding)
+    }
+
+    fn round_large(value: IBig, scale: u32, places: i32, rounding: Rounding) -> Self {
         let places = places.clamp(-(MAX_WHOLE_DIGITS as i32) - 1, MAX_SCALE as i32);
         let value = match u32::try_from(scale as i32 - places) {
             Ok(0) => value,
@@ -324,19 +313,20 @@ impl Numeric {
     }
 
     pub fn divide(&self, other: &Self) -> Result<Self> {
+        match self.as_small().zip(other.as_small()).and_then(|(a, b)| a.checked_div(b)) {
+            Some((digits, scale)) => Ok(Self::new(digits, scale)),
+            None => self.divide_large(other),
+        }
+    }
+
+    fn divide_large(&self, other: &Self) -> Result<Self> {
         self.check_divisor(other)?;
         let (Self::Finite(a, a_scale), Self::Finite(b, b_scale)) = (self, other) else {
             let quotient = self.sign() / other.sign();
             return Ok(if quotient == 0.0 { Self::new(0, 0) } else { Self::Special(quotient) });
         };
-        let ((a_weight, a_first), (b_weight, b_first)) = (leading(a, *a_scale), leading(b, *b_scale));
-        let weight = a_weight - b_weight - i64::from(a_first <= b_first);
-        let scale = inexact_scale(weight * 4, *a_scale.max(b_scale));
-        let places = (scale + b_scale).checked_sub(*a_scale);
-        if let Some(quotient) = places.and_then(|places| small_quotient(a, places, b)) {
-            return Ok(Self::new(quotient, scale));
-        }
-        let (dividend, divisor) = match places {
+        let scale = quotient_scale(leading(a, *a_scale), leading(b, *b_scale), *a_scale.max(b_scale));
+        let (dividend, divisor) = match (scale + b_scale).checked_sub(*a_scale) {
             Some(places) => (a * power_of_ten(places), b.clone()),
             None => (a.clone(), b * power_of_ten(a_scale - scale - b_scale)),
         };
@@ -445,6 +435,39 @@ mod tests {
             for (small, large) in [a.checked_add(b), a.checked_sub(b), a.checked_mul(b)].into_iter().zip(expected) {
                 assert!(small.is_none_or(|small| Numeric::from(small) == large), "{x} and {y}");
             }
+            assert_eq!(x.divide(&y), x.divide_large(&y), "{x} / {y}");
+            assert!(a.checked_rem(b).is_none_or(|small| x.remainder(&y) == Ok(small.into())), "{x} % {y}");
+            for number in [Ok(x.clone()), x.divide(&y)].into_iter().flatten() {
+                let Numeric::Finite(digits, scale) = &number else { unreachable!() };
+                for how in [Rounding::Nearest, Rounding::TowardZero, Rounding::Up, Rounding::Down] {
+                    for places in [0, 1, 2, 9, 18, 19] {
+                        let large = Numeric::round_large(digits.clone(), *scale, places, how);
+                        assert_eq!(number.clone().round(places, how), large, "{number} to {places}, {how:?}");
+                    }
+                }
+            }
         }
+    }
+
+    #[test]
+    fn floats_convert_both_ways_as_their_texts_do() {
+        let draws = (0..20_000_u64).map(|number| number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let spread = |bits: u64| (bits >> (bits % 59)) as f64;
+        // Halves of halves are ties, and the neighbours of a power of ten gain or lose a digit.
+        let tens = (-25..25).map(|power| 10f64.powi(power)).flat_map(|it| [it.next_down(), it, it.next_up()]);
+        let values = draws.flat_map(|bits| {
+            let (twos, tens) = (2f64.powi((bits % 61) as i32), 10f64.powi((bits % 23) as i32));
+            [f64::from_bits(bits), spread(bits) / twos, -spread(bits) / tens]
+        });
+        let mut smalls = 0;
+        for value in values.chain(tens).filter(|value| value.is_finite()) {
+            for digits in [1, f32::DIGITS, f64::DIGITS] {
+                let number = Numeric::from_float(value, digits).unwrap();
+                assert_eq!(number, Numeric::from_printed(value, digits).unwrap(), "{value:e} to {digits}");
+                assert_eq!(number.to_float(), Type::Double.parse_float(&number.to_string()));
+                smalls += usize::from(SmallNumeric::from_float(value, digits).is_some());
+            }
+        }
+        assert!(smalls > 40_000, "{smalls}");
     }
 }

@@ -90,8 +90,12 @@ impl Type {
             Self::Time => time::print_clock(array.as_primitive::<Int64Type>().value(row) as u64, out),
             Self::Jsonb => Jsonb(array.as_binary::<i32>().value(row)).print(out),
             Self::Uuid => {
-                let digits = hex::encode(array.as_binary::<i32>().value(row));
-                out.push_str(&[0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"));
+                let (bytes, mut text) = (array.as_binary::<i32>().value(row), [b'-'; 36]);
+                for (dashes, group) in [0..4, 4..6, 6..8, 8..10, 10..16].into_iter().enumerate() {
+                    let digits = &mut text[dashes..][2 * group.start..2 * group.end];
+                    hex::encode_to_slice(&bytes[group], digits).expect("two digits for each byte");
+                }
+                out.push_str(str::from_utf8(&text).expect("ASCII"));
             }
             Self::Bytea => show(&format_args!("\\x{}", hex::encode(array.as_binary::<i32>().value(row)))),
             Self::Date => time::print(self, i64::from(array.as_primitive::<Date32Type>().value(row)) * DAY, out),
