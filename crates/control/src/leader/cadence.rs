@@ -144,10 +144,11 @@ impl Cadence {
 
     /// Is told after each epoch which `entrants` wait for a trial. Returns whether the next barrier, which then goes at once, begins it.
     ///
-    /// A first trial comes as soon as data epochs would not take over half of the time.
-    pub(crate) fn plan_trial(&mut self, now: Duration, entrants: &[Entrant]) -> bool {
+    /// A first trial comes at once, unless other views `are_waiting` for idle time. Data epochs then leave those half of it.
+    pub(crate) fn plan_trial(&mut self, now: Duration, entrants: &[Entrant], are_waiting: bool) -> bool {
         let is_whole = entrants.iter().any(|entrant| entrant.is_retry);
-        let soon = (2 * self.data_epoch_took).max(self.settings.barrier_interval / 2).min(self.interval());
+        let rest = if are_waiting { self.data_epoch_took } else { Duration::ZERO };
+        let soon = (self.data_epoch_took + rest).max(self.settings.barrier_interval / 2).min(self.interval());
         let planned = self.planned_trial.filter(|&(_, was_whole)| was_whole || !is_whole);
         let plan = planned.unwrap_or((self.last.data_epoch_at + if is_whole { MAX_PERIOD } else { soon }, is_whole));
         self.is_trial_next = !entrants.is_empty() && now >= plan.0 && !self.is_commit_urgent();

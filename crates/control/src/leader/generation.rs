@@ -565,8 +565,10 @@ impl LiveGeneration {
         let conditions =
             Conditions { now, elapsed, is_first, is_recovering, data_epoch, data_epoch_took, keeps_reserve, counts };
         // A generation's first data epoch has a backlog, and so would be no fair trial.
-        let begin_trial =
-            |entrants: &[Entrant]| self.recovery.has_taken_data() && self.cadence.plan_trial(now, entrants);
+        let begin_trial = |entrants: &[Entrant]| {
+            self.recovery.has_taken_data()
+                && self.cadence.plan_trial(now, entrants, in_background().len() > entrants.len())
+        };
         let Steps { definitions, rejoining, shed } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports, begin_trial);
         (self.trial, self.is_full) = (builds.load.trial(), builds.load.is_full());
