@@ -64,6 +64,9 @@ pub(crate) struct Cadence {
     /// The time from the data epoch before the last to the last, and whether that came when it did for its own sake.
     data_epoch_period: Duration,
     was_called_for: bool,
+    /// Whether it was a trial, and its [slot](DataEpoch::slot). A trial comes early, so it has at least that of the one before.
+    was_trial: bool,
+    slot: Duration,
     /// When the trial that views wait for is due, and whether it is to have the changes of a whole period.
     planned_trial: Option<(Duration, bool)>,
     /// Whether the next barrier begins a trial.
@@ -101,6 +104,8 @@ impl Cadence {
             upload_took: Duration::ZERO,
             data_epoch_period: Duration::ZERO,
             was_called_for: false,
+            was_trial: false,
+            slot: Duration::ZERO,
             planned_trial: None,
             is_trial_next: false,
             next_timed: now + settings.barrier_interval,
@@ -183,8 +188,11 @@ impl Cadence {
             self.committing_since = Some(now);
         }
         let period = self.data_epoch_period;
-        let slot = if self.was_called_for { period } else { period.max(self.spacing()) };
-        (took, was_data_epoch.then_some(DataEpoch { took, period, slot }))
+        if was_data_epoch {
+            let own = if self.was_called_for { period } else { period.max(self.spacing()) };
+            self.slot = if self.was_trial { own.max(self.slot) } else { own };
+        }
+        (took, was_data_epoch.then_some(DataEpoch { took, period, slot: self.slot }))
     }
 
     /// Notes that the commit in flight is durable.
@@ -242,6 +250,7 @@ impl Cadence {
             (self.data_epoch_period, self.was_called_for) =
                 (now - self.last.data_epoch_at, self.is_asked(Need::DataEpoch) || is_trial && self.was_called_for);
             (self.last_data_epoch, self.last.data_epoch_at, self.awaits_resends) = (self.last.epoch, now, false);
+            self.was_trial = is_trial;
         }
         if commit {
             (self.last_commit, self.committing_since, self.must_commit) = (self.last, Some(now), false);
@@ -330,6 +339,18 @@ mod tests {
     fn staleness_peaks_at_the_freshness_that_is_asked_for_with_one_data_epoch_for_each_commit() {
         assert_eq!(play(1000, 50, 150, false), (37, 37, 1000));
         assert_eq!(play(500, 50, 150, false), (100, 100, 500));
+    }
+
+    #[test]
+    fn a_lone_trial_follows_a_data_epoch_at_once_and_is_not_judged_by_that_haste() {
+        let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
+        cadence.ask(Need::DataEpoch, cadence.next_epoch());
+        cadence.next(at(1500));
+        cadence.finished(at(2000));
+        assert!(cadence.plan_trial(at(2000), &[Entrant { is_new: true, is_retry: false }], false));
+        assert!(cadence.next(at(2000)).unwrap().data_epoch);
+        let DataEpoch { period, slot, .. } = cadence.finished(at(2450)).1.unwrap();
+        assert_eq!([period, slot], [500, 1500].map(at));
     }
 
     #[test]
