@@ -9,6 +9,7 @@ LATEST = "ORDER BY placed DESC, id"
 WHOLE = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
 EARLIER = "FROM orders p WHERE p.status = o.status AND p.placed < o.placed"
 BANDS = "(SELECT id, tier * 5 AS low, nullif(id % 9, 0) * 4 AS high FROM customers WHERE id < 40) b"
+GROUPS = "(SELECT status, avg(price) AS mean, max(quantity) AS most, count(*) AS n FROM orders GROUP BY 1) g"
 
 IDIOMS = {
     "lists": [
@@ -75,6 +76,21 @@ IDIOMS = {
         f"""SELECT id FROM orders
             WHERE EXISTS (SELECT 1 FROM {BANDS} WHERE customer <= low AND (quantity > high OR b.id % 5 = 0))""",
     ],
+    "moving bounds": [
+        "SELECT id FROM orders o WHERE price > 1.2 * (SELECT avg(price) FROM orders WHERE status = o.status)",
+        f"SELECT id FROM orders JOIN {GROUPS} USING (status) WHERE n > 9 AND price NOT BETWEEN mean / 2 AND mean * 2",
+        f"SELECT id, mean FROM {GROUPS} JOIN orders USING (status) WHERE most <= quantity + 9 OR rush",
+        f"SELECT id FROM orders LEFT JOIN {GROUPS} USING (status) WHERE (quantity < coalesce(most / 2, 9)) IS NOT TRUE",
+        f"""SELECT id, g.status FROM orders o LEFT JOIN {GROUPS} ON g.status = o.status AND price > mean
+            WHERE quantity < coalesce(most, 20)""",
+        f"SELECT rush, count(*) FILTER (WHERE price > mean) FROM orders JOIN {GROUPS} USING (status) GROUP BY 1",
+        f"""SELECT id FROM orders JOIN {GROUPS} USING (status)
+            WHERE CASE WHEN n % 3 > 0 AND quantity <> 0 THEN 999 / quantity > most / (n % 3) END""",
+        f"SELECT id FROM orders JOIN {GROUPS} USING (status) WHERE 999 / (id - 299) > most / (n % 9)",
+        "SELECT id FROM orders, (SELECT max(placed) AS at FROM orders) g WHERE placed > at - interval '9 days'",
+        """SELECT id FROM (SELECT *, avg(price) OVER (PARTITION BY status, rush) AS mean, max(weight) OVER () AS most
+            FROM orders) o WHERE price > mean AND weight < most""",
+    ],
     "rows not in": [
         "SELECT id, (customer, quantity) NOT IN (SELECT id, tier FROM customers) AS is_out FROM orders",
         """SELECT id FROM orders WHERE (quantity, length(status))
@@ -108,6 +124,24 @@ def test_a_window_stays_one_if_its_partitions_are_small(cluster):
         query = f"SELECT id, max(id) OVER (PARTITION BY {partition}) FROM t"
         plan = cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}")
         assert ("join" in str(plan).lower()) == is_join, plan
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM t WHERE id > 2 * (SELECT avg(id) FROM t u WHERE u.{key} = t.{key})",
+        "SELECT id FROM t JOIN (SELECT {key}, avg(id), stddev(id) FROM t GROUP BY 1) g USING ({key})"
+        " WHERE id > avg + 3 * stddev",
+        "SELECT id FROM (SELECT id, avg(id) OVER (PARTITION BY {key}) FROM t) t WHERE id > 2 * avg",
+        "SELECT id, id > avg AS is_above FROM t JOIN by_{key} USING ({key})",
+    ],
+)
+def test_rows_are_kept_in_order_if_they_are_compared_with_an_aggregate_of_a_large_group(cluster, query):
+    cluster.sql("CREATE TABLE t AS SELECT id, id / 4 AS small, id % 4 AS large FROM generate_series(1, 20000) id")
+    for key in ["small", "large"]:
+        cluster.sql(f"CREATE MATERIALIZED VIEW by_{key} AS SELECT {key}, avg(id) FROM t GROUP BY 1")
+        plan = cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query.format(key=key)}")
+        assert ("with the bound" in str(plan)) == (key == "large"), plan
 
 
 def test_times_that_share_a_text_are_told_from_those_that_do_not(oracle):

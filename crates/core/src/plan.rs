@@ -106,7 +106,10 @@ pub enum Plan {
         input: Box<Plan>,
         /// The column of their values.
         column: usize,
-        /// One row with one column, of the same type.
+        /// The columns that say which bound is a row's. NULLs are equal in them.
+        #[serde(default)]
+        keys: Vec<usize>,
+        /// At most one row for each key: a value of the same type, and then the key.
         bound: Box<Plan>,
     },
     /// A join whose matches also have ranges that overlap.

@@ -254,9 +254,11 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                 rows.extend(group.iter().map(|row| [&row[..of.width()], &row[of.width() + 2..]].concat()));
             }
         }
-        Plan::Compare { input: plan, column, bound } => {
-            let bound = input(bound)?[0][0];
+        Plan::Compare { input: plan, column, keys, bound } => {
+            let bounds = input(bound)?;
             for mut row in input(plan)? {
+                let bound = bounds.iter().find(|bound| keys.iter().map(|&key| &row[key]).eq(&bound[1..]));
+                let bound = bound.and_then(|bound| bound[0]);
                 row.push(row[*column].zip(bound).map(|(value, bound)| value.cmp(&bound) as i64));
                 rows.push(row);
             }

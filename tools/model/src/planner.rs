@@ -175,17 +175,22 @@ impl Planner<'_> {
                 }
             }
             Shape::Compare => {
-                let extreme = |of| Plan::Aggregate {
+                let extreme = |of, keys| Plan::Aggregate {
                     input: Box::new(of),
-                    keys: Vec::new(),
+                    keys,
                     aggregates: vec![Aggregate::Max(2)],
                     has_small_groups: false,
                 };
-                let bound = match self.rng.random() {
-                    true => Plan::Project(Box::new(Plan::Now), vec![Op::Phase.of(&[0])]),
-                    false => extreme(self.plan(0)),
+                let (of, column) = ((!self.rng.random::<bool>()).then(|| self.plan(0)), self.rng.random_range(0..3));
+                let (keys, bound) = match of {
+                    None => (Vec::new(), Plan::Project(Box::new(Plan::Now), vec![Op::Phase.of(&[0])])),
+                    Some(of) if column == 0 => (Vec::new(), extreme(of, Vec::new())),
+                    Some(of) => {
+                        let groups = Box::new(extreme(of, vec![column - 1]));
+                        (vec![column - 1], Plan::Project(groups, [1, 0].map(Expr::Column).into()))
+                    }
                 };
-                Plan::Compare { input, column: self.rng.random_range(0..3), bound: Box::new(bound) }
+                Plan::Compare { input, column, keys, bound: Box::new(bound) }
             }
         };
         self.three_columns(plan)

@@ -293,14 +293,19 @@ impl Lowering<'_> {
                     Window { order: order.clone(), functions, reach: reach.clone(), totals: Default::default() };
                 self.flow(Operator::Window(window), [rows].into_iter().chain(totals).collect(), types, input.key)
             }
-            Plan::Compare { input, column, bound } => {
+            Plan::Compare { input, column, keys, bound } => {
                 let (input, bound) = (self.lower(input), self.lower(bound));
-                let sides = [(input.clone(), Transform::Spread, *column), (bound, Transform::Broadcast, 0)].map(
-                    |(rows, transform, value)| {
-                        let (types, key) = ([&rows.types[..], &[DataType::Int32]].concat(), rows.types.len());
-                        self.arrange(&rows.then(transform), Layout::new(types, &[key], &[SortKey::ascending(value)]))
-                    },
-                );
+                // Rows with a key all get the same salt, as each salt needs a copy of every bound.
+                let [one, all] = [Transform::Spread, Transform::Broadcast].map(|salt| match keys.is_empty() {
+                    true => salt,
+                    false => Transform::SpreadHot { key: Vec::new(), hot: Vec::new() },
+                });
+                let sides = [(input.clone(), one, *column, keys.clone()), (bound, all, 0, (1..=keys.len()).collect())];
+                let sides = sides.map(|(rows, salt, value, keys)| {
+                    let (types, key) =
+                        ([&rows.types[..], &[DataType::Int32]].concat(), [vec![rows.types.len()], keys].concat());
+                    self.arrange(&rows.then(salt), Layout::new(types, &key, &[SortKey::ascending(value)]))
+                });
                 let types = [input.types, vec![DataType::Int64]].concat();
                 self.flow(Operator::Compare(Compare), sides.into(), types, input.key)
             }

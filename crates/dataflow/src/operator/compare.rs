@@ -1,8 +1,10 @@
-//! How each row compares with a *bound* that moves, such as the time or the average of a table.
+//! How each row compares with a *bound* that moves, such as the time or the average of its group.
 //!
-//! The rows are [spread](crate::output::spread) over a fixed number of keys, in the order of their values, and each key has a copy of the bound.
+//! Each key has a bound, and its rows in the order of their values. Rows without a key are [spread](crate::output::spread) over a
+//! fixed number of salts, and each salt has a copy of the one bound.
 //! When the bound moves, only the rows that it passes are read: a tick of the clock costs what expires.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,8 +16,11 @@ use serde::{Deserialize, Serialize};
 use super::Update;
 use crate::output::Output;
 
-/// The rows of its first input, with -1, 0, 1 or NULL in place of their keys. Both inputs have their key last, and are
-/// ordered by it and then by the value.
+/// The search for a range takes about as long as reading this many rows.
+const ROWS_PER_SEARCH: usize = 128;
+
+/// The rows of its first input, with -1, 0, 1 or NULL in place of their salts. In both inputs the salt is the last column and
+/// leads the key, and the value follows the key in the order.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare;
 
@@ -32,7 +37,7 @@ impl Compare {
         let places = Vec::from_iter(bound.by_key(keys.len()).map(|mut rows| rows.next()));
         let (partitions, mut signed) = (bound.partitions(&keys), found.changes);
         let (ours, theirs) = (
-            Rows::new(rows.partitions(), &rows.changes().columns, &layout.order()[..2]),
+            Rows::new(rows.partitions(), &rows.changes().columns, &layout.order()[..=layout.key().len()]),
             Rows::new(&partitions, &bound.changes.columns, bounds.layout().order()),
         );
         let values = &rows.changes().columns[layout.rest()[0].column];
@@ -49,17 +54,22 @@ impl Compare {
         let (layout, after) = (before[0].layout(), before[1].with(&changes[1]));
         output.emit(&Self::of_rows(layout, &region.select(layout, &changes[0]), &after, output).await?).await;
         let page_rows = output.host.tuning.batch_rows.min(before[0].rows_in(output.host.tuning.batch_bytes));
-        for mut passed in passed(before[1].layout(), &changes[1]) {
-            while !passed.is_empty() {
-                let page = before[0].page(&output.host.store, &passed, page_rows, Cut::Anywhere).await?;
-                if page.rows() > 0 {
-                    let rows = region.select(layout, &page.sorted(None));
-                    output.emit(&Self::of_rows(layout, &rows, &before[1], output).await?.negated()).await;
-                    output.emit(&Self::of_rows(layout, &rows, &after, output).await?).await;
-                    tokio::task::yield_now().await;
-                }
-                passed.start = page.end;
+        let mut ranges = VecDeque::from(passed(before[1].layout(), &changes[1]));
+        while !ranges.is_empty() {
+            // Most bounds pass few rows or none, so those of many share their lookups.
+            let (mut parts, mut room) = (Vec::new(), page_rows);
+            while room > 0
+                && let Some(range) = ranges.front_mut()
+            {
+                let page = before[0].page(&output.host.store, range, room, Cut::Anywhere).await?;
+                parts.extend((page.rows() > 0).then(|| page.sorted(None)));
+                (room, range.start) = (room.saturating_sub(page.rows() + ROWS_PER_SEARCH), page.end);
+                ranges.pop_front_if(|range| range.is_empty());
             }
+            let rows = region.select(layout, &Sorted::merge(layout, &parts));
+            output.emit(&Self::of_rows(layout, &rows, &before[1], output).await?.negated()).await;
+            output.emit(&Self::of_rows(layout, &rows, &after, output).await?).await;
+            tokio::task::yield_now().await;
         }
         Ok(())
     }

@@ -19,6 +19,10 @@ pub(crate) fn one_key(mut rows: Changes) -> Changes {
 
 /// The same for the rows whose `key` has one of the `hot` [`key_hashes`]. The others have 0 in that column.
 pub(crate) fn hot_keys(mut rows: Changes, key: &[usize], hot: &[Partition]) -> Changes {
+    if hot.is_empty() {
+        rows.columns.push(Arc::new(Int32Array::from_value(0, rows.len())));
+        return rows;
+    }
     let salts = hashes(&rows, KEYS).into_iter().zip(key_hashes(&rows.project(key)));
     let salts = salts
         .map(|(salt, key)| i32::from(salt) * i32::from(hot.iter().fold(false, |is_hot, hot| is_hot | (*hot == key))));

@@ -43,7 +43,12 @@ fn a_bound_that_moves_costs_the_rows_that_it_passes() {
                 has_small_groups: false,
             })
         };
-        let emitted = rows_emitted(seed, |input, short| Plan::Compare { input, column: 0, bound: greatest(short) });
+        let emitted = rows_emitted(seed, |input, short| Plan::Compare {
+            input,
+            column: 0,
+            keys: Vec::new(),
+            bound: greatest(short),
+        });
         assert_eq!(emitted.await, 2 * (99..=110).count() as u128);
     });
 }

@@ -459,7 +459,7 @@ impl<'a> Binder<'a> {
         let planner = JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts };
         let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars, &planner);
         Query {
-            rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel },
+            rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids, &planner) } else { rel },
             fields,
             effects: Vec::new(),
             tells_epoch: self.tells_epoch,

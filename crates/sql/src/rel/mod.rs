@@ -14,6 +14,7 @@ mod infer;
 mod joins;
 mod keys;
 mod lift;
+mod moving_bounds;
 mod or_join;
 mod prune;
 mod push;
@@ -149,7 +150,8 @@ pub enum JoinKind {
     Full,
     /// In a view, each left row with whether it has a match.
     Mark(Var),
-    /// In a view, each left row with -1, 0 or 1 for how it compares with the one right row, by their one key.
+    /// In a view, each left row with -1, 0 or 1 for how it compares with a right row, by their first key. That is the one
+    /// row with the same further keys, which only [`moving_bounds`] adds, once joins are planned.
     Compare(Var),
 }
 
@@ -460,9 +462,10 @@ impl Rel {
     }
 
     /// A view's optimized query, with the joins that would form far more pairs than they keep rewritten not to.
-    pub fn avoid_all_pairs(mut self, ids: &mut Ids) -> Self {
+    pub fn avoid_all_pairs(mut self, ids: &mut Ids, planner: &JoinPlanner) -> Self {
         let columns = keep(self.columns());
-        if self.narrow_as_of_joins(ids) | self.split_or_joins(ids) { self.prune_to(ids, columns) } else { self }
+        let is_changed = self.narrow_as_of_joins(ids) | self.split_or_joins(ids);
+        if is_changed | self.compare_with_moving_bounds(planner, ids) { self.prune_to(ids, columns) } else { self }
     }
 
     #[recursive]

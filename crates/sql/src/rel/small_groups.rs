@@ -9,10 +9,31 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{Aggregate, JoinStrategy, Plan};
 use seamline_core::statistics::SampledKeys;
 
+use super::{Rel, Source};
+use crate::scalar::{Id, Scalar};
 use crate::statistics::Statistics;
 
 /// The most rows that a change is expected to find in its group. Reading that many costs about one lookup in totals.
 pub(super) const MAX_ROWS_PER_GROUP: f64 = 32.0;
+
+/// How many rows share the `keys` of a random one at most, if `rel` is some rows of a sampled relation.
+pub(super) fn rows_per_key(mut rel: &Rel, mut keys: Vec<Scalar>, statistics: &Statistics) -> Option<f64> {
+    while let Rel::Filter(input, _) | Rel::Project(input, _) | Rel::Window(input, _) = rel {
+        if let Rel::Project(_, columns) = rel {
+            keys.iter().all(|key| key.size() < 100).then_some(())?;
+            keys.iter_mut().for_each(|key| key.inline(columns));
+        }
+        rel = input;
+    }
+    let Rel::Scan(Source::Relation(relation, _), columns) = rel else { return None };
+    let sample = |id: &Id| statistics.sample(*relation, columns.iter().find(|(var, _)| var.id == *id)?.1).cloned();
+    let values = keys.iter().filter(|key| !key.columns().is_empty()).map(|key| {
+        let (read, key) = key.close();
+        let read = Option::<Vec<_>>::from_iter(read.iter().map(sample))?;
+        key.evaluate(&read, read[0].len()).ok()
+    });
+    Some(SampledKeys::of(&values.collect::<Option<Vec<_>>>()?)?.rows_per_key_in(statistics.rows(*relation)))
+}
 
 /// Sets `has_small_groups` throughout a plan.
 #[recursive]

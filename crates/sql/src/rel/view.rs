@@ -105,8 +105,9 @@ fn join(
     let kind = match kind {
         JoinKind::Full => return full_join(left, right, keys, tests).to_plan(),
         JoinKind::Compare(_) => {
-            let bound = project(right.to_plan()?, vec![Expr::Column(on[0].1)], rows[1].len());
-            return Ok(Plan::Compare { input: Box::new(left.to_plan()?), column: on[0].0, bound: Box::new(bound) });
+            let bound = project(right.to_plan()?, on.iter().map(|it| Expr::Column(it.1)).collect(), rows[1].len());
+            let (input, keys) = (Box::new(left.to_plan()?), on[1..].iter().map(|it| it.0).collect());
+            return Ok(Plan::Compare { input, column: on[0].0, keys, bound: Box::new(bound) });
         }
         _ if on.is_empty() && left.is_clock() != right.is_clock() => {
             return Err(SqlState::NOT_SUPPORTED.error(

@@ -164,12 +164,18 @@ impl Memory {
                 let numbered = with_column(&with_column(&rows, number(|a, b| a.0 == b.0)), number(|a, b| a == b));
                 beside(&rows, &project(&numbered, functions)?)
             }
-            Plan::Compare { input, column, bound } => {
+            Plan::Compare { input, column, keys: by, bound } => {
                 let (rows, bound) = (self.compute(input)?, self.compute(bound)?);
-                assert_eq!((bound.num_rows(), bound.column(0).data_type()), (1, rows.column(*column).data_type()));
-                let is_known = |row| rows.column(*column).is_valid(row) && bound.column(0).is_valid(0);
-                let (values, at) = (keys(&rows, &[*column]), keys(&bound, &[0]).remove(0));
-                let signs = values.iter().zip(0..).map(|(value, row)| is_known(row).then(|| value.cmp(&at) as i64));
+                for (&ours, theirs) in [*column].iter().chain(by).zip(bound.columns()) {
+                    assert_eq!(rows.column(ours).data_type(), theirs.data_type());
+                }
+                let places = BTreeMap::from_iter(keys(&bound, &Vec::from_iter(1..=by.len())).into_iter().zip(0..));
+                assert_eq!(places.len(), bound.num_rows());
+                let (values, bounds) = (keys(&rows, &[*column]), keys(&bound, &[0]));
+                let signs = keys(&rows, by).into_iter().zip(0..).map(|(key, row)| {
+                    let place = *places.get(&key).filter(|&&place| bound.column(0).is_valid(place))?;
+                    rows.column(*column).is_valid(row).then(|| values[row].cmp(&bounds[place]) as i64)
+                });
                 with_column(&rows, Int64Array::from_iter(signs))
             }
         })

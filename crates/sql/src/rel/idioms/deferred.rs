@@ -11,6 +11,7 @@ use recursive::recursive;
 use super::demand::Demand;
 use super::groups::look_up;
 use super::partitions::{Lookup, Origin};
+use crate::rel::moving_bounds::has_bound;
 use crate::rel::unique::covers;
 use crate::rel::view::worst_rank;
 use crate::rel::{Aggregate, JoinKind, Rel, Source, Window, keep};
@@ -320,7 +321,7 @@ fn is_scan(rel: &Rel) -> bool {
 }
 
 /// Defers what it can until after `rel`, if that is an aggregate or a top N. A window that would read a whole partition to
-/// find that its result has not changed becomes a join where it stands.
+/// find that its result has not changed becomes a join where it stands, and so does one that rows are compared with.
 pub(super) fn rewrite(rel: &Rel, demand: &Demand, statistics: &Statistics, ids: &mut Ids) -> Option<Rel> {
     let pays = |it: &Deferred| it.repeat.is_some() || !it.lookups.iter().all(|it| it.has_small_partitions(statistics));
     let mut below = |input| Deferred::of(input, &demand.on_inputs(rel)[0], ids).filter(pays);
@@ -332,7 +333,9 @@ pub(super) fn rewrite(rel: &Rel, demand: &Demand, statistics: &Statistics, ids: 
         Rel::Sort { input, limit: Some(_), .. } => below(input)?.limit(rel, ids),
         Rel::Filter(input, _) if matches!(**input, Rel::Window(..)) => {
             let deferred = Deferred::of(rel, demand, ids).filter(pays)?;
-            (is_top_n(&deferred.rows) && deferred.may_lose_rows()).then(|| deferred.finish(ids))
+            let has_bounds = has_bound(&deferred.tests, &deferred.late())
+                && deferred.lookups.iter().any(|lookup| lookup.makes_bounds(statistics));
+            (has_bounds || is_top_n(&deferred.rows) && deferred.may_lose_rows()).then(|| deferred.finish(ids))
         }
         Rel::Window(input, windows) if is_scan(input) => {
             let windows = Vec::from_iter(windows.iter().filter(|(var, _)| demand.has(*var)));

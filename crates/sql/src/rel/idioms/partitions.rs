@@ -1,11 +1,10 @@
 //! Window functions that have one value in each partition, as an aggregate or a top 1 of the partition's rows.
 
-use seamline_core::statistics::SampledKeys;
-
 use super::groups::{Summary, before_ranking, first_rows, full_order};
-use crate::rel::small_groups::MAX_ROWS_PER_GROUP;
-use crate::rel::{Aggregate, Rel, Sort, Source, Window, keep};
-use crate::scalar::{Frame, Id, Ids, Scalar, Unit, Var, WindowFunction};
+use crate::rel::moving_bounds::has_large_groups;
+use crate::rel::small_groups::{MAX_ROWS_PER_GROUP, rows_per_key};
+use crate::rel::{Aggregate, Rel, Sort, Window, keep};
+use crate::scalar::{Frame, Ids, Scalar, Unit, Var, WindowFunction};
 use crate::statistics::Statistics;
 
 /// Where the one value of a window function in a partition comes from.
@@ -50,25 +49,11 @@ impl Lookup<'_> {
         let rows = rows_per_key(self.input, self.windows[0].1.partition.clone(), statistics);
         rows.is_some_and(|rows| rows <= MAX_ROWS_PER_GROUP)
     }
-}
 
-/// How many rows share the `keys` of a random one at most, if `rel` is some rows of a sampled relation.
-fn rows_per_key(mut rel: &Rel, mut keys: Vec<Scalar>, statistics: &Statistics) -> Option<f64> {
-    while let Rel::Filter(input, _) | Rel::Project(input, _) | Rel::Window(input, _) = rel {
-        if let Rel::Project(_, columns) = rel {
-            keys.iter().all(|key| key.size() < 100).then_some(())?;
-            keys.iter_mut().for_each(|key| key.inline(columns));
-        }
-        rel = input;
+    /// Whether they are aggregates of so many rows that a comparison with them should be one with a moving bound.
+    pub fn makes_bounds(&self, statistics: &Statistics) -> bool {
+        self.origin == Origin::AllRows && has_large_groups(self.input, self.windows[0].1.partition.clone(), statistics)
     }
-    let Rel::Scan(Source::Relation(relation, _), columns) = rel else { return None };
-    let sample = |id: &Id| statistics.sample(*relation, columns.iter().find(|(var, _)| var.id == *id)?.1).cloned();
-    let values = keys.iter().filter(|key| !key.columns().is_empty()).map(|key| {
-        let (read, key) = key.close();
-        let read = Option::<Vec<_>>::from_iter(read.iter().map(sample))?;
-        key.evaluate(&read, read[0].len()).ok()
-    });
-    Some(SampledKeys::of(&values.collect::<Option<Vec<_>>>()?)?.rows_per_key_in(statistics.rows(*relation)))
 }
 
 impl Summary for Lookup<'_> {
