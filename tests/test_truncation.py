@@ -56,6 +56,14 @@ def test_few_rows_are_stored_and_a_group_that_runs_out_is_refilled(loaded):
     assert is_truncated(loaded, "extremes") and is_truncated(loaded, "top")
 
 
+def test_the_oldest_rows_are_expected_to_go(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, at timestamptz)")
+    cluster.sql(f"INSERT INTO t SELECT g, to_timestamp(g) FROM generate_series(1, {ROWS}) g")
+    for extreme in ["min(id)", "min(at)", "min(at::date)", "max(id)", "max(at)"]:
+        plan = cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS SELECT id % 9 AS k, {extreme} FROM t GROUP BY 1")
+        assert ("keep the best" in str(plan)) == extreme.startswith("max"), plan
+
+
 def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(loaded):
     for step in range(1, 15):
         is_extreme = f"n NOT BETWEEN {step * 2500} AND {999983 - step * 2500}"

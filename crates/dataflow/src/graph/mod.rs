@@ -106,6 +106,8 @@ struct Truncatable {
     transforms: Vec<Transform>,
     keys: Vec<usize>,
     limit: u64,
+    /// Whether it wants the earliest times, or the lowest of the relation's keys. Retention and queues delete just those.
+    wants_oldest: bool,
     /// See [`seamline_core::index::Truncation::index`].
     index: Option<Index>,
 }

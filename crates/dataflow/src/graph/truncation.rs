@@ -25,7 +25,7 @@ use seamline_store::Layout;
 
 use super::lower::{Best, Lowering, Stream, Top};
 use super::skew::hot_keys;
-use super::{Flow, Graphs, Truncatable, list_index_candidates};
+use super::{Flow, Graphs, Truncatable, list_index_candidates, rows_of};
 use crate::Host;
 use crate::operator::{FilterProject, Operator, TopN, Truncated};
 use crate::output::{Probe, Transform, is_read, spread};
@@ -62,7 +62,7 @@ pub async fn choose_truncations<F>(
         let mut graphs = Graphs::default();
         let all = graphs.lower(catalog, catalog.next_id(), view).truncatable;
         let max_rows = (host.tuning.output_bytes / STEP_MEMORY_SHARE / HELD_ROW_BYTES) as f64 / all.len() as f64;
-        for (number, it) in all.into_iter().enumerate() {
+        for (number, it) in all.into_iter().enumerate().filter(|(_, it)| !it.wants_oldest) {
             if view.shares_indexes && it.index.as_ref().is_some_and(|index| is_worth_sharing(catalog, index)) {
                 continue;
             }
@@ -93,6 +93,17 @@ fn is_worth_sharing(catalog: &Catalog, index: &Index) -> bool {
     let copies = views().flat_map(|view| &view.truncations).flat_map(|it| &it.index);
     views().flat_map(|view| &view.index).chain(candidates.map(|it| &it.index)).any(|it| it.covers(index))
         || copies.filter(|it| it.merged(index).is_some()).count() >= MAX_TRUNCATED_COPIES
+}
+
+/// The column of a relation that a `column` after some filters and projections is a copy of, if any.
+fn stored_column(transforms: &[Transform], column: usize) -> Option<usize> {
+    transforms.iter().try_rfold(column, |column, transform| match transform {
+        Transform::Project(values) => match values[column].expr() {
+            Expr::Column(origin) => Some(*origin),
+            Expr::Call { .. } => None,
+        },
+        _ => Some(column),
+    })
 }
 
 impl Truncatable {
@@ -139,12 +150,18 @@ impl Lowering<'_> {
             return None;
         }
         let index = self.index_for(rows, &Layout::new(rows.types.clone(), keys, &order)).map(|(index, _)| index);
+        let is_age = match rows.types[order[0].column] {
+            DataType::Timestamp(..) | DataType::Date32 => true,
+            _ => stored_column(transforms, order[0].column)
+                .is_some_and(|column| self.layout(rows_of(relation)).key_columns().last() == Some(&column)),
+        };
         let number = self.truncatable.len();
         self.truncatable.push(Truncatable {
             relation,
             transforms: transforms.clone(),
             keys: keys.to_vec(),
             limit,
+            wants_oldest: is_age && !order[0].descending,
             index,
         });
 
