@@ -86,7 +86,6 @@ IDIOMS = {
         f"SELECT rush, count(*) FILTER (WHERE price > mean) FROM orders JOIN {GROUPS} USING (status) GROUP BY 1",
         f"""SELECT id FROM orders JOIN {GROUPS} USING (status)
             WHERE CASE WHEN n % 3 > 0 AND quantity <> 0 THEN 999 / quantity > most / (n % 3) END""",
-        f"SELECT id FROM orders JOIN {GROUPS} USING (status) WHERE 999 / (id - 299) > most / (n % 9)",
         "SELECT id FROM orders, (SELECT max(placed) AS at FROM orders) g WHERE placed > at - interval '9 days'",
         """SELECT id FROM (SELECT *, avg(price) OVER (PARTITION BY status, rush) AS mean, max(weight) OVER () AS most
             FROM orders) o WHERE price > mean AND weight < most""",
@@ -142,6 +141,22 @@ def test_rows_are_kept_in_order_if_they_are_compared_with_an_aggregate_of_a_larg
         cluster.sql(f"CREATE MATERIALIZED VIEW by_{key} AS SELECT {key}, avg(id) FROM t GROUP BY 1")
         plan = cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query.format(key=key)}")
         assert ("with the bound" in str(plan)) == (key == "large"), plan
+
+
+def test_a_moving_bound_fails_just_for_the_rows_that_meet_it(cluster, oracle):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, k int, n int)", "INSERT INTO t VALUES (1, 1, 4), (2, 1, 2)")
+    query = """SELECT id FROM t JOIN (SELECT k, sum(n)::int AS total FROM t GROUP BY 1) g USING (k)
+        WHERE id < 9 AND 12 / n > 24 / total"""
+    oracle.create_views({"v": query}, broadcast_joins="always")
+    cluster.await_ready("v")
+    for change, sqlstate in {
+        "INSERT INTO t VALUES (10, 2, 0)": None,
+        "INSERT INTO t VALUES (3, 1, -6)": "22012",
+        "UPDATE t SET n = 0 WHERE id = 3": "22012",
+        "UPDATE t SET k = NULL WHERE id = 3": None,
+    }.items():
+        oracle.run(change)
+        assert oracle.same("SELECT * FROM v").sqlstate == sqlstate, change
 
 
 def test_times_that_share_a_text_are_told_from_those_that_do_not(oracle):

@@ -305,6 +305,11 @@ fn fenced(input: &Rel) -> Rel {
     if let Rel::Window(..) = input { input.clone() } else { input.clone().extend(Vec::new()) }
 }
 
+/// Whether it is a window, or computed from one row by row.
+fn is_window(rel: &Rel) -> bool {
+    if let Rel::Project(input, _) = rel { is_window(input) } else { matches!(rel, Rel::Window(..)) }
+}
+
 fn is_top_n(rel: &Rel) -> bool {
     let Rel::Filter(ranked, tests) = rel else { return false };
     let Rel::Window(_, windows) = &**ranked else { return false };
@@ -331,11 +336,12 @@ pub(super) fn rewrite(rel: &Rel, demand: &Demand, statistics: &Statistics, ids: 
             below(input)?.aggregate(keys, read.cloned().collect(), ids)
         }
         Rel::Sort { input, limit: Some(_), .. } => below(input)?.limit(rel, ids),
-        Rel::Filter(input, _) if matches!(**input, Rel::Window(..)) => {
+        Rel::Filter(input, _) if is_window(input) => {
             let deferred = Deferred::of(rel, demand, ids).filter(pays)?;
             let has_bounds = has_bound(&deferred.tests, &deferred.late())
                 && deferred.lookups.iter().any(|lookup| lookup.makes_bounds(statistics));
-            (has_bounds || is_top_n(&deferred.rows) && deferred.may_lose_rows()).then(|| deferred.finish(ids))
+            let is_cut = matches!(**input, Rel::Window(..)) && is_top_n(&deferred.rows) && deferred.may_lose_rows();
+            (has_bounds || is_cut).then(|| deferred.finish(ids))
         }
         Rel::Window(input, windows) if is_scan(input) => {
             let windows = Vec::from_iter(windows.iter().filter(|(var, _)| demand.has(*var)));
