@@ -191,8 +191,18 @@ impl Document for Entry {
 
 /// An entry as it is stored: a header, the checksum of its record, and that record.
 pub fn encode(entry: &Entry) -> Vec<u8> {
-    let body = tagged::encode(entry, Vec::new());
-    [&format::header(format::ENTRY)[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
+    let (header, body) = (format::header(format::ENTRY), tagged::encode(entry, Vec::new()));
+    [&header[..], &checksum(&header, &body), &body].concat()
+}
+
+/// That of an entry. From format 27 on it covers the header too, so that damage can't turn one version into another.
+pub fn checksum(header: &[u8], body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    if header >= b"SLOG0027".as_slice() {
+        hasher.update(header);
+    }
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
 }
 
 /// Reads what [`encode`] gave, in this release or an earlier one.
@@ -200,7 +210,7 @@ pub fn decode(bytes: &[u8]) -> Result<Entry> {
     const SUBJECT: &str = "an entry of the commit log";
     let (version, rest) = format::split_header(format::ENTRY, bytes, SUBJECT)?;
     match rest.split_first_chunk() {
-        Some((checksum, body)) if u32::from_le_bytes(*checksum) == crc32fast::hash(body) => {
+        Some((stored, body)) if *stored == checksum(&bytes[..bytes.len() - rest.len()], body) => {
             format::decode(version, body)
         }
         _ => Err(SqlState::CORRUPT.error(format!("{SUBJECT} is damaged"))),

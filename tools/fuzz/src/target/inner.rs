@@ -129,7 +129,8 @@ pub async fn documents(rig: &Rig) -> Vec<Input> {
 /// Reads `bytes` as an entry of the log, once they have been given the right checksum.
 fn entry(mut bytes: Vec<u8>) -> Result<Entry> {
     if let Some((header, body)) = bytes.split_first_chunk_mut::<12>() {
-        header[8..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        let checksum = log::checksum(&header[..8], body);
+        header[8..].copy_from_slice(&checksum);
     }
     log::decode(&bytes)
 }
