@@ -86,6 +86,12 @@ IDIOMS = {
         f"SELECT rush, count(*) FILTER (WHERE price > mean) FROM orders JOIN {GROUPS} USING (status) GROUP BY 1",
         f"""SELECT id FROM orders JOIN {GROUPS} USING (status)
             WHERE CASE WHEN n % 3 > 0 AND quantity <> 0 THEN 999 / quantity > most / (n % 3) END""",
+        """SELECT id FROM orders JOIN (SELECT quantity, max(id % 50)::int AS n FROM orders GROUP BY 1) g
+            USING (quantity) WHERE quantity < n""",
+        f"SELECT id FROM orders LEFT JOIN {GROUPS} USING (status) WHERE abs(price - mean) >= mean / (n % 3 - 0.5) / 3",
+        f"SELECT id FROM orders JOIN {GROUPS} USING (status) WHERE (quantity::float8 - most) / (n % 5 - 1.5) <= -2",
+        """SELECT id, z FROM (SELECT id, (price - avg(price) OVER w) / nullif(stddev(price) OVER w, 0) AS z
+            FROM orders WINDOW w AS (PARTITION BY status)) o WHERE abs(z) > 1""",
         "SELECT id FROM orders, (SELECT max(placed) AS at FROM orders) g WHERE placed > at - interval '9 days'",
         """SELECT id FROM (SELECT *, avg(price) OVER (PARTITION BY status, rush) AS mean, max(weight) OVER () AS most
             FROM orders) o WHERE price > mean AND weight < most""",
@@ -132,6 +138,7 @@ def test_a_window_stays_one_if_its_partitions_are_small(cluster):
         "SELECT id FROM t JOIN (SELECT {key}, avg(id), stddev(id) FROM t GROUP BY 1) g USING ({key})"
         " WHERE id > avg + 3 * stddev",
         "SELECT id FROM (SELECT id, avg(id) OVER (PARTITION BY {key}) FROM t) t WHERE id > 2 * avg",
+        "SELECT * FROM (SELECT id, (id - avg) / (avg + 1) AS z FROM t JOIN by_{key} USING ({key})) t WHERE abs(z) > 3",
         "SELECT id, id > avg AS is_above FROM t JOIN by_{key} USING ({key})",
     ],
 )

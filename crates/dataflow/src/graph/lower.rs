@@ -293,22 +293,38 @@ impl Lowering<'_> {
                     Window { order: order.clone(), functions, reach: reach.clone(), totals: Default::default() };
                 self.flow(Operator::Window(window), [rows].into_iter().chain(totals).collect(), types, input.key)
             }
-            Plan::Compare { input, column, keys, bound } => {
-                let (input, bound) = (self.lower(input), self.lower(bound));
-                // Rows with a key all get the same salt, as each salt needs a copy of every bound.
-                let [one, all] = [Transform::Spread, Transform::Broadcast].map(|salt| match keys.is_empty() {
-                    true => salt,
-                    false => Transform::SpreadHot { key: Vec::new(), hot: Vec::new() },
-                });
-                let sides = [(input.clone(), one, *column, keys.clone()), (bound, all, 0, (1..=keys.len()).collect())];
-                let sides = sides.map(|(rows, salt, value, keys)| {
-                    let (types, key) =
-                        ([&rows.types[..], &[DataType::Int32]].concat(), [vec![rows.types.len()], keys].concat());
-                    self.arrange(&rows.then(salt), Layout::new(types, &key, &[SortKey::ascending(value)]))
-                });
-                let types = [input.types, vec![DataType::Int64]].concat();
-                self.flow(Operator::Compare(Compare), sides.into(), types, input.key)
-            }
+            Plan::Compare { input, column, keys, bound } => self.compare(input, *column, keys, bound),
+        }
+    }
+
+    fn compare(&mut self, input: &Plan, column: usize, keys: &[usize], bound: &Plan) -> Stream {
+        let (mut input, bound) = (self.lower(input), self.lower(bound));
+        // A layout has each column in its order once, so one that is wanted again is copied.
+        let (width, mut copied, mut order) = (input.types.len(), Vec::new(), Vec::new());
+        for &column in [column].iter().chain(keys) {
+            copied.extend(order.contains(&column).then_some(column));
+            order.push(if order.contains(&column) { width + copied.len() - 1 } else { column });
+        }
+        if !copied.is_empty() {
+            input = input.select(&[&Vec::from_iter(0..width)[..], &copied].concat());
+        }
+        // Rows with a key all get the same salt, as each salt needs a copy of every bound.
+        let [one, all] = [Transform::Spread, Transform::Broadcast].map(|salt| match keys.is_empty() {
+            true => salt,
+            false => Transform::SpreadHot { key: Vec::new(), hot: Vec::new() },
+        });
+        let sides =
+            [(input.clone(), one, order), (bound, all, (0..=keys.len()).collect())].map(|(rows, salt, order)| {
+                let (types, key) =
+                    ([&rows.types[..], &[DataType::Int32]].concat(), [&[rows.types.len()], &order[1..]].concat());
+                self.arrange(&rows.then(salt), Layout::new(types, &key, &[SortKey::ascending(order[0])]))
+            });
+        let types = [input.types, vec![DataType::Int64]].concat();
+        let signed = self.flow(Operator::Compare(Compare), sides.into(), types, input.key);
+        if copied.is_empty() {
+            signed
+        } else {
+            signed.select(&Vec::from_iter((0..width).chain([width + copied.len()])))
         }
     }
 

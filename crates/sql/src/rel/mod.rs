@@ -24,6 +24,7 @@ mod reduce;
 mod redundant;
 mod small_groups;
 mod ties;
+mod tolerances;
 mod unique;
 mod view;
 mod volatile;

@@ -14,9 +14,10 @@ use seamline_core::plan::Plan;
 
 use super::keys::reads_only;
 use super::small_groups::rows_per_key;
+use super::tolerances::is_beyond_tolerance;
 use super::unique::covers;
 use super::{Broadcasts, JoinKind, JoinMethod, JoinPlanner, Rel, Source, keep};
-use crate::scalar::{Comparison, Function, Id, Ids, Node, Scalar};
+use crate::scalar::{Comparison, Function, Id, Ids, Node, Scalar, Var};
 use crate::statistics::Statistics;
 use crate::value::Type;
 
@@ -26,6 +27,8 @@ const MAX_RETESTED_ROWS: f64 = 256.0;
 const MAX_BOUNDS: usize = 4;
 /// The most operators that the groups may have, as each bound copies them.
 const MAX_COPIED_OPERATORS: usize = 100;
+/// The size of expressions up to which they are put into one another.
+const MAX_INLINED_SIZE: usize = 100;
 
 /// The sides of a comparison between a value of a row and a bound that reads only the columns of its `group`.
 fn sides<'a>(test: &'a Scalar, group: &BTreeSet<Id>) -> Option<(&'a Scalar, Comparison, &'a Scalar)> {
@@ -57,6 +60,7 @@ pub(super) fn has_bound(tests: &[Scalar], group: &BTreeSet<Id>) -> bool {
     let mut steady = Vec::new();
     tests.iter().for_each(|test| find_steady(test, group, &mut steady));
     steady.iter().any(|part| sides(part, group).is_some())
+        || tests.iter().any(|test| is_beyond_tolerance(test, group).is_some())
 }
 
 /// Whether these are a relation's `rows`, of which many share their `keys` or may come to.
@@ -66,7 +70,7 @@ pub(super) fn has_large_groups(rows: &Rel, mut keys: Vec<Scalar>, statistics: &S
         Rel::Scan(Source::Relation(..), _) => {
             rows_per_key(rows, keys, statistics).is_none_or(|rows| rows > MAX_RETESTED_ROWS)
         }
-        Rel::Project(input, columns) if keys.iter().all(|key| key.size() < 100) => {
+        Rel::Project(input, columns) if keys.iter().all(|key| key.size() < MAX_INLINED_SIZE) => {
             keys.iter_mut().for_each(|key| key.inline(columns));
             has_large_groups(input, keys, statistics)
         }
@@ -99,18 +103,7 @@ impl Rel {
 
     /// The same rows, if this is a join with such comparisons in its tests, or in a filter or a projection right above it.
     fn with_signs(&self, planner: &JoinPlanner, ids: &mut Ids) -> Option<Self> {
-        let (mut join, mut columns, mut filter) = (self, None, &[][..]);
-        if let Self::Project(input, own) = join {
-            (join, columns) = (input, Some(own));
-        }
-        if let Self::Filter(input, own) = join {
-            (join, filter) = (input, own);
-        }
-        while let Self::Project(input, kept) = join
-            && kept.iter().all(|(var, value)| value.as_var() == Some(*var))
-        {
-            join = input;
-        }
+        let Above { mut columns, mut filter, input: join } = Above::of(self);
         let &Self::Join {
             ref left,
             ref right,
@@ -131,8 +124,10 @@ impl Rel {
             false if kind == JoinKind::Inner && is_to_groups(left, &swapped) => (right, left, swapped, false),
             false => return None,
         };
-        let mut columns = columns.cloned().unwrap_or_else(|| keep(self.columns()));
-        let (mut tests, mut filter, group, mut steady) = (tests.clone(), filter.to_vec(), groups.ids(), Vec::new());
+        let (mut tests, group, mut steady) = (tests.clone(), groups.ids(), Vec::new());
+        let deciding = filter.iter().chain(tests.iter().filter(|_| kind == JoinKind::Inner));
+        let implied = Vec::from_iter(deciding.filter_map(|test| is_beyond_tolerance(test, &group)));
+        filter.extend(implied);
         tests.iter().chain(&filter).for_each(|test| find_steady(test, &group, &mut steady));
 
         // If the rows show an aggregate, they change with it anyway.
@@ -181,6 +176,37 @@ impl Rel {
             Self::Scan(Source::Relation(_, relation), _) => relation.view().is_some_and(|view| aggregates(&view.plan)),
             _ => self.inputs().into_iter().any(Self::has_aggregates),
         }
+    }
+}
+
+/// A relation as some `columns` of the rows of an `input` that pass a `filter`.
+struct Above<'a> {
+    columns: Vec<(Var, Scalar)>,
+    filter: Vec<Scalar>,
+    input: &'a Rel,
+}
+
+impl<'a> Above<'a> {
+    fn of(rel: &'a Rel) -> Self {
+        let (mut input, mut columns, mut filter) = (rel, keep(rel.columns()), Vec::new());
+        if let Rel::Project(below, own) = input {
+            (input, columns) = (below, own.clone());
+        }
+        if let Rel::Filter(below, own) = input {
+            (input, filter) = (below, own.clone());
+        }
+        // A value that can fail is computed for every row, and still is if all tests read it.
+        let is_tested = |var: &Var, filter: &[Scalar]| {
+            !filter.is_empty() && filter.iter().all(|test| test.columns().contains(&var.id))
+        };
+        while let Rel::Project(below, own) = input
+            && own.iter().all(|(var, value)| !value.can_fail() || is_tested(var, &filter))
+            && filter.iter().chain(columns.iter().chain(own).map(|it| &it.1)).all(|it| it.size() < MAX_INLINED_SIZE)
+        {
+            filter.iter_mut().chain(columns.iter_mut().map(|it| &mut it.1)).for_each(|it| it.inline(own));
+            input = below;
+        }
+        Self { columns, filter, input }
     }
 }
 
