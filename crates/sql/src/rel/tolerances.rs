@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use super::keys::reads_only;
 use crate::scalar::{Arithmetic, Comparison, Function, Id, Math, Node, Scalar};
-use crate::value::Type;
+use crate::value::rows::reader;
+use crate::value::{Numeric, Type};
 
 /// Each step of a solution narrows the tolerance by this share of its operands, which is far more than any rounding.
 const MARGIN: f64 = 1e-12;
@@ -21,7 +22,8 @@ type Interval = [Option<Scalar>; 2];
 pub(super) fn is_beyond_tolerance(test: &Scalar, group: &BTreeSet<Id>) -> Option<Scalar> {
     let Node::Call(Function::Compare(comparison), sides) = &test.node else { return None };
     let (side, comparison) = if reads_only(&sides[1], group) { (0, *comparison) } else { (1, comparison.flip()) };
-    let (mixed, limit) = (&sides[side], as_double(&sides[1 - side])?);
+    let (mixed, limit) = (&sides[side], &sides[1 - side]);
+    let limit = as_double(limit).or_else(|| numeric_constant(limit, mixed))?;
     (reads_only(&limit, group) && !mixed.columns().is_disjoint(group) && !test.is_volatile()).then_some(())?;
     let failing = match comparison {
         Comparison::Greater | Comparison::AtLeast => [None, Some(limit)],
@@ -82,6 +84,13 @@ fn as_double(number: &Scalar) -> Option<Scalar> {
         Node::Call(Function::Key, inner) => as_double(&inner[0]),
         _ => (is_precise(number.ty) || number.ty.is_integer()).then(|| number.clone().cast(Type::Double)),
     }
+}
+
+/// The number that a constant `key` is of, if what it is compared with is the key of a numeric.
+fn numeric_constant(key: &Scalar, other: &Scalar) -> Option<Scalar> {
+    matches!(&other.node, Node::Call(Function::Key, of) if of[0].ty == Type::Numeric).then_some(())?;
+    let bytes = key.as_literal()?.and_then(|_| key.constant().ok())?;
+    Numeric::from_key(reader(&bytes)(0)?).to_float().ok().filter(|it| it.is_finite()).map(double)
 }
 
 fn double(value: f64) -> Scalar {

@@ -203,7 +203,12 @@ impl Numeric {
         Self::Finite(if bytes[0] == NEGATIVE { -value } else { value }, scale)
     }
 
-    /// The same, if it is small.
+    /// The number whose stored form, without its scale, is `key`.
+    pub fn from_key(key: &[u8]) -> Self {
+        Self::decode(&[key, &(MAX_SCALE as u16).to_be_bytes()].concat())
+    }
+
+    /// Like [`Self::decode`], if it is small.
     #[inline]
     pub fn decode_small(bytes: &[u8]) -> Option<SmallNumeric> {
         let (bytes, scale) = bytes.split_last_chunk()?;
