@@ -19,6 +19,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
+| [moving-bounds](moving-bounds.md) | comparing rows with an aggregate of their own group; small numerics |
 | [truncation](truncation.md) | `min`, `max` and top N from each group's best rows, and refilling a group that runs out |
 | [join-state](join-state.md) | group joins, broadcast range joins, and a cheaper guard against overflow |
 | [join-rewrites](join-rewrites.md) | grouping before joins, runtime filters, shared rescans; TPC-DS and TPC-H beside DuckDB |

@@ -67,3 +67,9 @@ An earlier build also had a run of `heavy-load` that reached 425 s and refused f
 - The load counts flushes and merges only as far as they lengthen epochs.
 - A fused view can't be stopped within an epoch, so it is shed only after the second miss.
 - A trial sees nothing of a producer that has sent nothing during it. Such a view is let in, and shed if it doesn't fit.
+
+## A lone trial
+
+Under wide rows at 100,000 changes a second, a view that was built waited up to 0.6 s for its trial, which then had that many more changes to take. The wait leaves other backfills their time, so a view that is alone no longer has it. That was not timed by itself.
+
+Where full inboxes call for the data epochs, a trial was measured against its own short period. The load then seemed 0.8 to 1.0 when it was 0.35, and a view of 8 ms an epoch failed five trials. A trial now has at least the slot of the epoch before it.

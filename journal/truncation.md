@@ -46,3 +46,11 @@ Keeping a larger share would only make it rarer; a refill that stops at a second
 - A join matches no NULL, so a group with a NULL in its key was never refilled. The model test found that on its first seed. Such groups now keep all rows.
 - A view that took over its shadow kept its own list of truncations, and so was built once more, unreadably.
 - The search for a key's first live row assumes that no weight is negative, which is false beyond a fence. Reading it showed that; fences now outweigh what they stand for.
+
+## Retention deletes just the winners
+
+`seamline bench --variant sliding` has twelve views of `min(id)`, and deletes the oldest rows. With 5M rows and 12,500 changes a second for each thread, their reserves lasted ten seconds. Each epoch then rescanned the table for
+each view, as its salts ran out one after another, and ten views trailed for 70 s. The rebuilds were due after five seconds, but had to wait behind that.
+
+A reserve that outlasts twelve rebuilds would have been an eighteenth of the rows, by calculation, and no fixed share is enough for every rate. So a minimum of a time, or of the relation's key, is no longer truncated.
+That costs such a view the gain above. A queue by any other order still meets the same fault.

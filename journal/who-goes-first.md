@@ -89,3 +89,6 @@ With 20 nested hashes for each row, a worker of one thread used 1.7 and 1.85 cor
 all of 48. The likely cause, which was not traced, is that one batch of such an expression lasts longer than `OVERSTAY` and has no checkpoint, so
 another turn begins beside it. A longer `OVERSTAY` would only move the fault; expressions need checkpoints. Until then the costly case is a
 known issue, whose test keeps its limit and its load.
+
+**That was a wrong guess:** expressions have checkpoints. In ten runs of twenty on a crowded machine the view trailed, so nothing held the flood back. The worker then took 12.0 to 12.8 core-seconds in 8 s.
+About 2 of those were outside the executor, where batches are decoded and files written. The executor's own came to 10, presumably as background turns run on beside urgent ones until their next checkpoint.
