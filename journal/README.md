@@ -111,6 +111,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [kafka-rejects](kafka-rejects.md) | What follows from a rejected Kafka message, and from a new option |
 | [debezium](debezium.md) | Reading Debezium's messages without guessing |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
+| [kafka-sink](kafka-sink.md) | a sink that reads its topic back, in place of fencing |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
 | [partition-boundaries](partition-boundaries.md) | Partitions upstream that come and go between two checks, without statistics or locks |
 | [upstream-schemas](upstream-schemas.md) | PostgreSQL's answer or an error: types that we lack, values that we can't hold, and DDL that isn't logged |

@@ -32,6 +32,7 @@ ROOTS = {
         "sql/scalar:Instruction",
         "sql/value:Type",
         "connectors/kafka:Settings",
+        "connectors/kafka/sink:SinkSettings",
         "connectors/postgres:Link",
         "connectors/postgres/sink:Settings",
     ],

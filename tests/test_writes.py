@@ -255,7 +255,7 @@ def test_no_clause_is_dropped(oracle):
 NOT_BUILT = """
 COPY t TO 's3://bucket/key'; COPY t TO '/tmp/t'; COPY t FROM PROGRAM 'true'; COPY t FROM STDIN WHERE id > 0
 COPY t FROM STDIN (ENCODING 'sjis'); COPY t TO STDOUT (ENCODING 'latin1'); COPY (DELETE FROM t RETURNING id) TO STDOUT
-CREATE SINK s FROM t WITH (connector = 'kafka'); ALTER TABLE t SET (topic = 'other'); ALTER TABLE t RESET (retention_days)
+ALTER TABLE t SET (topic = 'other'); ALTER TABLE t RESET (retention_days)
 GRANT SELECT (v) ON t TO PUBLIC; REVOKE ALL ON TYPE e FROM PUBLIC; CREATE POLICY p ON t; CREATE ROLE ana CREATEROLE
 ALTER ROLE a RENAME TO b; SET SESSION AUTHORIZATION seamline; SET LOCAL SESSION AUTHORIZATION ana; SET session_authorization = ana
 SELECT set_config('session_authorization', 'ana', false); CREATE ROLE ana VALID UNTIL '2030-01-01'

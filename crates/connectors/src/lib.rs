@@ -16,6 +16,7 @@ mod options;
 mod ownership;
 mod postgres;
 mod rows;
+mod sink;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -94,7 +95,7 @@ pub async fn define_sink(
     let mut options = Options::new(options)?;
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
         Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, catalog, vault, dropped).await,
-        Some(_) => Err(SqlState::NOT_SUPPORTED.error("a sink to Kafka is not supported")),
+        Some(_) => kafka::sink::define(sink, options, catalog, vault).await,
         None => Err(options::missing("connector")),
     }
 }

@@ -31,7 +31,8 @@ enum Work {
     Slot(String),
     /// Deleting a table's expired rows.
     Expiry(RelationId),
-    Sink(RelationId),
+    PostgresSink(RelationId),
+    KafkaSink(RelationId),
     /// Saying that a table is down, as this worker would read for it but has another fingerprint than its owner.
     Foreign(RelationId),
 }
@@ -70,7 +71,8 @@ async fn supervise(source_writer: &Arc<dyn SourceWriter>, cluster: &Arc<dyn Clus
                 AbortOnDropHandle::new(match work {
                     Work::Topic(table, refreshes) => tokio::spawn(kafka::run(job, table, refreshes)),
                     Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
-                    Work::Sink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
+                    Work::KafkaSink(sink) => tokio::spawn(kafka::sink::run(job, cluster.clone(), sink)),
+                    Work::PostgresSink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),
                     Work::Foreign(table) => {
                         source_writer.report(table, Some(FOREIGN.into()));
@@ -89,7 +91,10 @@ async fn assigned_work(source_writer: &dyn SourceWriter, vault: &Vault) -> Resul
     let mut work = Vec::new();
     for (id, relation) in catalog.iter().filter(|(id, _)| source_writer.is_mine(id.0.into())) {
         work.extend(relation.expiry.iter().map(|_| Work::Expiry(id)));
-        work.extend(relation.sink.iter().map(|_| Work::Sink(id)));
+        work.extend(relation.sink.iter().map(|sink| match &*sink.connector {
+            kafka::CONNECTOR => Work::KafkaSink(id),
+            _ => Work::PostgresSink(id),
+        }));
     }
     if catalog.slots().is_empty() && catalog.iter().all(|(_, table)| table.source.is_none()) {
         return Ok((epoch, work));

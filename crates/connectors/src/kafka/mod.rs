@@ -31,6 +31,7 @@ mod rejects;
 mod session;
 mod settings;
 mod share;
+pub mod sink;
 mod stamps;
 mod stamps_table;
 mod start;

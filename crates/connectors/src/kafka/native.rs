@@ -196,3 +196,15 @@ pub fn mark_of(message: &BorrowedMessage) -> Mark {
         (0..).map_while(mark).max().unwrap_or_default()
     }
 }
+
+/// The value of a message's last header of this name.
+pub fn header_of<'a>(message: &'a BorrowedMessage, name: &CStr) -> Option<&'a [u8]> {
+    let (mut headers, mut value, mut size) = (ptr::null_mut(), ptr::null(), 0);
+    // SAFETY: the message owns its headers, and outlives the result. A value is read only if it was found, and has `size` bytes.
+    unsafe {
+        let is_found = Code::from(rd_kafka_message_headers(message.ptr(), &raw mut headers)) == Code::NoError
+            && Code::from(rd_kafka_header_get_last(headers, name.as_ptr(), &raw mut value, &raw mut size))
+                == Code::NoError;
+        (is_found && !value.is_null()).then(|| slice::from_raw_parts(value.cast(), size))
+    }
+}

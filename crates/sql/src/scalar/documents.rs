@@ -1,6 +1,6 @@
 //! Functions of `json` and `jsonb`.
 
-use arrow::array::ArrayRef;
+use arrow::array::{Array, ArrayRef, AsArray};
 use recursive::recursive;
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
@@ -210,6 +210,25 @@ impl Type {
     /// Whether it is `jsonb`, or an array of that.
     pub(crate) fn has_jsonb(self) -> bool {
         self.element().unwrap_or(self) == Self::Jsonb
+    }
+
+    /// Appends the value at `row` as `to_json` gives it in UTC, or `null`. A type that Seamline lacks gives a string.
+    pub fn print_json(self, values: &dyn Array, row: usize, out: &mut String) -> Result<()> {
+        match self {
+            _ if values.is_null(row) => out.push_str("null"),
+            Self::SmallInt | Self::Int | Self::BigInt | Self::Decimal { .. } => self.print(values, row, out),
+            Self::Text | Self::Varchar(_) | Self::Foreign(_) => {
+                json::push_quoted(values.as_string::<i32>().value(row), out)
+            }
+            _ => {
+                let start = out.len();
+                self.print(values, row, out);
+                let json = from(self, &out[start..])?;
+                out.truncate(start);
+                out.push_str(&json);
+            }
+        }
+        Ok(())
     }
 
     /// Fails if any of these values has `jsonb` whose keys could be in another order in some encoding.

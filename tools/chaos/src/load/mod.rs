@@ -8,6 +8,7 @@ mod copies;
 mod evolution;
 mod expiry;
 mod producer;
+mod readback;
 mod reader;
 mod session;
 mod sources;

@@ -14,6 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
+use super::readback::Readback;
 use super::session::Session;
 use super::upstreams::{MAX_STEPS, Upstreams};
 use super::{Load, RETRY, between, rest};
@@ -28,6 +29,7 @@ const SYSTEMS: [System; 2] = [System::Kafka, System::Postgres];
 
 pub struct Sources {
     load: Arc<Load>,
+    readback: Mutex<Readback>,
     upstreams: Upstreams,
     /// The steps sent to each system, over all its lanes.
     sent: [AtomicI64; 2],
@@ -43,11 +45,15 @@ impl Sources {
     /// Needs a healthy cluster.
     pub async fn start(load: Arc<Load>, postgres: &str) -> Result<Arc<Self>> {
         let (sent, copies) = Default::default();
-        let this = Arc::new(Self { upstreams: Upstreams::start(postgres).await?, load, sent, copies });
+        let upstreams = Upstreams::start(postgres).await?;
+        let this = Arc::new(Self { readback: upstreams.read_back()?.into(), upstreams, load, sent, copies });
         let (load, mut session) = (&this.load, Session::new(&this.load, &this.load.workers()[0]));
         session.connect().await;
         let tables = first_copies().flat_map(|table| [this.upstreams.create(table), create_view(table)]);
-        for sql in [this.upstreams.create_progress(), this.upstreams.create_sink()].into_iter().chain(tables) {
+        for sql in [this.upstreams.create_progress(), this.upstreams.create_sink(), this.upstreams.create_kafka_sink()]
+            .into_iter()
+            .chain(tables)
+        {
             if let Err(outcome) = session.query(&sql).await {
                 bail!("{sql:.60}: {outcome:?}");
             }
@@ -60,11 +66,12 @@ impl Sources {
             load.tasks.spawn(this.clone().churn(first, load.rng()));
         }
         load.tasks.spawn(this.clone().watch_receiver(load.rng()));
+        load.tasks.spawn(this.clone().watch_topic());
         load.tasks.spawn(this.clone().disturb(load.rng()));
         Ok(this.clone())
     }
 
-    /// Once the clients have stopped: waits until the view of each copy has all that was sent, and the receiver all events.
+    /// Once the clients have stopped: waits until the view of each copy has all that was sent, and the receiver and the topic all events.
     pub async fn catch_up(&self, timeout: Duration) {
         let (load, deadline, mut rng) = (&self.load, Instant::now() + timeout, self.load.rng());
         let copies = self.copies.lock().clone();
@@ -76,15 +83,25 @@ impl Sources {
             load.awaited(Goal::Service, format!("all {sent} steps in {table}"), from, Instant::now() < deadline);
         }
         let (from, mut session) = (load.history.now(), Session::new(load, &load.any_worker(&mut rng)));
-        let mut has_all = false;
-        while !has_all && Instant::now() < deadline {
+        let (mut has_all, mut topic_has_all) = (false, false);
+        while !(has_all && topic_has_all) && Instant::now() < deadline {
             sleep(RETRY * 5).await;
             session.connect().await;
             let sorted = |rows: Rows| BTreeSet::from_iter(rows.parse());
             let events = session.rows("SELECT * FROM events").await.ok().map(sorted);
             has_all = events.is_some() && events == self.upstreams.received().await.map(|(_, rows)| sorted(rows));
+            self.readback.lock().poll();
+            topic_has_all = events == Some(self.readback.lock().rows());
         }
         load.awaited(Goal::Service, "all events in the sink's receiver".into(), from, has_all);
+        load.awaited(Goal::Service, "just the events in the sink's topic".into(), from, topic_has_all);
+    }
+
+    /// A mock broker keeps only the end of a partition, so the topic is read as it grows.
+    async fn watch_topic(self: Arc<Self>) {
+        while rest(&self.load.stop, STEP_EVERY).await {
+            self.readback.lock().poll();
+        }
     }
 
     async fn watch_receiver(self: Arc<Self>, mut rng: StdRng) {

@@ -1,6 +1,6 @@
 //! Kafka and PostgreSQL, and the steps that are sent to them. Only the cluster's connections to them are made to fail, so no step does.
 //!
-//! The database also receives the events, from a sink.
+//! Both also receive the events, from a sink.
 
 use std::time::Duration;
 
@@ -14,12 +14,14 @@ use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use super::Load;
+use super::readback::Readback;
 use super::session::integers;
 use crate::feeds::{Fed, LANES, NOTE_LENGTH, System};
 use crate::history::{Event, Rows};
 use crate::model::Row;
 
 const TOPIC: &str = "steps";
+const SINK_TOPIC: &str = "events";
 const KEYS_A_LANE: i64 = 100;
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// A mock broker keeps only the last 5 MiB of a partition, and new tables need it all.
@@ -48,6 +50,7 @@ impl Upstreams {
         let brokers = {
             let mock = producer.client().mock_cluster().context("there are no mock brokers")?;
             mock.create_topic(TOPIC, LANES as i32, 1)?;
+            mock.create_topic(SINK_TOPIC, Readback::PARTITIONS, 1)?;
             mock.bootstrap_servers()
         };
         let first = Fed { system: System::Kafka, is_keyed: true, copy: 0 };
@@ -102,6 +105,18 @@ impl Upstreams {
             "CREATE SINK events_out FROM events {}",
             self.postgres("received").replace("')", "', primary_key = 'id')")
         )
+    }
+
+    pub fn create_kafka_sink(&self) -> String {
+        format!(
+            "CREATE SINK events_to_kafka FROM events
+                WITH (connector = 'kafka', brokers = '{}', topic = '{SINK_TOPIC}', primary_key = 'id')",
+            self.brokers
+        )
+    }
+
+    pub fn read_back(&self) -> Result<Readback> {
+        Readback::new(&self.brokers, SINK_TOPIC)
     }
 
     /// The epoch that the sink's receiver is at, if any, and its rows.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use seamline_core::catalog::Relation;
-use seamline_core::{Catalog, RelationId, Result};
+use seamline_core::{Catalog, Result};
 
 use super::conversion;
 use super::key::Key;
 use super::statements::{self, Statements};
 use crate::postgres::connection::Connection;
+use crate::sink::input;
 
 /// What follows from the receiving table's definition.
 pub struct Layout {
@@ -28,12 +29,6 @@ impl Layout {
         let misfit = conversion::find_misfit(sink, &types)?;
         Ok(Self { statements: Statements::new(table, sink, key, misfit, has_own_data), has_own_columns })
     }
-}
-
-/// The relation that a sink reads, and the indices of the columns that it sends.
-pub fn input(sink: &Relation) -> (RelationId, Vec<usize>) {
-    let read = &sink.sql().expect("a sink has a query").references[0];
-    (read.relation, read.columns.iter().map(|(index, _)| *index).collect())
 }
 
 /// The places, among a sink's columns, of the primary key of the table that it reads. A view has none.

@@ -1,4 +1,4 @@
-//! Sinks: keep a table in a PostgreSQL database equal to a table or a view here.
+//! Sinks to PostgreSQL: keep a table there equal to a table or a view here.
 //!
 //! > The receiver has exactly the relation's rows at the position that it records for the sink, or the sink is `down`.
 //!
@@ -17,25 +17,18 @@ mod receiver;
 mod statements;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use seamline_core::catalog::Relation;
-use seamline_core::cluster::{Cluster, Command, Snapshot};
-use seamline_core::subscription::Retention;
-use seamline_core::{RelationId, Result, SqlState};
+use seamline_core::cluster::{Cluster, Snapshot};
+use seamline_core::{RelationId, Result};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub use self::claim::define;
-use self::layout::input;
-use self::receiver::{Receiver, Record, Refusal};
+use self::receiver::{Receiver, Record};
 use super::settings::Database;
 use crate::job::{Job, RETRY_AFTER, contained};
-
-/// For how long a receiver can be away, and still be sent only what it has missed.
-const RETENTION: Duration = Duration::from_secs(600);
-/// How long to wait for news of a commit before asking the log, as a worker that is cut off hears none.
-const QUIET: Duration = Duration::from_secs(5);
+use crate::sink::{Destination, changes_since, input, session};
 
 #[derive(Serialize, Deserialize)]
 struct Settings {
@@ -50,72 +43,50 @@ struct Settings {
     session: String,
 }
 
-pub async fn run(job: Job, cluster: Arc<dyn Cluster>, sink: RelationId) {
-    let mut refusal = None;
+pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
+    let (job, mut refusal) = (&job, None);
+    let report = &|trouble: &_| job.report(id, Some(trouble));
     loop {
-        if let Err(error) = contained(session(&job, &*cluster, sink, &mut refusal)).await {
-            job.report(sink, Some(&error));
+        let refusal = &mut refusal;
+        let connect = move |sink: Arc<Relation>, snapshot: Arc<dyn Snapshot>| {
+            let catalog = snapshot.catalog().clone();
+            async move {
+                let settings = job.vault.open(&sink.sink.as_ref().expect("a sink").settings)?;
+                let receiver = Receiver::connect(settings, &sink, catalog, report, refusal).await?;
+                Ok(Transactions { receiver, record: None })
+            }
+        };
+        if let Err(error) = contained(session(job, &*cluster, id, connect)).await {
+            report(&error);
         }
         sleep(RETRY_AFTER).await;
     }
 }
 
-/// Sends commit after commit over one connection.
-async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId, refusal: &mut Option<Refusal>) -> Result<()> {
-    let Some(sink) = job.source_writer.snapshot().await?.catalog().get(id).cloned() else { return Ok(()) };
-    let destination = sink.sink.as_deref().expect("a sink");
-    if destination.owner != job.vault.owner().await? {
-        return Err(
-            SqlState::NOT_READY.error("the sink belongs to the cluster that this one is a copy of; create it anew")
-        );
-    }
-    // Before the receiver is tried, so that the changes are kept while it is down.
-    let catalog = retained(cluster, id).await?.catalog().clone();
-    let report = |trouble: &_| job.report(id, Some(trouble));
-    let mut receiver =
-        Receiver::connect(job.vault.open(&destination.settings)?, &sink, catalog, &report, refusal).await?;
-    loop {
-        let record = receiver.begin().await?;
-        // Only now, so that no other worker can have recorded a later commit of this history.
-        let snapshot = retained(cluster, id).await?;
-        let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
-        if advance(&mut receiver, record, &*snapshot, &sink).await? {
-            job.report(id, None);
-        }
-        let epoch = snapshot.epoch();
-        drop(snapshot);
-        let _ = timeout(QUIET, cluster.commit_after(epoch)).await;
-    }
-}
-
-/// Ends the transaction that has locked `record`, and returns whether that has brought the receiver to `snapshot`.
-/// If not, the reason has been reported.
-async fn advance(
-    receiver: &mut Receiver<'_>,
+/// Has the receiver take each commit in one transaction.
+struct Transactions<'a> {
+    receiver: Receiver<'a>,
+    /// What the present one has locked.
     record: Option<Record>,
-    snapshot: &dyn Snapshot,
-    sink: &Relation,
-) -> Result<bool> {
-    let (relation, columns) = input(sink);
-    let mut from = record.filter(|record| snapshot.lineage().contains(record.position));
-    let mut change_feed = snapshot.change_feed(relation, from.map(|record| record.position.epoch)).await;
-    if change_feed.as_ref().is_err_and(|error| error.state == SqlState::SNAPSHOT_TOO_OLD) {
-        (from, change_feed) = (None, snapshot.change_feed(relation, None).await);
-    }
-    match change_feed {
-        Ok(change_feed) => {
-            receiver.apply(from, change_feed, &columns, snapshot.lineage().position().expect("a commit")).await
-        }
-        Err(error) => receiver.roll_back(&error).await.map(|()| false),
-    }
 }
 
-/// The latest commit, after any renewal that was due of the lease on the changes that a sink reads.
-async fn retained(cluster: &dyn Cluster, sink: RelationId) -> Result<Arc<dyn Snapshot>> {
-    let snapshot = cluster.snapshot().await?;
-    let Some((relation, _)) = snapshot.catalog().get(sink).map(|sink| input(sink)) else { return Ok(snapshot) };
-    let held = snapshot.catalog().retentions().get(&relation);
-    let Some(renewal) = Retention::renewal(held, RETENTION, snapshot.uptime()) else { return Ok(snapshot) };
-    cluster.command(Command::Retain(relation, renewal)).await?;
-    cluster.snapshot().await
+impl Destination for Transactions<'_> {
+    async fn begin(&mut self) -> Result<()> {
+        self.record = self.receiver.begin().await?;
+        Ok(())
+    }
+
+    async fn advance(&mut self, snapshot: &Arc<dyn Snapshot>, sink: &Arc<Relation>) -> Result<bool> {
+        let (relation, columns) = input(sink);
+        let (from, change_feed) =
+            match changes_since(&**snapshot, relation, self.record.map(|it| it.position)).await.transpose() {
+                Some(changes) => (self.record, changes),
+                None => (None, snapshot.change_feed(relation, None).await),
+            };
+        let position = snapshot.lineage().position().expect("a commit");
+        match change_feed {
+            Ok(change_feed) => self.receiver.apply(from, change_feed, &columns, position).await,
+            Err(error) => self.receiver.roll_back(&error).await.map(|()| false),
+        }
+    }
 }

@@ -429,6 +429,10 @@ impl<'a> Binder<'a> {
             let Some(sink) = &mut relation.sink else {
                 return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a sink", relation.name)));
             };
+            refuse([(
+                sink.connector == "kafka",
+                "ALTER SINK of a sink to Kafka, which can be dropped and created again under its name,",
+            )])?;
             if !Sink::COLUMN_OPTIONS.contains(&&**option) {
                 let known = Sink::COLUMN_OPTIONS.join(" and ");
                 return Err(SqlState::INVALID_ARGUMENT.error(format!("only a sink's {known} can be altered")));

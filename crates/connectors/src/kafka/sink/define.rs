@@ -1,0 +1,113 @@
+//! `CREATE SINK` to Kafka.
+//!
+//! A sink deletes the keys that its relation lacks. So it takes only a topic that is empty, or that a sink of its name has written.
+
+use futures::executor::block_on;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use seamline_core::catalog::Relation;
+use seamline_core::source::{Secret, Sink};
+use seamline_core::{Catalog, Result, SqlState};
+use seamline_sql::Type;
+use tokio_util::sync::CancellationToken;
+
+use super::format::SinkFormat;
+use super::settings::{Signature, SinkSettings};
+use super::topic::{Ranges, Topic};
+use crate::kafka::brokers::{Complaints, TIMEOUT, connect};
+use crate::kafka::define::CONNECTOR;
+use crate::kafka::settings::Settings as Connection;
+use crate::kafka::share::MIN_FETCH_BYTES;
+use crate::kafka::thread;
+use crate::options::{Options, invalid};
+use crate::vault::Vault;
+
+/// The options that a sink shares with a table: those that are shown, and those that are not.
+const SHOWN: [&str; 6] = ["brokers", "topic", "security_protocol", "sasl_mechanism", "sasl_username", "ssl_ca"];
+const SECRET: [&str; 4] = ["sasl_password", "ssl_certificate", "ssl_key", "ssl_key_password"];
+/// As a number of partitions or of replicas.
+const BROKERS_DEFAULT: i32 = -1;
+
+/// Gives a sink its destination. It creates the topic, unless that exists.
+pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<()> {
+    let given = [&SHOWN.map(|name| (name, options.text(name)))[..], &SECRET.map(|name| (name, options.secret(name)))];
+    let given = given.concat().into_iter().filter_map(|(name, value)| Some((name.into(), Secret(value?))));
+    let connection = Connection::new(&sink.name, &mut Options::new(given.collect())?)?;
+    options.choice("format", &["json", "upsert-json"])?;
+    options.required(Sink::PRIMARY_KEY)?;
+    options.no_more()?;
+    let signature = Signature { created_at: chrono::Utc::now().timestamp_micros(), name: sink.name.clone() };
+    let settings = SinkSettings { connection: connection.clone(), format: SinkFormat::Json, signature };
+    let (settings, owner) = (vault.seal(&settings, options.has_secrets())?, vault.owner().await?);
+    sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
+    check_key(sink)?;
+
+    let topic = connection.topic.clone();
+    if let Some((_, other)) = catalog.iter().find(|(_, other)| address(other) == address(sink)) {
+        return Err(invalid(format!("the sink \"{}\" already writes to topic \"{topic}\"", other.name)));
+    }
+    let name = sink.name.clone();
+    let open = move || Topic::new(connection, CancellationToken::new());
+    thread::spawn(open, move |topic| claim(topic, &name))?.await.map_err(|error| invalid(error.message))
+}
+
+/// The options of a sink that say where its topic is.
+fn address(relation: &Relation) -> Vec<&(String, String)> {
+    let options = relation.sink.iter().flat_map(|sink| &sink.options);
+    options.filter(|(name, _)| name == "brokers" || name == "topic").collect()
+}
+
+fn check_key(sink: &Relation) -> Result<()> {
+    let key = sink.sink_columns(Sink::PRIMARY_KEY)?;
+    for (index, &place) in key.iter().enumerate() {
+        let column = &sink.columns[place];
+        if key[..index].contains(&place) {
+            return Err(invalid(format!("the primary_key names \"{}\" twice", column.name)));
+        } else if matches!(Type::of(column), Type::Json | Type::Jsonb) {
+            return Err(invalid(format!(
+                "\"{}\" is JSON, and can't be in the primary_key; cast it to text",
+                column.name
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Creates the topic, or checks that its first message is of a sink with this name.
+fn claim(topic: &Topic, name: &str) -> Result<()> {
+    let (bounds, settings) = (topic.brokers.bounds()?, &topic.brokers.settings);
+    if bounds.ends.is_empty() {
+        return create(settings);
+    }
+    let all =
+        Ranges::from_iter(bounds.ends.iter().map(|(partition, &end)| (*partition, bounds.starts[partition]..end)));
+    let mut first = None;
+    let read = topic.read(&all, |found| {
+        first = Some(found.signature.and_then(Signature::parse));
+        Err(SqlState::POSTPONED.error("one message is enough"))
+    });
+    match first {
+        None => read.map(drop),
+        Some(Some(writer)) if writer.name == name => Ok(()),
+        Some(writer) => Err(invalid(format!(
+            "topic \"{}\" has messages of {}, whose keys this sink would delete",
+            settings.topic,
+            writer.map_or("another producer".into(), |writer| format!("a sink named \"{}\"", writer.name))
+        ))),
+    }
+}
+
+fn create(settings: &Connection) -> Result<()> {
+    let admin: AdminClient<Complaints> = connect(settings.client(MIN_FETCH_BYTES))?;
+    let topic = NewTopic::new(&settings.topic, BROKERS_DEFAULT, TopicReplication::Fixed(BROKERS_DEFAULT));
+    let options = AdminOptions::new().request_timeout(Some(2 * TIMEOUT)).operation_timeout(Some(TIMEOUT));
+    let reason = match block_on(admin.create_topics([&topic.set("cleanup.policy", "compact")], &options)) {
+        Ok(results) => results.into_iter().find_map(|result| Some(result.err()?.1.to_string())),
+        Err(error) => Some(error.to_string()),
+    };
+    reason.map_or(Ok(()), |reason| {
+        Err(invalid(format!(
+            "topic \"{}\" does not exist, and could not be created ({reason}); create it, with cleanup.policy=compact",
+            settings.topic
+        )))
+    })
+}

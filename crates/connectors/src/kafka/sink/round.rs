@@ -1,0 +1,360 @@
+//! One round of a sink: from a checkpoint to a commit.
+//!
+//! The changes since, and the messages that are read back, only tell which keys to look at. What is sent for those is read from
+//! the relation at the commit. So a key gets at most one message in a round, which no retry can reorder, and a key that
+//! two rows have is noticed.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, take_record_batch};
+use futures::{TryStreamExt, stream};
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::expr::{Pin, Selection};
+use seamline_core::ipc::batch_of;
+use seamline_core::source::Sink;
+use seamline_core::source_writer::SourceWriter;
+use seamline_core::subscription::ChangeFeedEvent;
+use seamline_core::{Error, Position, RelationId, Result, SqlState};
+use seamline_sql::Type;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::checkpoint::Checkpoint;
+use super::format::{Encoder, Field};
+use super::ledger::{Entry, Hash, Ledger, hash};
+use super::producer::{Producer, partition_of};
+use super::settings::{Signature, SinkSettings};
+use super::topic::{Found, Ranges, Reached, Topic, check_wanted};
+use crate::job::DOWN;
+use crate::kafka::brokers::{Bounds, Offsets};
+use crate::sink::{ChangeFeed, changes_since, input};
+
+const UNIQUE_VIOLATION: SqlState = SqlState::new("23505");
+/// The most keys that a read looks up. For more it scans.
+const MAX_LOOKUPS: usize = 100_000;
+const MAX_LOOKUP_BYTES: usize = 8 << 20;
+
+/// A sink's clients, and what they have learnt in earlier rounds.
+pub struct Sender {
+    settings: SinkSettings,
+    topic: Topic,
+    producer: Producer,
+    waiter: Waiter,
+    generation: Arc<dyn SourceWriter>,
+    /// Why the sink has given way, if it has.
+    superseded: Option<Error>,
+}
+
+/// Waits for the cluster, on a thread outside its runtime.
+#[derive(Clone)]
+struct Waiter(Handle, CancellationToken);
+
+impl Waiter {
+    fn wait<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let Self(runtime, stopped) = self;
+        let output = runtime.block_on(stopped.run_until_cancelled(future));
+        check_wanted(stopped).and_then(|()| output.expect("it wasn't cancelled"))
+    }
+}
+
+impl Sender {
+    pub fn new(
+        settings: SinkSettings,
+        runtime: Handle,
+        generation: Arc<dyn SourceWriter>,
+        stopped: CancellationToken,
+    ) -> Result<Self> {
+        let topic = Topic::new(settings.connection.clone(), stopped.clone())?;
+        let (producer, waiter) = (Producer::new(&settings, stopped.clone())?, Waiter(runtime, stopped));
+        Ok(Self { settings, topic, producer, waiter, generation, superseded: None })
+    }
+
+    /// Brings the topic to `snapshot`, unless that shows that the checkpoint must be doubted.
+    pub fn advance(
+        &mut self,
+        from: Option<Checkpoint>,
+        snapshot: &dyn Snapshot,
+        sink: &Relation,
+    ) -> Result<Checkpoint> {
+        self.superseded.clone().map_or(Ok(()), Err)?;
+        // What a failed round has sent is read back.
+        self.producer.flush()?;
+        let (topic_id, Bounds { starts, ends }) = self.topic.survey()?;
+        let of_this_topic = from.as_ref().filter(|it| it.topic_id == topic_id && it.partitions as usize <= ends.len());
+        let partitions = of_this_topic.map_or(ends.len() as u32, |it| it.partitions);
+        let accounted = of_this_topic.filter(|it| !it.is_doubted).map(|it| &it.offsets);
+        if !accounted.map_or(Ok(false), |accounted| self.topic.has_lost(accounted, &ends))? {
+            let start = |partition| accounted.unwrap_or(&starts).get(partition).copied().unwrap_or(0);
+            let ranges = ends.iter().map(|(partition, &end)| (*partition, start(partition)..end)).collect();
+            let round = Round::new(self, snapshot, sink, partitions, accounted.is_none())?;
+            if let Some(offsets) = round.run(from.as_ref().map(|it| it.position), &ranges)? {
+                let position = snapshot.lineage().position().expect("a commit");
+                return Ok(Checkpoint { position, offsets, topic_id, partitions, is_doubted: false });
+            }
+        }
+        Ok(Checkpoint { is_doubted: true, ..from.ok_or_else(|| DOWN.error("the topic has lost messages"))? })
+    }
+}
+
+/// What a round knows of a key that may need a message.
+#[derive(Default)]
+struct Candidate {
+    key: Box<[u8]>,
+    /// The sum of the hashes of the rows that it has gained, less those that it has lost.
+    change: Hash,
+    /// The hash of the value of its last message, if that was read back.
+    found: Option<Hash>,
+    /// The other partitions than its own in which it has messages, and whether the last one there has a value.
+    misplaced: Vec<(i32, bool)>,
+    has_row: bool,
+}
+
+/// No value's hash.
+const TOMBSTONE: Hash = Hash::MAX;
+
+impl Candidate {
+    fn new(key: &[u8]) -> Self {
+        Self { key: key.into(), ..Self::default() }
+    }
+
+    /// Whether it needs a message with this value. Unless the round `is_full`, a key that wasn't read back was right before its changes.
+    fn needs(&self, value: Hash, is_full: bool) -> bool {
+        !self.misplaced.is_empty() || self.found.map_or(self.change != 0 || is_full, |found| found != value)
+    }
+}
+
+impl Entry for Candidate {
+    fn heap_bytes(&self) -> usize {
+        self.key.len()
+    }
+}
+
+struct Round<'a> {
+    sender: &'a mut Sender,
+    snapshot: &'a dyn Snapshot,
+    relation: RelationId,
+    /// The relation's columns that are sent.
+    columns: Vec<usize>,
+    /// The places of the key among those.
+    key: Vec<usize>,
+    key_fields: Vec<Field>,
+    keys: Box<dyn Encoder>,
+    values: Box<dyn Encoder>,
+    partitions: u32,
+    epoch: String,
+    /// Whether it compares all rows with the whole topic.
+    is_full: bool,
+}
+
+impl<'a> Round<'a> {
+    fn new(
+        sender: &'a mut Sender,
+        snapshot: &'a dyn Snapshot,
+        sink: &Relation,
+        partitions: u32,
+        is_full: bool,
+    ) -> Result<Self> {
+        let ((relation, columns), key) = (input(sink), sink.sink_columns(Sink::PRIMARY_KEY)?);
+        let stored = &snapshot.catalog().get(relation).expect("a sink's relation").columns;
+        let types = columns.iter().map(|&column| Type::of(&stored[column]));
+        let fields = Vec::from_iter(sink.columns.iter().zip(types).map(|(it, ty)| Field { name: it.name.clone(), ty }));
+        let key_fields = pick(&fields, &key);
+        let [keys, values] = sender.settings.format.encoders([&key_fields, &fields]);
+        let epoch = snapshot.epoch().to_string();
+        Ok(Self { sender, snapshot, relation, columns, key, key_fields, keys, values, partitions, epoch, is_full })
+    }
+
+    /// Sends what has changed `since` a position, unless the messages in `ranges` have it already, and undoes what those have wrong.
+    /// Returns the offsets that are then accounted for, or none if a full round must follow.
+    ///
+    /// A full round has a use for the changes too: consumers may know of keys whose messages have since expired.
+    fn run(mut self, since: Option<Position>, ranges: &Ranges) -> Result<Option<Offsets>> {
+        let waiter = self.sender.waiter.clone();
+        if self.is_full {
+            self.check_unique()?;
+        }
+        if ranges.values().any(|range| !range.is_empty()) {
+            // Those may be a successor's messages, which must stand.
+            waiter.wait(self.sender.generation.snapshot())?;
+        }
+        let (mut ledger, mut offsets) = (Ledger::new(), Offsets::new());
+        loop {
+            let changes = waiter.wait(changes_since(self.snapshot, self.relation, since))?;
+            if changes.is_none() && !self.is_full {
+                return Ok(None);
+            }
+            let reached = self.read_back(ranges, &mut ledger)?;
+            if !reached.is_whole && !self.is_full {
+                return Ok(None);
+            }
+            for (partition, offset) in reached.offsets {
+                offsets.entry(partition).and_modify(|least| *least = offset.min(*least)).or_insert(offset);
+            }
+            let selection = changes.map(|changes| self.note_changes(changes, &mut ledger)).transpose()?;
+            self.send(selection.filter(|_| !self.is_full).unwrap_or_default(), &mut ledger)?;
+            if !ledger.next_slice() {
+                break;
+            }
+        }
+        for (partition, runs) in self.sender.producer.flush()? {
+            let offset = offsets.entry(partition).or_default();
+            for run in runs {
+                if run.start < *offset {
+                    return Ok(None);
+                } else if run.start == *offset {
+                    *offset = run.end;
+                }
+            }
+        }
+        Ok(Some(offsets))
+    }
+
+    /// Notes the last message of each key in `ranges`.
+    fn read_back(&mut self, ranges: &Ranges, ledger: &mut Ledger<Candidate>) -> Result<Reached> {
+        let Sender { topic, settings: SinkSettings { signature: own, .. }, superseded, .. } = &mut *self.sender;
+        let own_header = own.to_string();
+        topic.read(ranges, |Found { partition, key, value, signature }| {
+            let other = signature.filter(|&it| it != own_header.as_bytes()).and_then(Signature::parse);
+            if let Some(Signature { name, .. }) = other.filter(|other| other > own) {
+                let reason = format!("the newer sink \"{name}\" has taken over its topic; drop this one");
+                return Err(superseded.insert(SqlState::NOT_READY.error(reason)).clone());
+            }
+            let Some(key) = key else { return Ok(()) };
+            let Some(candidate) = ledger.entry(hash(key), || Candidate::new(key)) else { return Ok(()) };
+            if partition == partition_of(key, self.partitions) {
+                candidate.found = Some(value.map_or(TOMBSTONE, hash));
+            } else {
+                candidate.misplaced.retain(|&(other, _)| other != partition);
+                candidate.misplaced.push((partition, value.is_some()));
+            }
+            Ok(())
+        })
+    }
+
+    /// Notes the keys that have changed. Returns a selection that has at least the rows of all keys in the ledger.
+    fn note_changes(&mut self, mut change_feed: ChangeFeed, ledger: &mut Ledger<Candidate>) -> Result<Selection> {
+        // The keys that were read back are known only by their bytes, and so can't be looked up.
+        let (mut lookups, mut count, mut bytes) = (ledger.entries.is_empty().then(Vec::new), 0, 0);
+        while let Some(event) = self.sender.waiter.wait(change_feed.try_next())? {
+            let ChangeFeedEvent::Changes(_, changes) = event else { continue };
+            let (columns, mut firsts) = (pick(&changes.columns, &self.columns), Vec::new());
+            let key_columns = pick(&columns, &self.key);
+            for (row, &weight) in changes.weights.iter().enumerate() {
+                let key = self.keys.encode(&key_columns, row)?;
+                let first = || {
+                    firsts.push(row as u32);
+                    (count, bytes) = (count + 1, bytes + key.len());
+                    Candidate::new(key)
+                };
+                let Some(candidate) = ledger.entry(hash(key), first) else { continue };
+                // A row that can't be encoded may be gone by now. If it isn't, sending it fails.
+                let value = self.values.encode(&columns, row).map_or_else(|_| rand::random(), hash);
+                candidate.change = candidate.change.wrapping_add(value.wrapping_mul(weight as Hash));
+            }
+            lookups.take_if(|_| count > MAX_LOOKUPS || bytes > MAX_LOOKUP_BYTES);
+            if let Some(lookups) = lookups.as_mut().filter(|_| !firsts.is_empty()) {
+                lookups.push(take_record_batch(&batch_of(key_columns, changes.len()), &UInt32Array::from(firsts))?);
+            }
+        }
+        let Some(lookups @ [first, ..]) = lookups.as_deref() else { return Ok(Selection::default()) };
+        let keys = concat_batches(first.schema_ref(), lookups)?;
+        let pin = |(&place, values): (&usize, &ArrayRef)| Pin {
+            column: self.columns[place],
+            values: batch_of(vec![values.clone()], values.len()),
+        };
+        let pins = self.key.iter().zip(keys.columns()).map(pin).collect();
+        Ok(Selection { pins, pins_are_keys: true, ..Selection::default() })
+    }
+
+    /// Sends what the ledger's keys need. A full round also sends the other rows in the ledger's slice.
+    fn send(&mut self, selection: Selection, ledger: &mut Ledger<Candidate>) -> Result<()> {
+        if !self.is_full && ledger.entries.is_empty() {
+            return Ok(());
+        }
+        for Candidate { key, misplaced, .. } in ledger.entries.values() {
+            for &(partition, _) in misplaced.iter().filter(|(_, has_value)| *has_value) {
+                self.sender.producer.send(partition, key, None, &self.epoch)?;
+            }
+        }
+        self.scan(selection, self.columns.clone(), |this, rows| {
+            let key_columns = pick(rows.columns(), &this.key);
+            for row in 0..rows.num_rows() {
+                let key = this.keys.encode(&key_columns, row)?;
+                let key_hash = hash(key);
+                let is_due = this.is_full && ledger.covers(key_hash);
+                let mut candidate = ledger.entries.get_mut(&key_hash);
+                if candidate.is_none() && !is_due {
+                    continue;
+                } else if candidate.as_mut().is_some_and(|it| std::mem::replace(&mut it.has_row, true)) {
+                    return Err(this.repeated(&key_columns, row));
+                }
+                let value = this.values.encode(rows.columns(), row)?;
+                if candidate.is_none_or(|it| it.needs(hash(value), this.is_full)) {
+                    this.sender.producer.send(partition_of(key, this.partitions), key, Some(value), &this.epoch)?;
+                }
+            }
+            Ok(())
+        })?;
+        for Candidate { key, .. } in
+            ledger.entries.values().filter(|it| !it.has_row && it.needs(TOMBSTONE, self.is_full))
+        {
+            self.sender.producer.send(partition_of(key, self.partitions), key, None, &self.epoch)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if any two rows have the same key.
+    fn check_unique(&mut self) -> Result<()> {
+        let columns = pick(&self.columns, &self.key);
+        let primary_key = self.snapshot.catalog().get(self.relation).map_or(&[][..], |it| it.key());
+        if !primary_key.is_empty() && primary_key.iter().all(|column| columns.contains(column)) {
+            return Ok(());
+        }
+        let mut ledger = Ledger::new();
+        loop {
+            self.scan(Selection::default(), columns.clone(), |this, keys| {
+                for row in 0..keys.num_rows() {
+                    let mut is_first = false;
+                    let entry = ledger.entry(hash(this.keys.encode(keys.columns(), row)?), || is_first = true);
+                    if entry.is_some() && !is_first {
+                        return Err(this.repeated(keys.columns(), row));
+                    }
+                }
+                Ok(())
+            })?;
+            if !ledger.next_slice() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn scan(
+        &mut self,
+        selection: Selection,
+        columns: Vec<usize>,
+        mut visit: impl FnMut(&mut Self, RecordBatch) -> Result<()>,
+    ) -> Result<()> {
+        let streams =
+            self.sender.waiter.wait(self.snapshot.read(Read { relation: self.relation, selection, columns }))?;
+        let mut batches = stream::select_all(streams);
+        while let Some(batch) = self.sender.waiter.wait(batches.try_next())? {
+            visit(self, batch)?;
+        }
+        Ok(())
+    }
+
+    fn repeated(&self, key_columns: &[ArrayRef], row: usize) -> Error {
+        let text = |(field, values): (&Field, &ArrayRef)| field.ty.to_text(values, row).unwrap_or("NULL".into());
+        UNIQUE_VIOLATION.error(format!(
+            "several rows have the primary_key ({})=({:.200}); the sink goes on when only one has",
+            Vec::from_iter(self.key_fields.iter().map(|field| &*field.name)).join(", "),
+            Vec::from_iter(self.key_fields.iter().zip(key_columns).map(text)).join(", ")
+        ))
+    }
+}
+
+fn pick<T: Clone>(all: &[T], places: &[usize]) -> Vec<T> {
+    places.iter().map(|&place| all[place].clone()).collect()
+}

@@ -1,0 +1,43 @@
+//! What a Kafka sink keeps in the catalog, and how it signs its messages.
+
+use std::ffi::CStr;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::format::SinkFormat;
+use crate::kafka::settings::Settings as Connection;
+
+/// The header that has the committed epoch at which a message was its key's row, in decimal.
+pub const EPOCH_HEADER: &CStr = c"seamline-epoch";
+/// The header that has a [`Signature`].
+pub const SINK_HEADER: &CStr = c"seamline-sink";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SinkSettings {
+    /// The topic, and how to reach its brokers.
+    pub connection: Connection,
+    pub format: SinkFormat,
+    pub signature: Signature,
+}
+
+/// Says which sink has sent a message. Of two that meet in a topic, the older gives way, or each would undo the other's messages for ever.
+#[derive(Clone, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct Signature {
+    /// In microseconds since 1970.
+    pub created_at: i64,
+    pub name: String,
+}
+
+impl Signature {
+    pub fn parse(header: &[u8]) -> Option<Self> {
+        let (name, created_at) = str::from_utf8(header).ok()?.rsplit_once('/')?;
+        Some(Self { created_at: created_at.parse().ok()?, name: name.into() })
+    }
+}
+
+impl fmt::Display for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.name, self.created_at)
+    }
+}

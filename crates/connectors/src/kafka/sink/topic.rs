@@ -1,0 +1,159 @@
+//! A sink's topic, as a consumer sees it. Every call blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use rdkafka::consumer::Consumer as _;
+use rdkafka::error::KafkaError;
+use rdkafka::message::BorrowedMessage;
+use rdkafka::{Message, Offset};
+use seamline_core::{Result, SqlState};
+use tokio_util::sync::CancellationToken;
+
+use super::settings::SINK_HEADER;
+use crate::job::DOWN;
+use crate::kafka::brokers::{Bounds, Brokers, Offsets, connect};
+use crate::kafka::native::header_of;
+use crate::kafka::packed::{Packed, Unpacked};
+use crate::kafka::settings::Settings;
+use crate::kafka::share;
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long to wait for more, once all that was asked for has come. Not every broker tells truly where a partition ends.
+const SETTLE_AFTER: Duration = Duration::from_millis(300);
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Offsets, by partition.
+pub type Ranges = BTreeMap<i32, Range<u64>>;
+
+/// A message that has been read back.
+pub struct Found<'a> {
+    pub partition: i32,
+    pub key: Option<&'a [u8]>,
+    pub value: Option<&'a [u8]>,
+    /// Its [`SINK_HEADER`].
+    pub signature: Option<&'a [u8]>,
+}
+
+/// How a read has ended.
+pub struct Reached {
+    /// The offsets behind those that were read.
+    pub offsets: Offsets,
+    /// Whether there was a message at each offset. If not, some were deleted or lost.
+    pub is_whole: bool,
+}
+
+pub struct Topic {
+    pub brokers: Brokers,
+    /// The partitions that seemed to end too early when last asked: the offsets that each lacked, and whether those were looked for.
+    short: BTreeMap<i32, (Range<u64>, bool)>,
+    stopped: CancellationToken,
+}
+
+/// Fails if the sink's job has ended.
+pub fn check_wanted(stopped: &CancellationToken) -> Result<()> {
+    if stopped.is_cancelled() { Err(SqlState::UNAVAILABLE.error("the sink has been stopped")) } else { Ok(()) }
+}
+
+impl Topic {
+    pub fn new(settings: Settings, stopped: CancellationToken) -> Result<Self> {
+        let mut config = settings.client(share::fetch_bytes());
+        // An open transaction of another's would hide the sink's own messages. A jump of the offsets is noticed.
+        config.set("isolation.level", "read_uncommitted").set("auto.offset.reset", "earliest");
+        Ok(Self { brokers: Brokers { client: connect(config)?, settings }, short: BTreeMap::new(), stopped })
+    }
+
+    /// Its id, if it has one, and its partitions' bounds.
+    pub fn survey(&self) -> Result<(Option<String>, Bounds)> {
+        // Even an idle client has events, which would pile up.
+        drop(self.brokers.client.poll(Duration::ZERO));
+        let bounds = self.brokers.bounds()?;
+        if bounds.ends.is_empty() {
+            let topic = &self.brokers.settings.topic;
+            return Err(DOWN.error(format!("topic \"{topic}\" does not exist; create it, with cleanup.policy=compact")));
+        }
+        Ok((self.brokers.id(self.brokers.survey()?.leader)?, bounds))
+    }
+
+    /// Whether a partition is found to have lost messages that were `accounted` for.
+    ///
+    /// One that `ends` too early may only have a broker that counts badly. The offset of the next message that is sent will tell.
+    /// If none has been since the last call, the last one is looked for, once.
+    pub fn has_lost(&mut self, accounted: &Offsets, ends: &Offsets) -> Result<bool> {
+        let (before, mut lasts) = (std::mem::take(&mut self.short), Ranges::new());
+        for (&partition, &end) in ends {
+            let lacking = end..accounted.get(&partition).copied().unwrap_or(0);
+            let was_sought = before.get(&partition).filter(|it| it.0 == lacking).map(|it| it.1);
+            if was_sought == Some(false) {
+                lasts.insert(partition, lacking.end - 1..lacking.end);
+            }
+            self.short.extend((!lacking.is_empty()).then_some((partition, (lacking, was_sought.is_some()))));
+        }
+        Ok(!self.read(&lasts, |_| Ok(()))?.is_whole)
+    }
+
+    /// Visits the messages in these ranges, and perhaps some behind them, in each partition's order.
+    pub fn read(&self, ranges: &Ranges, mut visit: impl FnMut(Found) -> Result<()>) -> Result<Reached> {
+        let mut reached = Reached { offsets: ranges.iter().map(|(&at, it)| (at, it.start)).collect(), is_whole: true };
+        let unread = ranges.iter().filter(|(_, range)| !range.is_empty());
+        let starts = Vec::from_iter(unread.map(|(&at, range)| (at, Offset::Offset(range.start as i64))));
+        if starts.is_empty() {
+            return Ok(reached);
+        }
+        let (client, mut open) = (&self.brokers.client, BTreeSet::from_iter(starts.iter().map(|it| it.0)));
+        client.assign(&self.brokers.list(starts)).map_err(|error| self.brokers.down(error))?;
+        let (mut heard_at, mut complaint) = (Instant::now(), None);
+        let mut poll_all = || loop {
+            check_wanted(&self.stopped)?;
+            match client.poll(POLL_TIMEOUT) {
+                Some(Ok(message)) => {
+                    reached.take(&message, &mut visit)?;
+                    heard_at = Instant::now();
+                    continue;
+                }
+                Some(Err(KafkaError::PartitionEOF(partition))) => _ = open.remove(&partition),
+                Some(Err(error)) => complaint = Some(self.brokers.down(error)),
+                None => {}
+            }
+            let has_all = |partition: &i32| reached.offsets[partition] >= ranges[partition].end;
+            if open.is_empty() && ranges.keys().all(has_all)
+                || open.iter().all(has_all) && heard_at.elapsed() > SETTLE_AFTER
+            {
+                return Ok(());
+            } else if heard_at.elapsed() > READ_TIMEOUT {
+                let reason = complaint.take().map_or("the brokers don't answer".into(), |error| error.message);
+                return Err(DOWN.error(format!("the topic can't be read back: {reason}")));
+            }
+        };
+        let polled = poll_all();
+        client.unassign().map_err(|error| self.brokers.down(error)).and(polled)?;
+        for (partition, offset) in &mut reached.offsets {
+            reached.is_whole &= *offset >= ranges[partition].end;
+            *offset = ranges[partition].end.max(*offset);
+        }
+        Ok(reached)
+    }
+}
+
+impl Reached {
+    fn take(&mut self, message: &BorrowedMessage, visit: &mut impl FnMut(Found) -> Result<()>) -> Result<()> {
+        let partition = message.partition();
+        let Some(mut packed) = Packed::behind(message) else {
+            self.pass(partition, message.offset());
+            let signature = header_of(message, SINK_HEADER);
+            return visit(Found { partition, key: message.key(), value: message.payload(), signature });
+        };
+        let unreadable = |reason| DOWN.error(format!("partition {partition} can't be read back: {reason}"));
+        while let Some(next) = packed.next(self.offsets[&partition]).map_err(|error| unreadable(error.to_string()))? {
+            let Unpacked::Message(message) = next else { return Err(unreadable("a message is too large".into())) };
+            self.pass(partition, message.offset());
+            visit(Found { partition, key: message.key(), value: message.payload(), signature: None })?;
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self, partition: i32, offset: i64) {
+        self.is_whole &= self.offsets.insert(partition, offset as u64 + 1) == Some(offset as u64);
+    }
+}
