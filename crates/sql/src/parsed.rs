@@ -126,7 +126,7 @@ impl Parsed {
     pub fn reads_relations(&self) -> bool {
         let any = |_: &_| ControlFlow::Break(());
         let syntax = match &*self.syntax {
-            Syntax::CopyOut(rows, _) | Syntax::Declare { rows, .. } => rows,
+            Syntax::CopyOut(rows, _) | Syntax::Export { rows, .. } | Syntax::Declare { rows, .. } => rows,
             syntax => syntax,
         };
         match syntax {

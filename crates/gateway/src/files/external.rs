@@ -1,6 +1,6 @@
 //! The buckets and folders that `--external` opens to SQL.
 //!
-//! > No file is listed or read unless it lies in one of them, on the worker that does so, once all links are followed.
+//! > No file is listed, read or written unless it lies in one of them, on the worker that does so, once all links are followed.
 
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -21,14 +21,14 @@ use tokio::runtime::Handle;
 use super::pattern::Pattern;
 use crate::guard::compute;
 
-const UNDEFINED_FILE: SqlState = SqlState::new("58P01");
-const IO_ERROR: SqlState = SqlState::new("58030");
+pub(super) const UNDEFINED_FILE: SqlState = SqlState::new("58P01");
+pub(super) const IO_ERROR: SqlState = SqlState::new("58030");
 /// For how long a request that a bucket has failed is made again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many ranges of one object are fetched at once.
 const CONCURRENT_RANGES: usize = 16;
 
-/// The places in which `COPY` may read files. By default there are none.
+/// The places in which `COPY` may read and write files. By default there are none.
 #[derive(Clone, Default)]
 pub struct External(Vec<Root>);
 
@@ -40,7 +40,7 @@ struct Root {
 }
 
 #[derive(Clone)]
-enum Place {
+pub(super) enum Place {
     /// With its path, free of links.
     Folder(PathBuf),
     Bucket(Arc<dyn ObjectStore>),
@@ -78,7 +78,7 @@ impl External {
         urls.iter().map(root).collect::<Result<_>>().map(Self)
     }
 
-    fn place_of(&self, url: &str) -> Result<&Place> {
+    pub(super) fn place_of(&self, url: &str) -> Result<&Place> {
         let root = self
             .0
             .iter()
@@ -225,7 +225,7 @@ fn local_file(url: String, metadata: &fs::Metadata) -> File {
 }
 
 /// Where a path leads, unless that is out of `root`.
-fn inside(root: &Path, path: &str) -> Result<PathBuf> {
+pub(super) fn inside(root: &Path, path: &str) -> Result<PathBuf> {
     let target = fs::canonicalize(path).map_err(|error| of_disk(path, error))?;
     if target.starts_with(root) { Ok(target) } else { Err(forbidden(path)) }
 }
@@ -241,7 +241,7 @@ fn normalized(given: &str) -> Option<String> {
 }
 
 /// A URL as it is, or a path without links. Its last segments need not exist yet.
-fn resolved(url: &str) -> String {
+pub(super) fn resolved(url: &str) -> String {
     let path = Path::new(url);
     let resolve = |part: &Path| Some(fs::canonicalize(part).ok()?.join(path.strip_prefix(part).ok()?));
     let path = path.ancestors().filter(|_| path.is_absolute()).find_map(resolve);
@@ -257,11 +257,11 @@ fn key_of(url: &str) -> Option<&str> {
     Some(url.strip_prefix("s3://")?.split_once('/').unwrap_or_default().1)
 }
 
-fn key(url: &str) -> object_store::Result<object_store::path::Path> {
+pub(super) fn key(url: &str) -> object_store::Result<object_store::path::Path> {
     Ok(object_store::path::Path::parse(key_of(url).unwrap_or_default())?)
 }
 
-fn forbidden(url: &str) -> Error {
+pub(super) fn forbidden(url: &str) -> Error {
     SqlState::FORBIDDEN.error(format!(
         "\"{url}\" is not in a folder or a bucket that every worker was given with --external. To send a file of the client's, \
          use psql's \\copy"

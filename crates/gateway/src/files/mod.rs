@@ -1,10 +1,12 @@
-//! The files that `COPY` reads, from a bucket or a folder.
+//! The files that `COPY` reads and writes, in a bucket or a folder.
 //!
 //! A session [lists](external) them and [cuts](split) them into pieces. Each worker is given [tasks](task) of some pieces, which it
 //! [decodes](reader) and writes to a staging table.
 
 mod convert;
+mod export;
 mod external;
+mod new_file;
 mod pages;
 mod parquet;
 mod pattern;
@@ -13,7 +15,9 @@ mod split;
 mod task;
 mod text;
 
+pub use self::export::Encoder;
 pub use self::external::{External, File};
+pub use self::new_file::NewFile;
 pub use self::reader::{Plan, Reader};
 pub use self::split::{Piece, Split};
 pub use self::task::{Files, Task};

@@ -10,6 +10,7 @@ mod create_source;
 mod create_view;
 mod cursors;
 mod effects;
+mod export;
 mod held;
 mod interrupt;
 mod load;
@@ -327,6 +328,11 @@ impl Session {
             }
             Statement::CopyOut(rows, style) => {
                 return Ok(Response::CopyOut(self.read(*rows, snapshot, interrupt).await?, style));
+            }
+            Statement::Export(rows, path) => {
+                let (epoch, rows) = (snapshot.epoch(), self.read(*rows, snapshot, interrupt).await?);
+                let exporting = out_of_line(|| export::export(rows, epoch, &self.files.external, &path));
+                return Ok(Response::Done(counted(tag, interrupt.guard(exporting).await?)));
             }
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;

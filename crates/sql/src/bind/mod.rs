@@ -303,6 +303,7 @@ impl<'a> Binder<'a> {
                 let style = copy::style(options, copy::Copied::Out(fields))?;
                 Statement::CopyOut(Box::new(rows), style)
             }
+            Syntax::Export { rows, path, options } => copy::export(self.statement(rows)?, path, options)?,
             Syntax::Subscribe(name, since) => Statement::Subscribe(self.subscribe(name, since.as_deref())?),
             Syntax::Declare { name, hold, rows } => {
                 Statement::Declare { name: name.clone(), hold: *hold, rows: Box::new(self.statement(rows)?) }

@@ -76,6 +76,11 @@ pub enum Syntax {
     },
     /// Of a query or a subscription.
     CopyOut(Box<Syntax>, Vec<(String, Option<String>)>),
+    Export {
+        rows: Box<Syntax>,
+        path: String,
+        options: Vec<(String, Option<String>)>,
+    },
     Subscribe(ObjectName, Option<Box<ast::Expr>>),
     Declare {
         name: String,
@@ -445,11 +450,7 @@ impl<'a> Reader<'a> {
             let (table, columns) = (self.name()?, self.column_list()?);
             if self.eat("from stdin") {
                 return Ok(Syntax::Copy { table, columns, path: None, options: self.copy_options()? });
-            } else if matches!(
-                self.parser.peek_nth_token_ref(1).token,
-                Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_)
-            ) && self.eat("from")
-            {
+            } else if self.eat_before_path("from") {
                 return Ok(Syntax::Copy { table, columns, path: Some(self.value()?), options: self.copy_options()? });
             }
             let quoted = |name: &Ident| quote(&fold(name));
@@ -460,9 +461,18 @@ impl<'a> Reader<'a> {
         };
         match self.word(0).as_deref() {
             _ if self.eat("to stdout") => Ok(Syntax::CopyOut(Box::new(query), self.copy_options()?)),
-            Some("to" | "from") => Err(unsupported("COPY to a file, or with a program (psql's \\copy takes a file)")),
+            _ if self.eat_before_path("to") => {
+                Ok(Syntax::Export { rows: Box::new(query), path: self.value()?, options: self.copy_options()? })
+            }
+            Some("to" | "from") => Err(unsupported("COPY with a program (psql's \\copy takes one)")),
             _ => Err(self.unexpected()),
         }
+    }
+
+    /// Takes this word, if a string follows it.
+    fn eat_before_path(&mut self, word: &str) -> bool {
+        let next = &self.parser.peek_nth_token_ref(1).token;
+        matches!(next, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_)) && self.eat(word)
     }
 
     fn copy_options(&mut self) -> Result<Vec<(String, Option<String>)>> {

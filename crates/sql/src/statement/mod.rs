@@ -58,6 +58,8 @@ pub enum Statement {
     CopyFiles(CopyFiles),
     /// Send the client the rows of this query or subscription, as the data of a `COPY`.
     CopyOut(Box<Statement>, CopyStyle),
+    /// `COPY` of a query to this path, in Parquet.
+    Export(Box<Statement>, String),
     /// Follow a relation's changes.
     Subscribe(Subscription),
     /// Open a cursor.
@@ -165,7 +167,7 @@ impl Statement {
             Self::Returning(returning) if let Change::Insert(_, query, _) = &returning.mutation.0 => query,
             Self::Mutation(Mutation(Change::Joined(joined))) => &joined.query,
             Self::Verify(verification) => &verification.differences,
-            Self::CopyOut(rows, _) | Self::Declare { rows, .. } => return rows.scanned(),
+            Self::CopyOut(rows, _) | Self::Export(rows, _) | Self::Declare { rows, .. } => return rows.scanned(),
             _ => return Vec::new(),
         };
         let (mut found, mut open) = (Vec::new(), vec![&query.rel]);
@@ -182,7 +184,7 @@ impl Statement {
     pub fn only_reads(&self) -> bool {
         match self {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) | Self::Nothing => true,
-            Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => true,
+            Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) | Self::Export(..) => true,
             statement => matches!(statement, Self::Command(Command::Flush)),
         }
     }
@@ -194,7 +196,7 @@ impl Statement {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) | Self::Nothing => None,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => None,
             Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CreateView(_) | Self::Command(_) => None,
-            Self::CopyFiles(_) => Some(Need::Role(Role::Writer)),
+            Self::CopyFiles(_) | Self::Export(..) => Some(Need::Role(Role::Writer)),
             Self::CreateTableAs(table, _) => Some(Need::Creation(name::split(&table.name).0.into())),
             Self::RefreshTable(_) | Self::CreateSource { .. } | Self::CreateSink(..) | Self::AlterSource(..) => {
                 Some(Need::Role(Role::Admin))

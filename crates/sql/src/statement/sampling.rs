@@ -39,7 +39,9 @@ impl Reads {
             | Statement::CreateTableAs(_, query)
             | Statement::Explain(Explain::Query(query)) => reads.add_rel(&query.rel),
             Statement::Verify(verification) => reads.add_rel(&verification.query.rel),
-            Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return Self::of(rows),
+            Statement::CopyOut(rows, _) | Statement::Export(rows, _) | Statement::Declare { rows, .. } => {
+                return Self::of(rows);
+            }
             _ => {}
         }
         reads

@@ -32,7 +32,9 @@ impl Held {
         let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
         let (what, may_commit_data) = match statement {
             _ if self.is_empty() => return Ok(()),
-            Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return self.admit(rows, tag, catalog),
+            Statement::CopyOut(rows, _) | Statement::Export(rows, _) | Statement::Declare { rows, .. } => {
+                return self.admit(rows, tag, catalog);
+            }
             Statement::Command(Command::Flush) if self.is_implicit && tag == "FLUSH" => ("wait for a commit", true),
             Statement::Command(Command::Refresh(_)) if self.is_implicit => ("build a materialized view anew", true),
             Statement::Command(Command::HoldCommits(true)) if self.is_implicit => ("hold commits", false),

@@ -4,6 +4,7 @@ use seamline_core::{Result, SqlState};
 
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::read::Field;
+use crate::statement::Statement;
 use crate::statement::write::{CopyEncoding, CopyFormat, CopyStyle, Target};
 use crate::value::{array, parse_boolean};
 
@@ -47,14 +48,33 @@ fn encoding(name: &str) -> Result<CopyEncoding> {
     })
 }
 
-/// None for Parquet.
-pub fn style_of_files(path: &str, options: &[(String, Option<String>)], target: &Target) -> Result<Option<CopyStyle>> {
+fn is_parquet(path: &str, options: &[(String, Option<String>)]) -> Result<bool> {
     let is_parquet = match options.iter().find(|(name, _)| name == "format") {
         Some((_, format)) => format.as_deref() == Some("parquet"),
         None => path.ends_with(".parquet"),
     };
-    refuse([(is_parquet && options.iter().any(|(name, _)| name != "format"), "an option of COPY from Parquet")])?;
-    (!is_parquet).then(|| style(options, Copied::Into(target))).transpose()
+    refuse([(is_parquet && options.iter().any(|(name, _)| name != "format"), "an option of COPY in Parquet")])?;
+    Ok(is_parquet)
+}
+
+pub fn export(rows: Statement, path: &str, options: &[(String, Option<String>)]) -> Result<Statement> {
+    let Statement::Query(query) = &rows else { return Err(unsupported("COPY of SUBSCRIBE to a file")) };
+    refuse([
+        (!is_parquet(path, options)?, "COPY to a file in a format other than parquet (psql's \\copy takes a file)"),
+        (query.fields().is_empty(), "Parquet without columns"),
+    ])?;
+    let mut names = std::collections::BTreeSet::new();
+    match query.fields().iter().find(|field| !names.insert(&field.name)) {
+        Some(Field { name, .. }) => {
+            Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")))
+        }
+        None => Ok(Statement::Export(Box::new(rows), path.into())),
+    }
+}
+
+/// None for Parquet.
+pub fn style_of_files(path: &str, options: &[(String, Option<String>)], target: &Target) -> Result<Option<CopyStyle>> {
+    (!is_parquet(path, options)?).then(|| style(options, Copied::Into(target))).transpose()
 }
 
 pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<CopyStyle> {

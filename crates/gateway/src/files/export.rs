@@ -1,0 +1,103 @@
+//! Rows to Parquet, a row group at a time.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, ListArray, RecordBatch, StringArray, new_empty_array};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{self, DataType, Schema, SchemaRef, TimeUnit};
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use seamline_core::batches::bytes_of;
+use seamline_core::{Epoch, Error, Result, SqlState, memory};
+use seamline_sql::{Field, Lists, Type};
+
+/// The key, among a file's metadata, of the epoch that it was read at.
+const EPOCH_KEY: &str = "seamline.epoch";
+/// A row group that is being encoded takes a 32nd of `--memory`, within these bounds. Each is to fill a part.
+const MIN_ROW_GROUP_BYTES: usize = 6 << 20;
+const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
+/// S3 takes no smaller part of an object, but for the last.
+const MIN_PART_BYTES: usize = 5 << 20;
+/// The bytes of rows that are encoded at a time. The writer copies them several times before it looks at its limits.
+const SLICE_BYTES: usize = 256 << 10;
+
+pub struct Encoder {
+    writer: ArrowWriter<Vec<u8>>,
+    schema: SchemaRef,
+    types: Vec<Type>,
+}
+
+impl Encoder {
+    pub fn new(fields: &[Field], epoch: Epoch) -> Result<Self> {
+        let column = |Field { name, ty }: &Field| {
+            let nothing = exported(&new_empty_array(&ty.data_type()), *ty)?;
+            Ok(datatypes::Field::new(name, nothing.data_type().clone(), true))
+        };
+        let schema = Arc::new(Schema::new(fields.iter().map(column).collect::<Result<Vec<_>>>()?));
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            // An index of the pages would stay in memory until the end.
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(true)
+            .set_key_value_metadata(Some(vec![KeyValue::new(EPOCH_KEY.into(), epoch.to_string())]));
+        let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build())).map_err(failed)?;
+        Ok(Self { writer, schema, types: fields.iter().map(|field| field.ty).collect() })
+    }
+
+    /// Returns the next part of the file, if that is large enough by now.
+    pub fn write(&mut self, rows: &RecordBatch) -> Result<Option<Bytes>> {
+        let count = rows.num_rows();
+        let step = (count * SLICE_BYTES / bytes_of(rows).max(1)).max(1);
+        (0..count).step_by(step).try_for_each(|start| self.write_slice(&rows.slice(start, step.min(count - start))))?;
+        let encoded = self.writer.inner_mut();
+        Ok((encoded.len() >= MIN_PART_BYTES).then(|| std::mem::take(encoded).into()))
+    }
+
+    fn write_slice(&mut self, rows: &RecordBatch) -> Result<()> {
+        let columns = rows.columns().iter().zip(&self.types).map(|(values, &ty)| exported(values, ty));
+        let rows = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?;
+        self.writer.write(&rows).map_err(failed)?;
+        let bytes = self.writer.in_progress_size();
+        if bytes >= (memory::limit() / 32).clamp(MIN_ROW_GROUP_BYTES, MAX_ROW_GROUP_BYTES) {
+            self.writer.inner_mut().reserve_exact(bytes + SLICE_BYTES);
+            self.writer.flush().map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    /// The last part of the file.
+    pub fn finish(self) -> Result<Bytes> {
+        self.writer.into_inner().map(Bytes::from).map_err(failed)
+    }
+}
+
+/// A column as other programs read it. A type that Parquet lacks goes as its text.
+fn exported(values: &ArrayRef, ty: Type) -> Result<ArrayRef> {
+    use Type::*;
+    Ok(match ty {
+        Boolean | SmallInt | Int | BigInt | Real | Double | Decimal { .. } => values.clone(),
+        Text | Varchar(_) | Bytea | Date | Timestamp => values.clone(),
+        TimestampTz => {
+            let in_utc = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+            arrow::array::make_array(values.to_data().into_builder().data_type(in_utc).build()?)
+        }
+        Time => cast(values, &DataType::Time64(TimeUnit::Microsecond))?,
+        _ if let Some(element) = ty.element() => {
+            let Lists { values: elements, rows } = Lists::new(ty, values)?;
+            let elements = exported(&elements, element)?;
+            let offsets = OffsetBuffer::from_lengths(rows.into_iter().map(|row| row.map_or(0, |row| row.len())));
+            let field = datatypes::Field::new("element", elements.data_type().clone(), true);
+            Arc::new(ListArray::try_new(field.into(), offsets, elements, values.nulls().cloned())?)
+        }
+        _ => Arc::new(StringArray::from_iter((0..values.len()).map(|row| ty.to_text(values, row)))),
+    })
+}
+
+fn failed(error: ParquetError) -> Error {
+    SqlState::LIMIT_EXCEEDED.error(format!("the rows can't be written as Parquet: {error}"))
+}
