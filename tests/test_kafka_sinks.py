@@ -10,7 +10,8 @@ from confluent_kafka import Producer
 from harness import in_background, patiently, refused, until
 from harness.kafka import Tansu
 from harness.producer import churn, recover
-from harness.readback import Readback
+from harness.readback import Readback, avro_decoder
+from harness.registry import Registry
 from harness.relay import Relay
 from shop import orders
 from typed import TYPED, TYPED_ROWS
@@ -40,6 +41,11 @@ def start(stack, cluster, broker, relation, key="id", topic="out", name="s"):
 
 def await_equal(cluster, topic, relation="t"):
     topic.await_rows(patiently(cluster.sql, f"SELECT * FROM {relation}"))
+
+
+def await_same_rows(cluster, copy, original):
+    query = "SELECT to_json(it)::text FROM {} it ORDER BY 1"
+    until(lambda: cluster.sql(query.format(copy)) == cluster.sql(query.format(original)), f"{copy} equals {original}")
 
 
 def await_down(cluster, saying):
@@ -223,8 +229,33 @@ def test_values_are_those_of_to_json_and_a_table_reads_them_back(mock, stack, sm
         f"CREATE TABLE back ({TYPED}) {mock.source('out', format='upsert-json')}",
         "DELETE FROM typed WHERE code = 'none'",
     )
-    rows = lambda table: small.sql(f"SELECT to_json(it)::text FROM {table} it ORDER BY 1")  # noqa: E731
-    until(lambda: rows("back") == rows("typed"), "the table has the same rows")
+    await_same_rows(small, "back", "typed")
+
+
+def test_avro_is_read_by_confluents_deserializer_and_by_a_table(mock, stack, small):
+    registry = stack.enter_context(Registry())
+    avro = {"format": "upsert-avro", "schema_registry": registry.url}
+    mock.create("out", 3)
+    small.sql(f"CREATE TABLE typed ({TYPED})", 'CREATE TABLE odd (id int, "a b" int)')
+    with refused("22023", "no name in Avro"):
+        small.sql(sink(mock, "odd", **avro))
+    registry.failure = 409
+    with refused("22023", 'refuses the schema of "out-value": 409'):
+        small.sql(sink(mock, "t", **avro))
+    registry.failure = None
+    small.sql(sink(mock, "typed", "code, at", **avro), f"INSERT INTO typed VALUES {TYPED_ROWS}")
+    assert sorted(registry.subjects) == ["out-key", "out-value"]
+
+    topic = stack.enter_context(Readback(mock, "out", avro_decoder(registry, "out")))
+    until(lambda: len(topic.poll()) == 3, "all rows have come")
+    rows, texts = (
+        small.sql(f"SELECT {it} FROM typed ORDER BY code")
+        for it in ["*", "exact::text, span::text, document::text, written::text"]
+    )
+    expected = [row._asdict() | text._asdict() for row, text in zip(rows, texts, strict=True)]
+    assert sorted(topic.rows.values(), key=lambda row: row["code"]) == expected
+    small.sql(f"CREATE TABLE back ({TYPED}) {mock.source('out', **avro)}", "DELETE FROM typed WHERE code = 'none'")
+    await_same_rows(small, "back", "typed")
 
 
 def test_what_create_sink_refuses(mock, stack, small):

@@ -4,8 +4,19 @@ import json
 from types import SimpleNamespace
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, TopicPartition
+from confluent_kafka.schema_registry import SchemaRegistryClient
+from confluent_kafka.schema_registry.avro import AvroDeserializer
+from confluent_kafka.serialization import MessageField, SerializationContext
 
 from .waiting import PATIENCE_S, until
+
+
+def avro_decoder(registry, topic):
+    """Confluent's deserializer, in the form that `Readback` takes."""
+    deserialize = AvroDeserializer(SchemaRegistryClient({"url": registry.url}))
+    return lambda data, is_key: deserialize(
+        data, SerializationContext(topic, MessageField.KEY if is_key else MessageField.VALUE)
+    )
 
 
 class Readback:

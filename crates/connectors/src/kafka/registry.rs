@@ -43,6 +43,8 @@ struct Answer {
     kind: Option<String>,
     references: Option<Vec<Reference>>,
     error_code: u32,
+    id: Option<u32>,
+    message: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -106,6 +108,16 @@ impl Registry {
             }
         }
         Ok(Ok(texts))
+    }
+
+    /// Makes an Avro schema a version of a subject, unless it is one already, and returns its id.
+    pub async fn register(&self, subject: &str, schema: &str) -> Result<u32> {
+        let body = serde_json::json!({"schema": schema}).to_string();
+        let (status, Answer { id, message, .. }) = self.ask(&self.client()?, &versions_of(subject), Some(body)).await?;
+        id.filter(|_| status.is_success()).ok_or_else(|| {
+            let reason = message.unwrap_or(status.to_string());
+            invalid(format!("the schema registry refuses the schema of \"{subject}\": {reason:.1000}"))
+        })
     }
 
     fn client(&self) -> Result<Client> {

@@ -7,7 +7,7 @@ use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use seamline_core::catalog::Relation;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{Catalog, Result, SqlState};
-use seamline_sql::Type;
+use seamline_sql::{Field, Type};
 use tokio_util::sync::CancellationToken;
 
 use super::format::SinkFormat;
@@ -15,6 +15,7 @@ use super::settings::{Signature, SinkSettings};
 use super::topic::{Ranges, Topic};
 use crate::kafka::brokers::{Complaints, TIMEOUT, connect};
 use crate::kafka::define::CONNECTOR;
+use crate::kafka::registry::Registry;
 use crate::kafka::settings::Settings as Connection;
 use crate::kafka::share::MIN_FETCH_BYTES;
 use crate::kafka::thread;
@@ -32,22 +33,32 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     let given = [&SHOWN.map(|name| (name, options.text(name)))[..], &SECRET.map(|name| (name, options.secret(name)))];
     let given = given.concat().into_iter().filter_map(|(name, value)| Some((name.into(), Secret(value?))));
     let connection = Connection::new(&sink.name, &mut Options::new(given.collect())?)?;
-    options.choice("format", &["json", "upsert-json"])?;
+    let format = options.choice("format", &["json", "upsert-json", "avro", "upsert-avro"])?;
+    let registry = format.filter(|it| it.ends_with("avro")).map(|_| Registry::new(&mut options)).transpose()?;
     options.required(Sink::PRIMARY_KEY)?;
     options.no_more()?;
-    let signature = Signature { created_at: chrono::Utc::now().timestamp_micros(), name: sink.name.clone() };
-    let settings = SinkSettings { connection: connection.clone(), format: SinkFormat::Json, signature };
-    let (settings, owner) = (vault.seal(&settings, options.has_secrets())?, vault.owner().await?);
+    let (has_secrets, settings, owner) = (options.has_secrets(), Secret(String::new()), vault.owner().await?);
     sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
-    check_key(sink)?;
+    let fields = Vec::from_iter(sink.columns.iter().map(|it| Field { name: it.name.clone(), ty: Type::of(it) }));
+    let key = Vec::from_iter(sink.sink_columns(Sink::PRIMARY_KEY)?.into_iter().map(|place| fields[place].clone()));
+    check_key(&key)?;
 
-    let topic = connection.topic.clone();
+    let topic = &connection.topic;
     if let Some((_, other)) = catalog.iter().find(|(_, other)| address(other) == address(sink)) {
         return Err(invalid(format!("the sink \"{}\" already writes to topic \"{topic}\"", other.name)));
     }
-    let name = sink.name.clone();
-    let open = move || Topic::new(connection, CancellationToken::new());
-    thread::spawn(open, move |topic| claim(topic, &name))?.await.map_err(|error| invalid(error.message))
+    let (name, settings) = (sink.name.clone(), connection.clone());
+    let open = move || Topic::new(settings, CancellationToken::new());
+    thread::spawn(open, move |topic| claim(topic, &name))?.await.map_err(|error| invalid(error.message))?;
+
+    let format = match registry {
+        Some(registry) => SinkFormat::avro(&registry, topic, [&key, &fields]).await?,
+        None => SinkFormat::Json,
+    };
+    let signature = Signature { created_at: chrono::Utc::now().timestamp_micros(), name: sink.name.clone() };
+    let settings = vault.seal(&SinkSettings { connection, format, signature }, has_secrets)?;
+    sink.sink.as_mut().expect("set above").settings = settings;
+    Ok(())
 }
 
 /// The options of a sink that say where its topic is.
@@ -56,17 +67,12 @@ fn address(relation: &Relation) -> Vec<&(String, String)> {
     options.filter(|(name, _)| name == "brokers" || name == "topic").collect()
 }
 
-fn check_key(sink: &Relation) -> Result<()> {
-    let key = sink.sink_columns(Sink::PRIMARY_KEY)?;
-    for (index, &place) in key.iter().enumerate() {
-        let column = &sink.columns[place];
-        if key[..index].contains(&place) {
-            return Err(invalid(format!("the primary_key names \"{}\" twice", column.name)));
-        } else if matches!(Type::of(column), Type::Json | Type::Jsonb) {
-            return Err(invalid(format!(
-                "\"{}\" is JSON, and can't be in the primary_key; cast it to text",
-                column.name
-            )));
+fn check_key(key: &[Field]) -> Result<()> {
+    for (index, field @ Field { name, ty }) in key.iter().enumerate() {
+        if key[..index].contains(field) {
+            return Err(invalid(format!("the primary_key names \"{name}\" twice")));
+        } else if matches!(ty.element().unwrap_or(*ty), Type::Json | Type::Jsonb) {
+            return Err(invalid(format!("\"{name}\" is JSON, and can't be in the primary_key; cast it to text")));
         }
     }
     Ok(())

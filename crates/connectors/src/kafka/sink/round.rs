@@ -17,12 +17,12 @@ use seamline_core::source::Sink;
 use seamline_core::source_writer::SourceWriter;
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Error, Position, RelationId, Result, SqlState};
-use seamline_sql::Type;
+use seamline_sql::{Field, Type};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::Checkpoint;
-use super::format::{Encoder, Field};
+use super::format::Encoder;
 use super::ledger::{Entry, Hash, Ledger, hash};
 use super::producer::{Producer, partition_of};
 use super::settings::{Signature, SinkSettings};
@@ -161,7 +161,7 @@ impl<'a> Round<'a> {
         let types = columns.iter().map(|&column| Type::of(&stored[column]));
         let fields = Vec::from_iter(sink.columns.iter().zip(types).map(|(it, ty)| Field { name: it.name.clone(), ty }));
         let key_fields = pick(&fields, &key);
-        let [keys, values] = sender.settings.format.encoders([&key_fields, &fields]);
+        let [keys, values] = sender.settings.format.encoders([&key_fields, &fields])?;
         let epoch = snapshot.epoch().to_string();
         Ok(Self { sender, snapshot, relation, columns, key, key_fields, keys, values, partitions, epoch, is_full })
     }
