@@ -24,3 +24,16 @@ These options were weighed, and not built:
 Tansu reports a partition's end as one past the *first* offset of its last batch. So an end before the checkpoint doesn't prove a loss, and the sink looks for the last message itself.
 
 One case goes unnoticed: brokers lose acknowledged messages, and the partition grows past the checkpoint's offset again before a checkpoint says so. A digest of the last message, as sources keep, would show it.
+
+## Measured
+
+Rows a second for each core, counting all nodes' processor time. This is one run of `tests/sink_speed.py`: a release build and the mock brokers, on two cores of a crowded machine.
+
+| | 4 columns, JSON | 4, Avro | 20 columns, JSON | 20, Avro |
+| --- | --- | --- | --- | --- |
+| a new sink sends all rows | 209,000 | 310,000 | 134,000 | 134,000 |
+| all rows are updated, and sent; the `UPDATE` counts too | 102,000 | 154,000 | 42,000 | 61,000 |
+
+The goal of 200,000 is met only for a new sink of narrow rows. An update encodes its row three times: the old and the new one for their hashes, and the one that is sent. Nothing has been profiled.
+
+In the same run, `COPY` wrote 2.4 and 3.0 million narrow rows a second for each core to Parquet, and 326,000 and 361,000 wide ones.
