@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, the options with their numbers, and the wrong guesses. Entries use
 the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals](../docs/internals.md). A figure is true of the commit at which it was taken;
-[BENCHMARKS.md](../BENCHMARKS.md) has those from before the fixes, and [before-the-release](before-the-release.md) what the fixes cost.
+[BENCHMARKS.md](../BENCHMARKS.md) has today's, and [before-the-release](before-the-release.md) what the release's fixes cost.
 
 | new views | |
 | --- | --- |
@@ -126,6 +126,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | testing | |
 | --- | --- |
 | [benchmark](benchmark.md) | how answers are checked and staleness is measured |
+| [past-runs](past-runs.md) | the benchmarks of earlier commits |
 | [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |

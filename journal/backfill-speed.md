@@ -4,7 +4,7 @@ The baseline took 6.5 s for the eight views over 20M rows, about seven times Duc
 its store and caches passed 31 GB while it was still loading. This is what we changed, in order.
 
 Figures marked *busy* come from `perf` on 100M rows, on a machine with a load average of 25 to 80. Code that we had not
-touched moved by up to 20% between such runs, so they show only large effects. BENCHMARKS.md has the quiet ones.
+touched moved by up to 20% between such runs, so they show only large effects. [past-runs](past-runs.md) has the quiet ones.
 
 ## A block format of our own
 

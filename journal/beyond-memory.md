@@ -3,7 +3,7 @@
 The first sections describe memory-mapped files, which [a cache of our own](paged-storage.md) has since replaced.
 
 All runs here are on two workers, each an EPYC VM of one core and 4 GiB, with `--memory 1GiB` and 25,000 changes a second.
-Their disks are fast: a page comes in 30 to 50 µs. [BENCHMARKS.md](../BENCHMARKS.md#more-data-than-the-machines-have-memory) has the last runs.
+Their disks are fast: a page comes in 30 to 50 µs. [past-runs](past-runs.md#more-data-than-the-machines-have-memory) has the last runs.
 
 ## The first two attempts
 

@@ -3,7 +3,7 @@
 The standard run was at 1.2 times DuckDB, but it sums only integers. So we wrote [22 views](../tests/tpch/everyday.sql) of other kinds,
 and looked for those furthest from DuckDB by processor time. Most took 1 to 6 times as much, and those with a `numeric` up to 80.
 
-Seconds below are medians of three runs; [BENCHMARKS.md](../BENCHMARKS.md#tpc-ds-and-tpc-h) has later totals. Figures marked *busy* are core-seconds for 12M rows,
+Seconds below are medians of three runs; [past-runs](past-runs.md#tpc-ds-and-tpc-h) has later totals. Figures marked *busy* are core-seconds for 12M rows,
 from one run on a crowded machine. Changes in one commit were not timed apart.
 
 ## Numerics (`4678d5f`)

@@ -30,7 +30,7 @@ On 24 idle cores the eight still took 2.5 times as long as with 30 views, under 
 - An arrangement with one new block was unpacked and packed again by the flush.
 - Compaction looked at every arrangement after every commit, for 6% of all time.
 
-It is now 1.6 times; BENCHMARKS.md has the runs, and the highest rates.
+It is now 1.6 times; [past-runs](past-runs.md) has the runs, and the highest rates.
 
 Later it became one intake for each commit, and a full inbox: see [near-capacity.md](near-capacity.md).
 

@@ -19,7 +19,7 @@ epoch (`dataflow/broadcast/shared`). None of this stores anything.
 
 ## What it came to
 
-[BENCHMARKS.md](../BENCHMARKS.md#tpc-ds-and-tpc-h) has the totals, which include the [shorter stages](stage-latency.md) and that hour's work on scans. The
+[past-runs](past-runs.md#tpc-ds-and-tpc-h) has the totals, which include the [shorter stages](stage-latency.md) and that hour's work on scans. The
 designs were not timed one by one, so the costs above are by reasoning, and only the sums are measured.
 
 | | `961e5b8`, one run, s | `00dbe26`, median of three, s | DuckDB, s | stored, MB | what it waits for |

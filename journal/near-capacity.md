@@ -8,7 +8,7 @@ With the [lane](lane.md), no barrier waits for an unfinished view. Yet a jump to
 staleness, and at 70% `lane_market` was refused every time. We logged each epoch's length and size, each merge, and each pool of threads'
 processor time for every second. That showed these causes, of which we had guessed one.
 
-Unless stated, figures are single runs of 2 workers of 1 thread on two cores, over 100M rows. [BENCHMARKS.md](../BENCHMARKS.md#freshness)
+Unless stated, figures are single runs of 2 workers of 1 thread on two cores, over 100M rows. [past-runs](past-runs.md#freshness)
 has the repeated ones.
 
 ## A nice thread makes its core look busy

@@ -42,5 +42,5 @@ With 900 views, peak staleness fell from 2.8 to 2.9 s to 1.8 to 2.2 s. Reads of 
 - **Manifests are about 110 of the bytes,** by their size and number: 1 MiB for each worker and commit, written twice.
 - Not deferred: sums of floats and of unconstrained numerics, `round(avg(x), 2)`, aggregates without a key, and anything with `min` or `max`.
 - Each view still filtered, grouped, sorted and stored by itself. [Fusing](fused-flows.md) came next.
-- **Against `0a942d44` the whole gain is only [about 9%](../BENCHMARKS.md#this-version),** on another VM that had two clusters and not four. Whether that is the machine, or other changes that took
+- **Against `0a942d44` the whole gain is only [about 9%](past-runs.md#beside-the-release),** on another VM that had two clusters and not four. Whether that is the machine, or other changes that took
   some of it back, was not traced.

@@ -3,7 +3,7 @@
 ## The problem
 
 900 views on 120 workers, and a control plane good for 1,000. The design had no message for each view and pair of workers, but
-only 24 workers had ever been run. We measured first, and changed what grew. [BENCHMARKS.md](../BENCHMARKS.md#scale) has the figures.
+only 24 workers had ever been run. We measured first, and changed what grew. [past-runs](past-runs.md#scale) has the figures.
 
 ## What grew, and what was done
 

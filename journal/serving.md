@@ -2,7 +2,7 @@
 
 An application reads a few rows by key, thousands of times a second, and writes through its driver's batches. Beside PostgreSQL on the same three cores
 (`peers/serving.py`), a read by key ran at 19% of its rate, the latest 20 rows of a customer and a join by keys at under 2%, and batches at 1% to 6%.
-[BENCHMARKS.md](../BENCHMARKS.md#serving-beside-postgresql) has the figures before and after.
+[past-runs](past-runs.md#serving-beside-postgresql) has the figures before and after.
 
 | cost | what was done |
 | --- | --- |

@@ -30,12 +30,12 @@ def arguments():
     add("--rows", type=numbers, default=[200_000_000], metavar="N,...", help="the sizes of history (200M)")
     add("--variants", default="standard", metavar="NAME,...", help="as in `seamline bench --variant` (standard)")
     # Also times backfills that compete: 6.50 to 6.92 s for all eight, against 8.13 to 8.77 s in turn at `f26b46d`,
-    # though no sooner at `fcbd6f1` (BENCHMARKS.md). Off because it takes more runs. Turn it on to renew BENCHMARKS.md.
-    # See journal/vectors.md.
+    # though no sooner at `fcbd6f1` (journal/past-runs.md). Off because it takes more runs. Turn it on to renew
+    # journal/past-runs.md. See journal/vectors.md.
     add("--together", action="store_true", help="also create Seamline's eight views all at once")
     # Adds an engine that also maintains views: at 20M rows Flink took 36.80 s, and Seamline 1.48 (`f26b46d`,
-    # BENCHMARKS.md). Off because it needs Java 17 and a further package. Turn it on to renew that comparison. See
-    # journal/benchmark.md.
+    # journal/past-runs.md). Off because it needs Java 17 and a further package. Turn it on to renew that comparison.
+    # See journal/benchmark.md.
     add("--flink", type=int, metavar="N", help="also run Flink, and the others beside it, on N rows")
     add("--runs", type=int, default=3, help="rounds of each contest (3)")
     add("--seed", type=int, default=random.getrandbits(32), help="decides all data (a fresh one)")

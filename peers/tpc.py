@@ -74,8 +74,8 @@ def arguments():
     # while you work on a few. No journal entry covers it; the nearest is journal/join-rewrites.md.
     add("--only", type=lambda text: text.split(","), metavar="NAME,...", help="run just these queries")
     # Shows what maintaining all the views costs: TPC-H's took 31.9 s, against 12.5 to 13.0 s, and were 18.2 s stale
-    # (BENCHMARKS.md). Off so that each view is timed alone, as DuckDB's queries are. Turn it on to measure maintenance.
-    # See journal/join-rewrites.md.
+    # (journal/past-runs.md). Off so that each view is timed alone, as DuckDB's queries are. Turn it on to measure
+    # maintenance. See journal/join-rewrites.md.
     add("--keep", action="store_true", help="keep each view while the later ones are built")
     # Times the backfills alone; the difference is not recorded. Off because the published figures are under load. Turn
     # it on to tell a backfill's cost from the load's. No journal entry covers it; the nearest is

@@ -44,8 +44,8 @@ pub struct Options {
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     views: Vec<String>,
     /// Create this many copies of each new view, for a longer run
-    // Makes the backfills last for minutes: 125 to 336 s with 4 copies (`ed7475f`, BENCHMARKS.md). Off, at 1, because
-    // the standard run has eight views. Raise it to judge freshness or faults during backfills. See
+    // Makes the backfills last for minutes: 125 to 336 s with 4 copies (`ed7475f`, journal/past-runs.md). Off, at 1,
+    // because the standard run has eight views. Raise it to judge freshness or faults during backfills. See
     // journal/busy-cluster.md.
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     copies: usize,
@@ -72,7 +72,7 @@ pub struct Options {
     seed: Option<u64>,
     /// How the data differs from the standard
     // Tries data that may suit the engine less: the worst of six made the ratio to DuckDB 1.26 times as bad (`f3642ac`,
-    // BENCHMARKS.md). Off so that runs can be compared. Choose one after a change to keys, types or merges. See
+    // journal/past-runs.md). Off so that runs can be compared. Choose one after a change to keys, types or merges. See
     // journal/benchmark.md.
     #[arg(long, value_enum, default_value_t)]
     variant: Variant,
@@ -99,18 +99,18 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires_all = ["connect", "seed"], conflicts_with = "shard")]
     keep: Option<PathBuf>,
     /// Be the I-th of N processes that share the load and the checks. Give all the same flags; the first reports
-    // Spreads the load and the checks over machines: four shards drove 120 workers (BENCHMARKS.md, "Scale"); the gain
-    // over one was not measured. Off because one process drives the standard run. Turn it on when one machine can't
-    // send the load. See journal/scale.md.
+    // Spreads the load and the checks over machines: four shards drove 120 workers (journal/past-runs.md, "Scale"); the
+    // gain over one was not measured. Off because one process drives the standard run. Turn it on when one machine
+    // can't send the load. See journal/scale.md.
     #[arg(long, value_name = "I/N", default_value = "1/1", requires_all = ["connect", "seed"])]
     shard: Shard,
     /// How many live producers each table has, over all shards
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     producers: usize,
     /// What happens while the new views are built
-    // Adds faults, overload or held commits; BENCHMARKS.md has what some showed, under "Recovery" and "Freshness". Off
-    // so that the standard run times the backfills undisturbed. Choose one after a change to what it strains. See
-    // journal/benchmark.md.
+    // Adds faults, overload or held commits; journal/past-runs.md has what some showed, under "Recovery" and
+    // "Freshness". Off so that the standard run times the backfills undisturbed. Choose one after a change to what it
+    // strains. See journal/benchmark.md.
     #[arg(long, value_enum, default_value_t = Scenario::Standard)]
     scenario: Scenario,
     #[command(flatten)]
@@ -118,8 +118,8 @@ pub struct Options {
     /// Instead of all that, time a table that takes --changes from mock Kafka brokers ("kafka" for JSON, or "avro"), or from the
     /// empty PostgreSQL database at this URL, whose wal_level is logical
     // Measures the connectors: Kafka gave 338,000 to 352,000 changes a second a core (`f26b46d`), and PostgreSQL 75,000
-    // to 86,000 (BENCHMARKS.md). Off because it replaces the standard run. Turn it on after a change to a connector. No
-    // journal entry names the flag; the nearest is journal/sources.md.
+    // to 86,000 (journal/past-runs.md). Off because it replaces the standard run. Turn it on after a change to a
+    // connector. No journal entry names the flag; the nearest is journal/sources.md.
     #[arg(long, value_name = "kafka|avro|URL", conflicts_with_all = ["connect", "scenario", "export"])]
     source: Option<String>,
     /// How many changes come from the --source
@@ -133,7 +133,7 @@ pub struct Options {
     health_checks: bool,
     /// Start the cluster with --protection off, as a control
     // Shows what protection gains and costs. Without it, `hostile` was 20.4 s stale, against under 5 s with it; with
-    // it, backfills took 1.05 to 1.14 times as long (`ed7475f`, BENCHMARKS.md). Off because it gives up the five
+    // it, backfills took 1.05 to 1.14 times as long (`ed7475f`, journal/past-runs.md). Off because it gives up the five
     // seconds. Turn it on only as a control. See journal/governor.md.
     #[arg(long, conflicts_with = "connect")]
     unprotected: bool,

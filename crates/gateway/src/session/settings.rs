@@ -63,7 +63,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     // and journal/testing-the-seam.md.
     ("backfill_placement", "owner", Domain::OneOf(&["owner", "other"])),
     // A limit slows a backfill to so many rows a second, and 0 pauses it. No gain was found: no fixed limit has beaten
-    // having none (BENCHMARKS.md, "Is it timid?"). Off because backfills already give way as far as freshness
+    // having none (journal/past-runs.md, "Is it timid?"). Off because backfills already give way as far as freshness
     // needs. Set it to pause a view, or to hold a scan in place for a test. See journal/governor.md and
     // journal/testing-the-seam.md.
     ("backfill_rate_limit", "unlimited", Domain::Rate),

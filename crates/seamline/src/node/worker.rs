@@ -28,9 +28,9 @@ pub struct Options {
     zone: Option<String>,
     /// Own no partitions, and only take scans. Such a worker can be added for a large backfill, and stopped at any time
     // Lends a machine to backfills. Four such workers beside two others built eight views 1.33 to 2.60 times as fast,
-    // in rough runs on a crowded machine (BENCHMARKS.md, "Workers that are only for backfills"). Off because such a
-    // worker takes no share of the standing load. Turn it on for machines that are added for a large backfill. No
-    // journal entry has those runs; journal/backfill-rule.md has the design of scans on another worker.
+    // in rough runs on a crowded machine (journal/past-runs.md, "Workers that are only for backfills"). Off because
+    // such a worker takes no share of the standing load. Turn it on for machines that are added for a large backfill.
+    // No journal entry has those runs; journal/backfill-rule.md has the design of scans on another worker.
     #[arg(long)]
     backfill_only: bool,
 }

@@ -389,8 +389,8 @@ impl<'a> Reader<'a> {
                 ("ALTER SYSTEM", Syntax::Command(Box::new(Command::AdoptSources)))
             }
             // Keeps writes uncommitted while a scan passes them: the benchmark has so checked views with over 8M
-            // changes uncommitted (BENCHMARKS.md). Off because nothing is acknowledged meanwhile, and every view grows
-            // stale. Turn it on only in drills. See journal/testing-the-seam.md.
+            // changes uncommitted (journal/past-runs.md). Off because nothing is acknowledged meanwhile, and every view
+            // grows stale. Turn it on only in drills. See journal/testing-the-seam.md.
             _ if self.eat("alter system set hold_commits") => {
                 let on = parse_boolean(self.assigned()?.as_deref().unwrap_or("off"));
                 let on = on.map_err(|_| {

@@ -100,7 +100,7 @@ pub enum Scenario {
 pub(crate) struct Details {
     /// Create the new views all at once, instead of in turn
     // The eight views were ready in 6.50 to 6.92 s together, against 8.13 to 8.77 s in turn at `f26b46d`, though no
-    // sooner at `fcbd6f1` (BENCHMARKS.md). Off because the standard run times each view by itself. Turn it on to
+    // sooner at `fcbd6f1` (journal/past-runs.md). Off because the standard run times each view by itself. Turn it on to
     // measure backfills that compete. See journal/vectors.md.
     #[arg(long)]
     together: bool,
@@ -132,7 +132,7 @@ pub(crate) struct Details {
     limit: Option<u64>,
     /// Have each new view keep its own copies, instead of sharing indexes
     // Makes every copy of a view scan, and so loads the cluster more: 64 views took 53.3 s (`5bfcb1d`), against 11.4 s
-    // with sharing (`87d0964`; BENCHMARKS.md). Off because users' views share. Turn it on, with --copies, to put
+    // with sharing (`87d0964`; journal/past-runs.md). Off because users' views share. Turn it on, with --copies, to put
     // freshness under strain. See journal/busy-cluster.md.
     #[arg(long)]
     private: bool,
