@@ -174,6 +174,16 @@ async fn batches_of_cold_keys_cost_about_one_read_each_once_the_indexes_of_their
 }
 
 #[tokio::test]
+async fn absent_keys_cost_a_run_of_wide_rows_next_to_no_reads() {
+    let (bucket, folder) = (bucket(), tempfile::tempdir().unwrap());
+    let numbers = |first, count| Vec::from_iter((first..).step_by(2).take(count));
+    let trace = stored(&start(&bucket, folder.path()), &rows(URLS, &numbers(0, 20_000), 15), 20_000, 2_000).await;
+    let (store, keys) = (start(&bucket, folder.path()), rows(URLS, &numbers(1, 5_000), 15).1.keys(&trace.layout));
+    assert!(trace.lookup(&store, &keys).await.unwrap().keys.is_empty());
+    assert!(store.stats().disk_reads < 25, "{:?}", store.stats());
+}
+
+#[tokio::test]
 async fn pages_are_full_although_each_of_many_runs_has_a_stretch_of_keys_to_itself() {
     let store = Store::new(bucket(), None).unwrap();
     let stretch = |run: i64| rows(PLAIN, &Vec::from_iter(run * 1_000..(run + 1) * 1_000), 1);

@@ -11,9 +11,13 @@ use crate::block::Size;
 use crate::order::gallop;
 use crate::{Block, Key, Rows};
 
-/// The size of the Bloom filter for each distinct key, which gives about 3% of false positives. Filters help only while
+/// The least size of the Bloom filter for each distinct key, which gives about 3% of false positives. Filters help only while
 /// they are cached, and narrow rows pack into little over 100 bits, so a larger one would crowd out the others.
-const FILTER_BITS_PER_KEY: usize = 8;
+const MIN_FILTER_BITS_PER_KEY: usize = 8;
+/// The most, which gives about 0.1%. A lookup tries a dozen runs, and each false positive costs it a read.
+const MAX_FILTER_BITS_PER_KEY: usize = 16;
+/// Between those, the filter has a bit for this many bytes of its blocks, and so adds about 1% to them.
+const BYTES_PER_FILTER_BIT: usize = 12;
 
 pub(crate) struct Index {
     blocks: Vec<Handle>,
@@ -45,7 +49,9 @@ impl Index {
     pub(super) fn new(blocks: &[(Block, u32)], separators: Vec<Key>, hashes: Option<Vec<u64>>) -> Self {
         let filter_of = |mut hashes: Vec<u64>| {
             hashes.dedup();
-            let mut filter = Filter::new(FILTER_BITS_PER_KEY, hashes.len());
+            let bits = blocks.iter().map(|(block, _)| block.bytes().len()).sum::<usize>() / BYTES_PER_FILTER_BIT;
+            let bits_per_key = (bits / hashes.len()).clamp(MIN_FILTER_BITS_PER_KEY, MAX_FILTER_BITS_PER_KEY);
+            let mut filter = Filter::new(bits_per_key, hashes.len());
             hashes.into_iter().for_each(|hash| _ = filter.insert_hash(remixed(hash)));
             filter
         };
