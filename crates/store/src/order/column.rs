@@ -124,6 +124,12 @@ impl<'a> Column<'a> {
         if let (Values::Packed(integers), None) = (self.values, self.nulls) { Some(integers) } else { None }
     }
 
+    /// Its values, if they are packed strings without NULLs.
+    #[inline]
+    pub fn as_strings(&self) -> Option<Strings<'a>> {
+        if let (Values::PackedStrings(strings), None) = (self.values, self.nulls) { Some(strings) } else { None }
+    }
+
     #[inline]
     pub fn is_null(&self, row: usize) -> bool {
         self.nulls.is_some_and(|nulls| nulls.is_null(row))
@@ -230,7 +236,7 @@ impl<'a> Column<'a> {
             (Values::I32(ours), Values::I32(theirs)) => ours[row].cmp(&theirs[other_row]),
             (Values::I64(ours), Values::I64(theirs)) => ours[row].cmp(&theirs[other_row]),
             (ours, theirs) if self.width.is_some() => ours.integer(row).cmp(&theirs.integer(other_row)),
-            (ours, theirs) => ours.bytes(row).cmp(theirs.bytes(other_row)),
+            (ours, theirs) => compare_strings(ours.bytes(row), theirs.bytes(other_row)),
         };
         if self.descending { order.reverse() } else { order }
     }
@@ -309,6 +315,17 @@ impl<'a> Column<'a> {
         for (row, hash) in hashes.iter_mut().enumerate() {
             *hash = if self.is_null(row) { mix(*hash, 0x6e75_6c6c) } else { with_value(*hash, row) };
         }
+    }
+}
+
+/// The order of two strings. Most keys differ within their first 16 bytes or end there, and then need no call of `memcmp`.
+#[inline(always)]
+pub(crate) fn compare_strings(ours: &[u8], theirs: &[u8]) -> Ordering {
+    match (ours.split_first_chunk(), theirs.split_first_chunk()) {
+        (Some((&a, rest)), Some((&b, other_rest))) if (a != b) | (rest.len() + other_rest.len() == 0) => {
+            u128::from_be_bytes(a).cmp(&u128::from_be_bytes(b))
+        }
+        _ => ours.cmp(theirs),
     }
 }
 

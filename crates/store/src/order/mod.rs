@@ -15,7 +15,7 @@ pub use key::Key;
 pub use rows::Rows;
 pub use sort::{Sorting, sort};
 
-pub(crate) use column::{Column, Values, float_order};
+pub(crate) use column::{Column, Values, compare_strings, float_order};
 pub(crate) use rows::{Columns, gallop, indices_of};
 
 #[cfg(test)]

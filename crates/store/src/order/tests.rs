@@ -91,6 +91,41 @@ fn comparing_sorting_packing_and_keys_all_agree_with_arrow_for_every_type_direct
 }
 
 #[test]
+fn repeated_strings_are_sorted_and_found_however_many_begin_alike() {
+    for seed in 0..100 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (alike, len) = (*[0.0, 0.02, 0.9].choose(rng).unwrap(), *[9, 16, 17, 40].choose(rng).unwrap());
+        let mut strings = vec![vec![0u8; len]];
+        for _ in 0..600 {
+            let mut string = strings[strings.len() - 1].clone();
+            string.resize(len + rng.random_range(0..20) / 19, 0);
+            let kept = if rng.random_bool(alike) { rng.random_range(8..=len) } else { 0 };
+            rng.fill(&mut string[kept..]);
+            strings.push(string);
+        }
+        let values = Vec::from_iter((0..3_000).map(|_| strings.choose(rng).unwrap()));
+        let columns: Vec<ArrayRef> = vec![Arc::new(BinaryArray::from_iter_values(&values))];
+        let by = SortKey { column: 0, descending: rng.random(), nulls_first: false };
+        let mut rows = Vec::from_iter(0..3_000u32);
+        rows.sort_by_key(|&row| values[row as usize]);
+        let mut groups = Vec::from_iter(rows.chunk_by(|&a, &b| values[a as usize] == values[b as usize]));
+        let sizes = Vec::from_iter(groups.iter().map(|group| group.len()));
+        if by.descending {
+            groups.reverse();
+        }
+        assert!(sort(&[0u16; 3_000], &columns, &[by], &[]).groups().eq(groups), "seed {seed}");
+
+        let columns = vec![columns[0].clone(), Arc::new(Int32Array::from_iter_values(0..3_000))];
+        let layout = Layout::new(columns.iter().map(|column| column.data_type().clone()).collect(), &[0], &[]);
+        let stored = Sorted::new(&layout, &Changes { columns, weights: vec![1; 3_000].into() }, 1);
+        let (keys, block) = (stored.keys(&layout).slice(0..50), Block::pack(&stored));
+        let probes = Probes::new(&keys);
+        let found = probes.search(&layout, &block, probes.stretches(&block, 0..50, |_| false));
+        assert_eq!(Vec::from_iter(found.iter().map(|(_, rows)| rows.len())), sizes[..50], "seed {seed}");
+    }
+}
+
+#[test]
 fn short_bounds_enclose_long_keys() {
     let columns: [ArrayRef; 1] = [Arc::new(BinaryArray::from_vec(vec![&[0xff; 100]]))];
     let key = Rows::new(&[7], &columns, &[SortKey::ascending(0)]).key(0);

@@ -72,9 +72,15 @@ pub(crate) struct Strings<'a> {
 }
 
 impl<'a> Strings<'a> {
-    #[inline]
-    pub fn get(self, row: usize) -> &'a [u8] {
+    #[inline(always)]
+    pub fn get(&self, row: usize) -> &'a [u8] {
         &self.block[self.place(row)]
+    }
+
+    /// Has the processor start to fetch where the strings of some rows lie.
+    #[inline]
+    pub fn prefetch(&self, rows: Range<usize>) {
+        self.codes.unwrap_or(self.offsets).prefetch(rows);
     }
 
     /// The sum of some rows' lengths.
@@ -148,13 +154,13 @@ impl<'a> Strings<'a> {
         bytes.truncate(end);
     }
 
-    #[inline]
-    fn place(self, row: usize) -> Range<usize> {
+    #[inline(always)]
+    fn place(&self, row: usize) -> Range<usize> {
         self.entry(self.codes.map_or(row, |codes| codes.get(row) as usize))
     }
 
-    #[inline]
-    fn entry(self, entry: usize) -> Range<usize> {
+    #[inline(always)]
+    fn entry(&self, entry: usize) -> Range<usize> {
         self.offsets.get(entry) as usize..self.offsets.get(entry + 1) as usize
     }
 }

@@ -6,14 +6,15 @@
 use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::cmp::Ordering;
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 use std::ops::Range;
 
 use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
 use super::intersect::{merge, pair};
-use crate::order::{Column, Columns, gallop};
+use crate::order::{Column, Columns, compare_strings, gallop};
+use crate::packed::Strings;
 use crate::{Block, Layout, Sorted};
 
 /// The index of a key, and the rows that it has or may yet have.
@@ -98,6 +99,12 @@ impl<'a> Probes<'a> {
                 (Some(ours), Some(theirs)) => {
                     let value_of = |at| (pair(at).0, theirs[pair(at).1]);
                     narrow(&mut sparse, is_unique, value_of, |row, (block, key)| ours[block].get(row).cmp(&key))
+                }
+                _ if theirs.nulls.is_none()
+                    && let Some(ours) = ours.iter().map(Column::as_strings).collect::<Option<Vec<_>>>() =>
+                {
+                    let value_of = |at| (&ours[pair(at).0], theirs.values.bytes(pair(at).1));
+                    narrow_by_strings(&mut sparse, value_of)
                 }
                 _ => narrow(&mut sparse, is_unique, pair, |row, (block, key)| ours[block].compare(row, theirs, key)),
             }
@@ -189,6 +196,30 @@ fn narrow<T: Copy + Default>(
             rows.start = below + u32::from(compare(below as usize, value_of(*key as usize)).is_lt());
         }
     }
+}
+
+/// The same for a column of strings. A comparison may branch or call, so each round first finds all its strings, then touches them
+/// all, and only then compares: their cache misses still overlap.
+fn narrow_by_strings<'a>(candidates: &mut Vec<Candidates>, value_of: impl Fn(usize) -> (&'a Strings<'a>, &'a [u8])) {
+    let (mut searches, mut middles) = (Vec::new(), Vec::new());
+    for some in candidates.chunks_mut(4 * IN_STEP) {
+        searches.extend(some.iter().map(|(key, rows)| (value_of(*key as usize), rows.start as usize, rows.len())));
+        searches.iter().for_each(|&((ours, _), start, len)| ours.prefetch(start..start + len));
+        while searches.iter().any(|&(.., len)| len > 1) {
+            middles.extend(searches.iter().map(|((ours, _), start, len)| ours.get(start + len / 2)));
+            black_box(middles.iter().filter_map(|string| string.first()).fold(0, |all, first| all ^ first));
+            for (((_, key), start, len), middle) in searches.iter_mut().zip(middles.drain(..)) {
+                *start = select_unpredictable(compare_strings(middle, key).is_lt(), *start + *len / 2, *start);
+                *len -= *len / 2;
+            }
+        }
+        for (((ours, key), below, _), (_, rows)) in searches.drain(..).zip(some) {
+            let start = below + usize::from(compare_strings(ours.get(below), key).is_lt());
+            let end = gallop(start..rows.end as usize, |row| compare_strings(ours.get(row), key).is_eq());
+            *rows = start as u32..end as u32;
+        }
+    }
+    candidates.retain(|(_, rows)| !rows.is_empty());
 }
 
 /// For each of a few keys, the last of its rows for which `holds`, or else the first.
