@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
 use rand::prelude::*;
@@ -332,6 +332,54 @@ async fn a_merge_gives_way_to_an_epoch_until_that_ends_or_merges_are_in_arrears(
         assert_eq!(write(&mut state, 100..100 + added, 1).await, added as u64);
         background.shutdown_background();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_gives_way_to_a_backfill_until_that_ends_or_merges_are_in_arrears() {
+    for is_endless in [false, true] {
+        let (background, store) = (never_idle(), Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap());
+        let mut state = without_idle_time(&store, 0, background.handle());
+        state.set_unfinished([RelationId(99)].into());
+        let write = async |state: &mut State, keys, weight| {
+            append_range(state, keys, weight);
+            checkpoint(state).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            state.trace(ID).stored_rows()
+        };
+        write(&mut state, 0..100, 1).await;
+        assert_eq!(write(&mut state, 0..100, -1).await, 200);
+        state.set_unfinished(is_endless.then_some(RelationId(99)).into_iter().collect());
+        let added = if is_endless { 1_000 } else { 1 };
+        assert_eq!(write(&mut state, 100..100 + added, 1).await, added as u64);
+        background.shutdown_background();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn beyond_memory_a_key_of_text_costs_a_small_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = reopen(folder.path(), u64::MAX).caching_at_most(1 << 20);
+    let layout = Arc::new(Layout::new(vec![DataType::Utf8; 2], &[0], &[]));
+    let rows = |numbers: std::ops::Range<u32>, step| {
+        let numbers = numbers.step_by(step);
+        let column = |width| StringArray::from_iter_values(numbers.clone().map(|it| format!("{it:0width$}")));
+        let columns = Vec::from([20, 280].map(|width: usize| Arc::new(column(width)) as ArrayRef));
+        Sorted::new(&layout, &Changes { columns, weights: vec![1; numbers.len()].into() }, PARTITIONS)
+    };
+    let here = Handle::current();
+    let mut state = State::new(store.clone(), (Generation(1), 0), Sizes::default(), &here, &here);
+    state.create(ID, layout.clone());
+    for numbers in [0..20_000, 20_000..40_000] {
+        state.append(ID, Epoch::default(), Block::pack(&rows(numbers, 1)));
+        checkpoint(&mut state).await;
+    }
+    let cost = async |keys: Sorted| {
+        let before = store.stats().disk_bytes;
+        let found = state.trace(ID).lookup(&store, &keys.keys(&layout)).await.unwrap();
+        (found.keys.len(), store.stats().disk_bytes - before)
+    };
+    let [(_, large), (found, small)] = [cost(rows(0..20_000, 200)).await, cost(rows(20_000..40_000, 200)).await];
+    assert!(found == 100 && small < 900_000 && large > 2 * small, "{small} and {large} bytes");
 }
 
 #[tokio::test(start_paused = true)]

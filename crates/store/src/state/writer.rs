@@ -9,9 +9,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
+use seamline_core::plan::SortKey;
 use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -22,13 +24,16 @@ use crate::bucket::seal;
 use crate::format;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Cut, Key, Page, Pool, Store, Trace, joined, retry};
+use crate::{Cut, Key, Layout, Page, Pool, Store, Trace, joined, retry};
 
 const UPLOADS_AT_ONCE: usize = 4;
 /// Rows that agree in this many bytes of their keys are *alike*, and are kept in one segment if they are few.
 const ALIKE_BYTES: usize = 512;
 /// How many times as large a segment may be for that.
 const ALIKE_GROWTH: usize = 4;
+/// How many times smaller a block may be that is made for lookups from the disk, and the least that it has for each column.
+const SMALL_BLOCK_DIVISOR: usize = 4;
+const MIN_BLOCK_BYTES_PER_COLUMN: usize = 512;
 
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -167,9 +172,10 @@ impl Writer<'_> {
         self.expected_bytes = inputs.map(|run| run.packed_bytes() as usize).sum();
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
         let pool = Pool::current();
-        let (threads, block_bytes) = (pool.cores(), self.objects.sizes.packed_block_bytes);
+        let (threads, is_beyond_memory) = (pool.cores(), store.is_beyond_memory());
         for (index, Input { trace, mut range, is_probed }) in parts.into_iter().enumerate() {
             let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
+            let block_bytes = block_bytes(&self.objects.sizes, &trace.layout, is_beyond_memory);
             let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
             if let Some(block) = lone {
                 let segment = Segment::of_block(&trace.layout, block.clone());
@@ -293,6 +299,19 @@ impl Writer<'_> {
             joined(self.uploads.join_next().await.expect("an upload"))?;
         }
         Ok(())
+    }
+}
+
+/// The size of the blocks of a new run, once they are packed.
+///
+/// Keys of text or UUIDs change in no order. So on a worker whose state `is_beyond_memory` each change reads a block from the
+/// disk, which serves about twice as many small ones. Scans pay for each block, and more for each of its columns.
+fn block_bytes(sizes: &Sizes, layout: &Layout, is_beyond_memory: bool) -> usize {
+    let is_string = |by: &SortKey| matches!(layout.types()[by.column], DataType::Utf8 | DataType::Binary);
+    let usual = sizes.packed_block_bytes;
+    match is_beyond_memory && layout.key().iter().any(is_string) {
+        true => (layout.types().len() * MIN_BLOCK_BYTES_PER_COLUMN).clamp(usual / SMALL_BLOCK_DIVISOR, usual),
+        false => usual,
     }
 }
 

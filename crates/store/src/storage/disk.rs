@@ -181,6 +181,11 @@ impl DiskCache {
         last.is_some_and(|(_, &end)| extent.offset + extent.len <= end)
     }
 
+    /// The size of all that it holds.
+    pub fn used_bytes(&self) -> u64 {
+        self.index.lock().bytes
+    }
+
     /// Whether it has so little room that writes will soon evict something, if they don't already.
     pub fn is_full(&self) -> bool {
         self.index.lock().bytes > self.capacity_bytes / 8 * 7

@@ -51,6 +51,8 @@ pub(crate) struct MemoryCache {
     indexes: Tier,
     others: Tier,
     capacity_bytes: AtomicU64,
+    /// The capacity that it began with, and has whenever other work leaves it that.
+    pub full_capacity_bytes: u64,
     /// The bytes that have entered `indexes` since the capacity was last divided.
     promoted_bytes: AtomicU64,
 }
@@ -73,7 +75,13 @@ impl MemoryCache {
             let options = options.build().expect("a capacity is given");
             Cache::with_options(options, ByBytes, FixedState::default(), DefaultLifecycle::default())
         });
-        Self { indexes, others, capacity_bytes: capacity_bytes.into(), promoted_bytes: 0.into() }
+        Self {
+            indexes,
+            others,
+            full_capacity_bytes: capacity_bytes,
+            capacity_bytes: capacity_bytes.into(),
+            promoted_bytes: 0.into(),
+        }
     }
 
     pub fn get(&self, address: Address) -> Option<Part> {

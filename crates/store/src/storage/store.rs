@@ -338,6 +338,11 @@ impl Store {
         if unpacked_bytes > self.memory.capacity_bytes() { Access::BulkScan } else { Access::Scan }
     }
 
+    /// Whether the worker has so much more state than memory that most lookups of scattered keys read the disk.
+    pub(crate) fn is_beyond_memory(&self) -> bool {
+        self.disk.used_bytes() / 2 > self.memory.full_capacity_bytes
+    }
+
     /// Some parts. Those that are not in memory are read together.
     pub(crate) async fn parts(&self, addresses: &[Address], access: Access) -> Result<Vec<Part>> {
         let cached = Vec::from_iter(addresses.iter().map(|&address| self.cached(address, access)));
