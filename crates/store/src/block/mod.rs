@@ -58,8 +58,6 @@ struct Contents {
     /// For each column up to the last that has any.
     nulls: Vec<Option<NullBuffer>>,
     running_totals: OnceLock<Vec<i64>>,
-    /// A place in partition 0 that is above all its keys, if its [highest](Block::highest_key) has been found and is short.
-    ceiling: OnceLock<Key>,
     /// Whether a row may be so much wider than the average that its size has to be looked up.
     is_uneven: bool,
 }
@@ -275,11 +273,8 @@ impl Block {
         bound: &Key,
     ) -> usize {
         let last_key = || self.columns(&order[..key_columns]).key(partition, rows.end - 1);
-        // A backfill's scan ends above nearly every block, and mostly has no other use for its key columns.
-        let is_all_below = || self.0.ceiling.get().is_some_and(|it| !it.is_above_in_any_partition(bound));
         match partition.cmp(&bound.partition()) {
             Ordering::Less => rows.end,
-            Ordering::Equal if is_all_below() => rows.end,
             Ordering::Equal if !bound.is_start() && !rows.is_empty() => match last_key().successor() <= *bound {
                 true => rows.end,
                 false => self.columns(order).first_from(partition, rows, bound),
@@ -318,9 +313,6 @@ impl Block {
         let last_rows = self.partitions().map(|(_, rows)| rows.end - 1);
         last_rows.max_by(|&a, &b| keys.compare(a, &keys, b)).map(|row| {
             let key = keys.key(0, row);
-            if key.memory_bytes() <= 2 * size_of::<Key>() {
-                self.0.ceiling.get_or_init(|| key.clone().successor());
-            }
             if key.memory_bytes() > 2 * HIGHEST_KEY_BYTES { key.upper_bound(HIGHEST_KEY_BYTES) } else { key }
         })
     }
@@ -378,8 +370,7 @@ impl Block {
         let nulls = footer.columns[..nullable].iter().map(|column| column.validity.map(nulls_at)).collect();
         let widest = footer.strings().map(|planes| planes.longest).fold(0, usize::saturating_add);
         let is_uneven = widest / UNEVEN_FACTOR > footer.size.unpacked_bytes as usize / rows.max(1);
-        let (running_totals, ceiling) = Default::default();
-        Self(Arc::new(Contents { bytes, footer, nulls, running_totals, ceiling, is_uneven }), None)
+        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new(), is_uneven }), None)
     }
 
     fn nulls(&self, column: usize) -> Option<&NullBuffer> {
@@ -387,15 +378,6 @@ impl Block {
         contents.nulls.get(column)?.as_ref()
     }
 
-    /// Reads a little of what the footer says of a column. Done for many blocks in a row, that overlaps their cache misses.
-    #[inline]
-    fn touch(&self, column: usize) -> bool {
-        let (contents, column) = self.source(column);
-        let PackedColumn { validity, encoding, .. } = &contents.footer.columns[column];
-        validity.is_some() ^ matches!(encoding, Encoding::Strings(planes) if planes.longest > 0)
-    }
-
-    #[inline]
     fn values(&self, column: usize) -> Values<'_> {
         let (Contents { bytes, footer, .. }, column) = self.source(column);
         match footer.columns[column].encoding {

@@ -128,7 +128,6 @@ impl<'a> Picked<'a> {
     }
 
     fn column(&self, column: usize, data_type: &DataType) -> ArrayRef {
-        black_box(self.blocks.iter().fold(false, |all, (block, _)| all ^ block.touch(column)));
         let nulls = self.nulls(column);
         let values = match (data_type, data_type.primitive_width()) {
             (DataType::Utf8, _) => return self.strings::<Utf8Type>(column, nulls),
@@ -276,14 +275,6 @@ impl<'a> Picked<'a> {
                 *end = T::Offset::usize_as(bytes.len());
             }
         } else {
-            let of_ranges = planes.iter().zip(&self.blocks).map(|(strings, (_, places))| match places {
-                Places::Ranges(ranges) if strings.dictionary().is_none() => {
-                    ranges.iter().map(|rows| strings.bytes_of(rows.clone())).sum()
-                }
-                _ => 0,
-            });
-            // This also brings the offsets of all blocks into the processor's cache together.
-            bytes.reserve_exact(of_ranges.sum());
             for (strings, (_, places)) in planes.into_iter().zip(&self.blocks) {
                 strings.unpack(places, &mut bytes, ends.split_off_mut(..places.len()).expect("room"));
             }

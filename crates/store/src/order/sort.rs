@@ -6,14 +6,12 @@
 //!
 //! Groups of equal rows are mostly small and of random sizes, so no loop here branches on where one ends.
 
-use std::ops::Range;
-
 use arrow::array::ArrayRef;
 use seamline_core::plan::SortKey;
 
 use super::digits::{Digits, indices, shift_in};
 use super::words::sort_words;
-use super::{Column, compare_strings, indices_of};
+use super::{Column, indices_of};
 use crate::packed::Dictionary;
 use crate::wide::wide;
 
@@ -165,9 +163,8 @@ impl Sorter {
         let lengths = |rows: &[u32]| column.map_strings(indices(rows), |string| string.len as i64);
         let longest = lengths(rows).into_iter().max().unwrap_or(0) as usize;
         for start in (0..longest.min(FIRST_BYTES)).step_by(8) {
-            if self.add_until(|rows| Digits::of_bytes(column, rows, start), |sorter| sorter.settle_ties(column)) {
-                return;
-            }
+            self.add(|rows| Digits::of_bytes(column, rows, start));
+            // Strings that begin alike are mostly the same.
             if !self.was_refined && self.keeps_all_ties(column) {
                 return;
             }
@@ -180,45 +177,7 @@ impl Sorter {
         }
     }
 
-    /// Sorts each tie by comparing its strings in `column`, if that takes few comparisons, and says whether it did. Strings that
-    /// begin alike are mostly the same, so a word of their digits leaves next to nothing to do. No digits may be waiting.
-    fn settle_ties(&mut self, column: &Column) -> bool {
-        const COMPARISONS_PER_ROW: usize = 2;
-        let mut comparisons_left = COMPARISONS_PER_ROW * self.rows.len();
-        let strings = column.map_strings(indices(self.tied_rows()), |string| string.bytes());
-        let (places, _) = self.tied.as_ref().expect("rows that have been sorted by some digits");
-        let mut mixed = Vec::<Range<usize>>::new();
-        for (place, pair) in indices(places).skip(1).zip(strings.windows(2)) {
-            let differs = !self.starts[place] & compare_strings(pair[0], pair[1]).is_ne();
-            if differs && mixed.last().is_none_or(|tie| tie.end <= place) {
-                let start = self.starts[..place].iter().rposition(|&starts| starts).expect("a first row");
-                let len = 1 + self.starts[start + 1..].iter().position(|&starts| starts).expect("an end");
-                let Some(left) = comparisons_left.checked_sub(len * len.ilog2() as usize) else { return false };
-                comparisons_left = left;
-                mixed.push(start..start + len);
-            }
-        }
-        let compare = |a: &u32, b: &u32| column.compare(*a as usize, column, *b as usize);
-        for tie in mixed {
-            self.rows[tie.clone()].sort_by(compare);
-            for place in tie.skip(1) {
-                self.starts[place] = compare(&self.rows[place - 1], &self.rows[place]).is_ne();
-            }
-            self.was_refined = true;
-        }
-        true
-    }
-
     fn add<'a>(&mut self, digits_of: impl Fn(&[u32]) -> Digits<'a>) {
-        self.add_until(digits_of, |_| false);
-    }
-
-    /// Adds digits, and sorts by them whenever the words are full. It stops, and says so, if after such a sort all `is_settled`.
-    fn add_until<'a>(
-        &mut self,
-        digits_of: impl Fn(&[u32]) -> Digits<'a>,
-        is_settled: impl Fn(&mut Self) -> bool,
-    ) -> bool {
         // Once a digit's highest bits have had a word to themselves, the rest must be sorted by, however slowly.
         let mut has_had_a_word = false;
         while let rows @ [_, ..] = self.tied_rows() {
@@ -234,14 +193,10 @@ impl Sorter {
                 self.bits += bits;
             }
             if bits == digits.grid.bits {
-                break;
+                return;
             }
             self.refine();
-            if self.was_refined && is_settled(self) {
-                return true;
-            }
         }
-        false
     }
 
     /// Sorts each tie by its words, leaving smaller ties or none.
