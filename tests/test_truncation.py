@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import patiently, until
+from harness import known_issue, patiently, until
 
 ROWS = 1_200_000
 VIEWS = {
@@ -62,6 +62,13 @@ def test_the_oldest_rows_are_expected_to_go(cluster):
     for extreme in ["min(id)", "min(at)", "min(at::date)", "max(id)", "max(at)"]:
         plan = cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS SELECT id % 9 AS k, {extreme} FROM t GROUP BY 1")
         assert ("keep the best" in str(plan)) == extreme.startswith("max"), plan
+
+
+@known_issue("a refill sorts and stores all rows of its groups within one epoch", strict=False)
+def test_a_refill_stores_rows_in_proportion_to_the_winners_that_were_deleted(loaded):
+    check_after(loaded, "DELETE FROM t WHERE n > 960000")
+    plan = "\n".join(line for [line] in loaded.sql("EXPLAIN ANALYZE MATERIALIZED VIEW top"))
+    assert max(map(int, re.findall(r"into state.*rows=(\d+)", plan))) < ROWS / 3, plan
 
 
 def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(loaded):
