@@ -8,9 +8,6 @@ use tokio::sync::Mutex;
 use super::spill::{Changed, Spill};
 use crate::Host;
 
-/// How many keys are resolved together. Their blocks and rows then stay in the processor's cache from the search to the merge.
-const KEYS_AT_ONCE: usize = 2048;
-
 /// The changes that `puts` make to `table`. They are in order, at +1 to write a row and -1 to delete its key.
 ///
 /// A short key may displace a wide row. So the old rows are read `read_bytes` at a time, and unpacked a batch at a time.
@@ -25,7 +22,7 @@ pub(super) async fn resolve(
     let layout = table.layout();
     let last = one_for_each_key(layout, &{ puts }, partition_count, |rows| rows[rows.len() - 1]);
     let (keys, mut changed) = (last.keys(layout), Changed::default());
-    let slices = Mutex::new(table.slices(&host.store, &keys, read_bytes).of_at_most(KEYS_AT_ONCE));
+    let slices = Mutex::new(table.slices(&host.store, &keys, read_bytes));
     while let Some((slice, stored)) = retry(|| async { slices.lock().await.next().await }).await? {
         for keys in batches::cut(stored.bytes_by_key(usize::MAX), host.tuning.batch_bytes) {
             let (last, stored) = (last.slice(slice.clone()).slice(keys.clone()), stored.slice(keys));

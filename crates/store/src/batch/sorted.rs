@@ -37,18 +37,12 @@ impl Sorted {
         match parts.len() {
             0 => Self { partitions: Vec::new().into(), changes: layout.nothing() },
             1 => parts.remove(0),
-            _ if parts.is_sorted_by(|a, b| a.lies_before(b, layout)) => Self::concat(&parts),
+            _ if parts.is_sorted_by(|a, b| a.partitions.last() < b.partitions.first()) => Self::concat(&parts),
             _ => {
                 let all = Self::concat(&parts);
                 Self::in_partitions(layout, &all.partitions, &all.changes)
             }
         }
-    }
-
-    /// Whether its last row comes before the first of `next`. Both must have rows.
-    fn lies_before(&self, next: &Self, layout: &Layout) -> bool {
-        let by_row = || self.rows(layout).compare(self.len() - 1, &next.rows(layout), 0);
-        self.partitions.last().cmp(&next.partitions.first()).then_with(by_row).is_lt()
     }
 
     /// Its distinct keys, in the layout [`Layout::of_key`]. Their weights mean nothing.

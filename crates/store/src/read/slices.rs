@@ -23,7 +23,6 @@ pub struct Slices<'a> {
     /// The first key of the next slice, and how many to try.
     start: usize,
     count: usize,
-    max_count: usize,
 }
 
 impl Trace {
@@ -45,12 +44,7 @@ impl Trace {
 impl<'a> Slices<'a> {
     /// Each slice holds about `max_bytes` of each trace at most, or is one key.
     pub fn new(store: &'a Store, traces: &'a [Trace], keys: &'a Sorted, max_bytes: usize) -> Self {
-        Self { store, traces, keys, max_bytes, start: 0, count: keys.len(), max_count: keys.len() }
-    }
-
-    /// The same, with `count` keys in a slice at most.
-    pub fn of_at_most(self, count: usize) -> Self {
-        Self { count: self.count.min(count), max_count: count, ..self }
+        Self { store, traces, keys, max_bytes, start: 0, count: keys.len() }
     }
 
     /// [`Self::next_in_each`], where there is one trace.
@@ -70,7 +64,7 @@ impl<'a> Slices<'a> {
                 continue;
             };
             if some.end < self.keys.len() && located.iter().all(|it| it.bytes() < self.max_bytes / 2) {
-                self.count = self.max_count.min(2 * self.count);
+                self.count *= 2;
             }
             self.start = some.end;
             return Ok(Some((some, located)));
