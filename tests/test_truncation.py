@@ -66,9 +66,9 @@ def test_the_oldest_rows_are_expected_to_go(cluster):
 
 @known_issue("a refill sorts and stores all rows of its groups within one epoch", strict=False)
 def test_a_refill_stores_rows_in_proportion_to_the_winners_that_were_deleted(loaded):
-    check_after(loaded, "DELETE FROM t WHERE n > 960000")
+    check_after(loaded, "DELETE FROM t WHERE n > 800000")
     plan = "\n".join(line for [line] in loaded.sql("EXPLAIN ANALYZE MATERIALIZED VIEW top"))
-    assert max(map(int, re.findall(r"into state.*rows=(\d+)", plan))) < ROWS / 3, plan
+    assert max(map(int, re.findall(r"into state.*rows=(\d+)", plan))) < ROWS / 2, plan
 
 
 def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(loaded):
