@@ -59,7 +59,7 @@ of 3.2 GB for two workers of 512 MiB, with half of these changes, and on a crowd
 | `by_product` | 35.0 | 0.09 |
 | `mentions` | 16.5 | 0.56 |
 
-Those were exact. The run was stopped after two more minutes, in which the fourth view had given no result.
+Those were exact. The run was stopped after two more minutes, in which the fourth view had given no result. [Random keys](random-keys.md) has the causes.
 
 ## Wrong guesses
 
