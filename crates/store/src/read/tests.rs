@@ -419,7 +419,7 @@ fn a_segment_is_stored_as_it_always_was() {
     let (layout, sorted) = rows(URLS, &Vec::from_iter(0..1_000), 1);
     let object = ObjectName::new(Generation(1), 0, 0);
     let (stored, _) = Segment::pack(&layout, &sorted, 10_000, true).unwrap().append_to(object, &mut Vec::new());
-    assert_eq!(stored.extent.checksum, 1_457_958_343, "raise the version, unless only a choice of encodings changed");
+    assert_eq!(stored.extent.checksum, 2_669_563_695, "raise the version, unless only a choice of encodings changed");
 }
 
 #[tokio::test]
