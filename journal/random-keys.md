@@ -50,6 +50,8 @@ and each of these views 0.15 to 0.3 more. The recent runs have outgrown the memo
 `by_plan` also still broadcasts to `tickets`, which would fit in memory by itself.
 
 `peers/run tickets --rows 8000000` now took all of its load, and its first four views were exact. But they took 2.8, 1.8, **31.5** and 22.2 s, at a load average of 180 on 32 cores.
+A second look had 22.7 and 14.2 s for the last two. `mentions` scanned for 8 s beside a large merge, with the disk full at 600 MB a second, and then failed three trials. A merge that has no fuel still takes the disk
+whenever a core is idle, as nothing gives reads a priority.
 
 ## In memory
 
